@@ -1,0 +1,30 @@
+package ringwatch.cluster;
+
+/**
+ * What a node says of itself.
+ *
+ * @param problem why it is not ready, for people; empty if it is
+ * @param leader the log's, as far as it knows, or -1
+ * @param edges how many list entries it holds: a transfer makes one at its payer and one at its payee
+ * @param writtenIndex the log index that its writer has applied
+ * @param wholeShards those that it can answer for
+ * @param durableShards those that its last checkpoint, at {@code checkpointIndex}, holds whole
+ */
+public record NodeStatus(
+        int id,
+        String problem,
+        long term,
+        int leader,
+        boolean seated,
+        long edges,
+        long announcedThrough,
+        long writtenIndex,
+        long writerLagNanos,
+        long checkpointIndex,
+        int[] wholeShards,
+        int[] durableShards,
+        long freeDiskBytes) {
+    public boolean ready() {
+        return problem.isEmpty();
+    }
+}

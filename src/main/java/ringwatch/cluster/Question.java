@@ -1,0 +1,18 @@
+package ringwatch.cluster;
+
+/** A record that asks a copy of a shard for an {@code A}, itself a type that {@code Codec} can derive. Asking twice must be harmless. */
+public interface Question<A> {
+    /** Where an answer is worked out. */
+    enum Lane {
+        /** Beside the checks that have a deadline. An answer here takes well under a millisecond. */
+        QUICK,
+        /** Beside the long searches. */
+        SLOW,
+        /** Beside people's queries, and copying. */
+        QUERY
+    }
+
+    default Lane lane() {
+        return Lane.QUICK;
+    }
+}

@@ -1,0 +1,39 @@
+package ringwatch.cluster;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+
+/**
+ * One job's way to the shards, as of some notice: every copy that answers has seen it. Owned by one loop, where its
+ * callbacks run too, never within the call.
+ */
+public interface Reads {
+    /** Asks some copy, and others if it is slow, until one answers or the job is called off. Questions to one node travel together. */
+    <A> void ask(int shard, Question<A> question, Consumer<A> then);
+
+    /** Goes on in the lane for long work, after what waits there. A long job calls it between slices. No answer may be outstanding. */
+    void slowly(Consumer<Reads> rest);
+
+    /** Asks all the questions at once, and gives the answers in the same order. With none it calls back at once. */
+    default <T, A> void askAll(
+            List<T> items, ToIntFunction<T> shard, Function<T, Question<A>> question, Consumer<List<A>> then) {
+        var answers = new ArrayList<A>(Collections.nCopies(items.size(), null));
+        int[] missing = {items.size()};
+        for (int i = 0; i < items.size(); i++) {
+            int slot = i;
+            ask(shard.applyAsInt(items.get(i)), question.apply(items.get(i)), answer -> {
+                answers.set(slot, answer);
+                if (--missing[0] == 0) {
+                    then.accept(answers);
+                }
+            });
+        }
+        if (items.isEmpty()) {
+            then.accept(answers);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package ringwatch.config;
+
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.Currency;
+import java.util.List;
+import java.util.UUID;
+import ringwatch.model.Member;
+
+/**
+ * What is fixed when a cluster is created. It is the same on every node.
+ *
+ * @param keySeed seeds the hash of names; a secret
+ * @param zone for times that are written without one
+ * @param members the nodes at creation. The first five hold the log's seats. Later changes are in the log
+ * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
+ */
+public record ClusterConfig(
+        UUID id,
+        long keySeed,
+        int shards,
+        Currency currency,
+        ZoneId zone,
+        List<Member> members,
+        String adminTokenHash,
+        Duration rebuildAfter) {
+    public static final int LOG_SEATS = 5;
+
+    public List<Member> firstSeats() {
+        return members.subList(0, LOG_SEATS);
+    }
+}

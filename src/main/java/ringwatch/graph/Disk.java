@@ -1,0 +1,33 @@
+package ringwatch.graph;
+
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Optional;
+
+/** A folder of files that are written once. A failed write or sync throws, and so stops the node. */
+public interface Disk {
+    /** A file being written. Until it is finished, a crash may leave any part of it. */
+    interface NewFile {
+        void append(MemorySegment bytes);
+
+        /** Forces the file and its name to disk. */
+        void finish();
+    }
+
+    NewFile create(String name);
+
+    /** A finished file's bytes. They stay readable after it is deleted, for as long as the segment is reachable. */
+    MemorySegment map(String name);
+
+    /** Replaces a small file in one durable step. */
+    void replace(String name, byte[] bytes);
+
+    Optional<byte[]> read(String name);
+
+    /** The names of all files, sorted. */
+    List<String> list();
+
+    void delete(String name);
+
+    long freeBytes();
+}

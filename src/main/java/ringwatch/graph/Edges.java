@@ -1,0 +1,36 @@
+package ringwatch.graph;
+
+/**
+ * Reads the edges of this node's shards, from any thread and with no lock. Accounts are keys. A read names a position,
+ * which must be announced, and sees nothing above it.
+ */
+public interface Edges {
+    /** Gets one edge: the account at its far end, and its transfer's amount, time and {@link Ref}. */
+    interface Visitor {
+        /** Returns whether to go on. */
+        boolean visit(long other, long amountMinor, long timeMicros, long ref);
+    }
+
+    /** The edges of one list whose amount and time lie in these ranges, ends included. */
+    record Band(long account, Direction direction, long minAmount, long maxAmount, long minTime, long maxTime) {}
+
+    /**
+     * A band's nearest edges: the earliest of an out-list, the latest of an in-list.
+     *
+     * @param edges four longs each, as a {@link Visitor} gets them, in no set order
+     * @param cutTime every edge of the band from its near end through this time is here, and no other
+     * @param remaining about how many lie beyond the cut. It is 0 only if none does
+     */
+    record Slice(long[] edges, long cutTime, long remaining) {
+        public static final int STRIDE = 4;
+    }
+
+    /** Gives about {@code limit} edges, and always moves the cut on. It costs what it gives, whatever the list's size. */
+    Slice slice(Band band, int limit, long position);
+
+    /** Visits a whole list in no set order. Returns false if the visitor stopped it. */
+    boolean scan(long account, Direction direction, long position, Visitor visitor);
+
+    /** At least the length of a list at any announced position. Cheap. */
+    long degree(long account, Direction direction);
+}

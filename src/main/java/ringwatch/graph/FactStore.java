@@ -1,0 +1,18 @@
+package ringwatch.graph;
+
+import java.util.List;
+
+/** The facts of a node's shards. Any thread may write. After a crash it holds all batches up to some point, whole. */
+public interface FactStore extends Facts {
+    /** A key and its value, in a table of a shard. */
+    record Fact(int shard, Table table, byte[] key, byte[] value) {}
+
+    /** Makes the facts readable together. They are durable only after a flush. */
+    void write(List<Fact> batch);
+
+    /** Forces all that was written before the call to disk. Slow. */
+    void flush();
+
+    /** Forgets all of a shard. */
+    void drop(int shard);
+}

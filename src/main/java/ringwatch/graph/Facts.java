@@ -1,0 +1,20 @@
+package ringwatch.graph;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the sorted key-value store of this node's shards, from any thread. Keys compare as unsigned bytes. A key is
+ * only ever written with one value.
+ */
+public interface Facts {
+    /** Gets one fact. */
+    interface Visitor {
+        /** Returns whether to go on. */
+        boolean visit(byte[] key, byte[] value);
+    }
+
+    byte @Nullable [] get(int shard, Table table, byte[] key);
+
+    /** Visits in order the facts whose key starts with {@code prefix} and is not below {@code from}. */
+    void scan(int shard, Table table, byte[] prefix, byte[] from, Visitor visitor);
+}

@@ -1,0 +1,21 @@
+package ringwatch.graph;
+
+/** The kinds of fact. Their order is part of the stored format: add at the end. */
+public enum Table {
+    /** A transfer's id, to the position of the first transfer with it. */
+    IDS,
+    /** A position, to its transfer. */
+    TRANSFERS,
+    /** A position, to its decision row. */
+    ROWS,
+    /** A number in the feed of decisions, to its row. */
+    ROW_FEED,
+    /** A number in the feed of alerts, to its alert. On the case's shard. */
+    ALERTS,
+    /** A case and an alert's number, to the alert's id. */
+    CASE_ALERTS,
+    /** The number of an alert that may be its case's first, to the case. */
+    CASE_FEED,
+    /** Versions of reference data: accounts, customers, identifiers and flags. */
+    REFERENCE
+}

@@ -1,0 +1,36 @@
+package ringwatch.graph;
+
+import java.util.List;
+import java.util.OptionalLong;
+import ringwatch.model.Event;
+import ringwatch.model.Name;
+import ringwatch.wire.Codec;
+
+/** The facts that say which transfer has an id, and what it is. Both stand on the id's shard. */
+public final class Transfers {
+    private static final Codec<Event.Payment> PAYMENT = Codec.of(Event.Payment.class);
+    private static final Codec<Long> POSITION = Codec.of(Long.class);
+
+    private Transfers() {}
+
+    /** Only for the first transfer with its id. */
+    public static List<FactStore.Fact> factsOf(int shard, long position, Event.Payment payment) {
+        return List.of(
+                new FactStore.Fact(shard, Table.IDS, payment.transfer().id().packed(), POSITION.encode(position)),
+                new FactStore.Fact(shard, Table.TRANSFERS, FactKey.of(position), PAYMENT.encode(payment)));
+    }
+
+    public static OptionalLong positionOf(Facts facts, int shard, Name id) {
+        var value = facts.get(shard, Table.IDS, id.packed());
+        return value == null ? OptionalLong.empty() : OptionalLong.of(POSITION.decode(value));
+    }
+
+    /** The transfer at a position that an edge or an id leads to. */
+    public static Event.Payment at(Facts facts, int shard, long position) {
+        var value = facts.get(shard, Table.TRANSFERS, FactKey.of(position));
+        if (value == null) {
+            throw new Damaged("Shard " + shard + " lacks the transfer at position " + position);
+        }
+        return PAYMENT.decode(value);
+    }
+}

@@ -1,0 +1,29 @@
+package ringwatch.ingest;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import ringwatch.model.Chunk;
+import ringwatch.model.Event;
+import ringwatch.model.Transfer;
+
+/** The way in. Any thread may call. Every future completes, and normally, on one of the node's loops: do little there. */
+public interface Intake {
+    int MAX_EVENTS = 10_000;
+
+    /** A request of up to this many transfers is let in or refused whole. A larger one is let in as fast as it can be decided. */
+    int MAX_UNPACED = 100;
+
+    /**
+     * Saves live transfers in order and waits for their decisions.
+     *
+     * @param sender the token's name. Under overload, each sender gets a fair share
+     * @param arrivedNanos when the request had been read, on the clock of the node's loops
+     */
+    CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long arrivedNanos);
+
+    /** Saves reference data, rules or tokens. */
+    CompletableFuture<Receipt> save(List<Event> events);
+
+    /** Saves a chunk of reference data or history unless it was saved before, at a pace that spares live traffic. */
+    CompletableFuture<Receipt> load(Chunk chunk, List<Event> events);
+}

@@ -1,0 +1,110 @@
+package ringwatch.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.UUID;
+
+/**
+ * The id of a transfer, account or customer, or an identifier as {@code kind:value}, in its normal form.
+ *
+ * <p>It is held packed, because ids are most of what the log and the disks carry: a UUID takes 17 bytes and a German
+ * IBAN 14. Each text has exactly one packing, so names are equal when their bytes are.
+ */
+public record Name(byte[] packed) implements Comparable<Name> {
+    private static final byte PLAIN = 0;
+    private static final byte ENDS_IN_UUID = 1;
+    private static final byte ENDS_IN_DIGITS = 2;
+    private static final int UUID_CHARS = 36;
+    private static final int UUID_BYTES = 16;
+    private static final int MIN_DIGIT_PAIRS = 3;
+    private static final int MAX_DIGIT_PAIRS = Byte.MAX_VALUE;
+
+    /** Packs text that is already in its normal form. */
+    public static Name of(String text) {
+        if (endsInUuid(text)) {
+            int start = text.length() - UUID_CHARS;
+            var uuid = UUID.fromString(text.substring(start));
+            var head = text.substring(0, start).getBytes(UTF_8);
+            return new Name(ByteBuffer.allocate(1 + UUID_BYTES + head.length)
+                    .put(ENDS_IN_UUID)
+                    .putLong(uuid.getMostSignificantBits())
+                    .putLong(uuid.getLeastSignificantBits())
+                    .put(head)
+                    .array());
+        }
+        int pairs = Math.min(trailingDigits(text) / 2, MAX_DIGIT_PAIRS);
+        if (pairs >= MIN_DIGIT_PAIRS) {
+            int start = text.length() - 2 * pairs;
+            var head = text.substring(0, start).getBytes(UTF_8);
+            return new Name(ByteBuffer.allocate(2 + pairs + head.length)
+                    .put(ENDS_IN_DIGITS)
+                    .put((byte) pairs)
+                    .put(HexFormat.of().parseHex(text, start, text.length()))
+                    .put(head)
+                    .array());
+        }
+        var whole = text.getBytes(UTF_8);
+        return new Name(
+                ByteBuffer.allocate(1 + whole.length).put(PLAIN).put(whole).array());
+    }
+
+    @Override
+    public String toString() {
+        return switch (packed[0]) {
+            case PLAIN -> textFrom(1);
+            case ENDS_IN_UUID -> {
+                var bits = ByteBuffer.wrap(packed, 1, UUID_BYTES);
+                yield textFrom(1 + UUID_BYTES) + new UUID(bits.getLong(), bits.getLong());
+            }
+            case ENDS_IN_DIGITS -> textFrom(2 + packed[1]) + HexFormat.of().formatHex(packed, 2, 2 + packed[1]);
+            default -> throw new IllegalStateException("Unknown packing " + packed[0]);
+        };
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Name name && Arrays.equals(packed, name.packed);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(packed);
+    }
+
+    /** A fixed order with no meaning: that of the packed bytes. */
+    @Override
+    public int compareTo(Name other) {
+        return Arrays.compareUnsigned(packed, other.packed);
+    }
+
+    private String textFrom(int offset) {
+        return new String(packed, offset, packed.length - offset, UTF_8);
+    }
+
+    private static boolean endsInUuid(String text) {
+        int start = text.length() - UUID_CHARS;
+        for (int i = 0; start >= 0 && i < UUID_CHARS; i++) {
+            char c = text.charAt(start + i);
+            boolean dash = i == 8 || i == 13 || i == 18 || i == 23;
+            if (dash ? c != '-' : !(isDigit(c) || (c >= 'a' && c <= 'f'))) {
+                return false;
+            }
+        }
+        return start >= 0;
+    }
+
+    private static int trailingDigits(String text) {
+        int start = text.length();
+        while (start > 0 && isDigit(text.charAt(start - 1))) {
+            start--;
+        }
+        return text.length() - start;
+    }
+
+    private static boolean isDigit(char c) {
+        return c >= '0' && c <= '9';
+    }
+}

@@ -1,0 +1,30 @@
+package ringwatch.node;
+
+import ringwatch.cluster.Transport;
+import ringwatch.graph.Disk;
+import ringwatch.graph.FactStore;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.loop.Loop;
+
+/** All that a node needs from the world. Production gives threads, sockets and files; the simulator gives fakes. */
+public interface Machine {
+    /** A new loop. The writer's is named {@code write}. */
+    Loop loop(String name);
+
+    /** How many loops should run checks that have a deadline. */
+    int checkLoops();
+
+    Transport transport();
+
+    ReplicatedLog log();
+
+    Disk disk();
+
+    FactStore facts();
+
+    /** The wall clock, which may jump. It only dates things. */
+    long wallMicros();
+
+    /** A number that no other start of any node gets. */
+    long incarnation();
+}

@@ -1,0 +1,23 @@
+package ringwatch.node;
+
+import java.util.List;
+import java.util.Optional;
+import ringwatch.cluster.NodeStatus;
+import ringwatch.ingest.Intake;
+import ringwatch.model.Grant;
+import ringwatch.sink.Results;
+
+/** A running node, as its HTTP server and its tests see it. Any thread may call. */
+public interface Service {
+    Intake intake();
+
+    Results results();
+
+    NodeStatus status();
+
+    /** The last that each other node said of itself, for those heard from lately. */
+    List<NodeStatus> peers();
+
+    /** The token with this hash, as far as this node has followed the log. Does not wait. */
+    Optional<Grant> grant(String tokenHash);
+}

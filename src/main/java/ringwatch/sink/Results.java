@@ -1,0 +1,54 @@
+package ringwatch.sink;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import ringwatch.graph.AccountView;
+import ringwatch.model.Alert;
+import ringwatch.model.Event;
+import ringwatch.model.Grant;
+import ringwatch.model.Name;
+import ringwatch.model.Policy;
+import ringwatch.model.Row;
+
+/** The way out. Any thread may call. Every future completes, and normally. A feed's cursor is a number, 0 for its start. */
+public interface Results {
+    int MAX_PAGE = 10_000;
+
+    /** The first transfer saved under an id. It has no row if it is history, or not decided yet. */
+    record Stored(
+            long position, Event.Payment payment, @Nullable Row row) {}
+
+    /** Part of a feed, and the cursor to go on from. */
+    record Page<T>(List<T> items, long next) {}
+
+    /**
+     * A case and up to {@link #MAX_PAGE} of its alerts' ids, oldest first.
+     *
+     * @param first the alert that opened it
+     * @param moreAfter the cursor for its further alerts, or 0 if these are all
+     */
+    record Case(String id, Alert first, List<String> alerts, long moreAfter) {}
+
+    CompletableFuture<Read<Stored>> transfer(Name id);
+
+    CompletableFuture<Read<Page<Row>>> decisions(long after, int limit);
+
+    CompletableFuture<Read<Page<Alert>>> alerts(long after, int limit);
+
+    CompletableFuture<Read<Page<Case>>> cases(long after, int limit);
+
+    CompletableFuture<Read<Case>> oneCase(String id, long alertsAfter);
+
+    CompletableFuture<Read<AccountView>> account(Name account);
+
+    CompletableFuture<Read<Long>> announcedThrough();
+
+    CompletableFuture<Read<Policy>> policy();
+
+    /** The tokens in force, oldest first, without the one that the cluster was created with. */
+    CompletableFuture<Read<List<Grant>>> grants();
+
+    /** The numbers of a file's chunks that are saved. */
+    CompletableFuture<Read<List<Integer>>> loadedChunks(String fileDigest);
+}
