@@ -1,0 +1,136 @@
+package ringwatch.input;
+
+import java.time.ZoneId;
+import java.util.Currency;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+import ringwatch.model.Event;
+import ringwatch.model.Flag;
+import ringwatch.model.Name;
+import ringwatch.model.Transfer;
+
+/** Turns a row into an event in its normal form, or throws {@link BadInput} for its first bad field. */
+public final class EventParser {
+    private static final int MAX_DECIMALS = 3;
+
+    private final Currency currency;
+    private final ZoneId zone;
+
+    /** Takes a cluster's settlement currency, and its zone for times that are written without one. */
+    public EventParser(Currency currency, ZoneId zone) {
+        if (currency.getDefaultFractionDigits() < 0 || currency.getDefaultFractionDigits() > MAX_DECIMALS) {
+            throw new BadInput("currency", currency.getCurrencyCode(), "one with 0 to 3 decimals");
+        }
+        this.currency = currency;
+        this.zone = zone;
+    }
+
+    public Transfer transfer(Fields row) {
+        return transfer(row, "");
+    }
+
+    /** Puts {@code idPrefix}, such as a bank's {@code NAME:}, before the id. It does not count toward the id's length. */
+    public Transfer transfer(Fields row, String idPrefix) {
+        var id = Name.of(idPrefix.concat(Names.id("id", required(row, "id", Names.AN_ID))));
+        var payer = accountName(row, "payer");
+        var payee = accountName(row, "payee");
+        var amount = required(row, "amount", Amounts.AN_AMOUNT);
+        var code = optional(row, "currency", (_, text) -> text.strip());
+        if (code != null && !code.equalsIgnoreCase(currency.getCurrencyCode())) {
+            throw new BadInput("currency", code, currency + ", the settlement currency");
+        }
+        var time = optional(row, "time", (_, text) -> text);
+        return new Transfer(
+                id,
+                payer,
+                payee,
+                Amounts.parse(amount, currency),
+                time == null ? 0 : Times.parse(time, zone),
+                time == null,
+                optional(row, "payee_country", Names::country));
+    }
+
+    public Event.History history(Fields row) {
+        var transfer = transfer(row);
+        if (transfer.stamped()) {
+            throw BadInput.missing("time", Times.A_TIME);
+        }
+        return new Event.History(transfer);
+    }
+
+    public Event.Account account(Fields row) {
+        var account = accountName(row, "account");
+        var customer = optional(row, "customer", Names::id);
+        if (remove(row)) {
+            throw new BadInput("remove", "true", "none: an account's row can be replaced, but not taken away");
+        }
+        return new Event.Account(
+                account,
+                customer == null ? null : Name.of(customer),
+                optional(row, "bank", Names::text),
+                optional(row, "country", Names::country));
+    }
+
+    public Event.Identifier identifier(Fields row) {
+        var customer = Names.id("customer", required(row, "customer", Names.AN_ID));
+        var identifier =
+                Names.identifier("value", required(row, "kind", Names.A_KIND), required(row, "value", Names.A_VALUE));
+        return new Event.Identifier(Name.of(customer), Name.of(identifier), remove(row));
+    }
+
+    /** A subject is an identifier if it starts with a kind and a colon. Any other is an account, colon or not. */
+    public Event.Flagged flag(Fields row) {
+        var subject = required(row, "subject", "an account, or for exempt an identifier as kind:value");
+        var flag = required(row, "flag", "mule or exempt");
+        boolean mule = switch (Names.keyword(flag)) {
+            case "mule" -> true;
+            case "exempt" -> false;
+            default -> throw new BadInput("flag", flag, "mule or exempt");
+        };
+        int colon = subject.indexOf(':');
+        if (colon < 0 || !Names.isKind(subject.substring(0, colon))) {
+            return new Event.Flagged(accountName(row, "subject"), mule ? Flag.MULE : Flag.EXEMPT_ACCOUNT, remove(row));
+        }
+        if (mule) {
+            throw new BadInput("subject", subject, "an account: an identifier can be exempt, but not a mule");
+        }
+        var identifier = Names.identifier("subject", subject.substring(0, colon), subject.substring(colon + 1));
+        return new Event.Flagged(Name.of(identifier), Flag.EXEMPT_IDENTIFIER, remove(row));
+    }
+
+    public Event.HighRisk highRisk(Fields row) {
+        return new Event.HighRisk(Names.country("country", required(row, "country", Names.A_COUNTRY)), remove(row));
+    }
+
+    /** Reads {@code true} or {@code false}, in any letter case. */
+    public static boolean bool(String field, String text) {
+        return switch (Names.keyword(text)) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new BadInput(field, text, "true or false");
+        };
+    }
+
+    private static boolean remove(Fields row) {
+        var remove = row.get("remove");
+        return remove != null && !remove.isBlank() && bool("remove", remove);
+    }
+
+    private static Name accountName(Fields row, String field) {
+        return Name.of(Names.account(field, required(row, field, Names.AN_ID)));
+    }
+
+    private static String required(Fields row, String field, String accepted) {
+        var text = row.get(field);
+        if (text == null || text.isBlank()) {
+            throw BadInput.missing(field, accepted);
+        }
+        return text;
+    }
+
+    /** A cell of spaces looks empty, and is: as a customer it would tie together every account that has one. */
+    private static @Nullable String optional(Fields row, String field, BinaryOperator<String> normalise) {
+        var text = row.get(field);
+        return text == null || text.isBlank() ? null : normalise.apply(field, text);
+    }
+}

@@ -1,0 +1,137 @@
+package ringwatch.input;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The normal forms of ids, identifiers and countries. Each method names {@code field} when it refuses the text. */
+public final class Names {
+    public static final int MAX_ID_CHARS = 64;
+
+    static final String AN_ID = "1 to 64 printable characters";
+    static final String A_COUNTRY = "a country code of two letters, such as DE";
+    static final String A_KIND = "phone, email, address or device";
+    static final String A_VALUE = "1 to 512 printable characters";
+
+    private static final int MAX_TEXT_CHARS = 512;
+    private static final List<String> KINDS = List.of("phone", "email", "address", "device");
+    private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
+    private static final Pattern PHONE_PUNCTUATION = Pattern.compile("[ .\\p{Pd}\\p{Ps}\\p{Pe}]");
+
+    private Names() {}
+
+    /** The id of a transfer or customer, which is kept exactly. */
+    public static String id(String field, String text) {
+        if (!isPrintable(text, MAX_ID_CHARS)) {
+            throw new BadInput(field, text, AN_ID);
+        }
+        return text;
+    }
+
+    /** In upper case, without spaces. */
+    public static String account(String field, String text) {
+        var normal = isPlainUpperCase(text) ? text : upperCaseWithoutSpaces(text);
+        if (!isPrintable(normal, MAX_ID_CHARS)) {
+            throw new BadInput(field, text, AN_ID + " besides spaces");
+        }
+        return normal;
+    }
+
+    public static String country(String field, String text) {
+        var code = text.strip();
+        if (code.length() != 2 || !isLetter(code.charAt(0)) || !isLetter(code.charAt(1))) {
+            throw new BadInput(field, text, A_COUNTRY);
+        }
+        return code.toUpperCase(Locale.ROOT);
+    }
+
+    /** As {@code kind:value}, in lower case and without surplus spaces; a phone without its punctuation too. */
+    static String identifier(String field, String kind, String value) {
+        if (!isKind(kind)) {
+            throw new BadInput("kind", kind, A_KIND);
+        }
+        var normalKind = keyword(kind);
+        var normal = text(field, value);
+        if (normalKind.equals("phone")) {
+            normal = PHONE_PUNCTUATION.matcher(normal).replaceAll("");
+            if (normal.isEmpty()) {
+                throw new BadInput(field, value, "a phone number");
+            }
+        }
+        var name = new StringBuilder(normalKind).append(':');
+        // By way of upper case, so that letters with two small forms, such as sigma, end up as one.
+        normal.codePoints().forEach(c -> name.appendCodePoint(Character.toLowerCase(Character.toUpperCase(c))));
+        return name.toString();
+    }
+
+    /** Free text, on one line and without surplus spaces. */
+    static String text(String field, String text) {
+        var normal = SPACES.matcher(text).replaceAll(" ").strip();
+        if (!isPrintable(normal, MAX_TEXT_CHARS)) {
+            throw new BadInput(field, text, A_VALUE);
+        }
+        return normal;
+    }
+
+    static boolean isKind(String text) {
+        return KINDS.contains(keyword(text));
+    }
+
+    static String keyword(String text) {
+        return text.strip().toLowerCase(Locale.ROOT);
+    }
+
+    /** Half a surrogate pair is not: UTF-8 cannot hold it, so two ids that differ in one would be stored as one. */
+    static boolean isPrintable(int c) {
+        if (c < 0x7f) {
+            return c >= ' ';
+        }
+        return switch (Character.getType(c)) {
+            case Character.CONTROL,
+                    Character.FORMAT,
+                    Character.SURROGATE,
+                    Character.UNASSIGNED,
+                    Character.LINE_SEPARATOR,
+                    Character.PARAGRAPH_SEPARATOR -> false;
+            default -> true;
+        };
+    }
+
+    private static boolean isPrintable(String text, int maxChars) {
+        int chars = 0;
+        for (int i = 0; i < text.length(); chars++) {
+            int c = text.codePointAt(i);
+            if (chars == maxChars || !isPrintable(c)) {
+                return false;
+            }
+            i += Character.charCount(c);
+        }
+        return chars > 0;
+    }
+
+    private static boolean isPlainUpperCase(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) <= ' ' || text.charAt(i) >= 'a') {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Letter by letter, because {@link String#toUpperCase} would make one id of {@code ß} and {@code ss}. */
+    private static String upperCaseWithoutSpaces(String text) {
+        var normal = new StringBuilder(text.length());
+        for (int i = 0; i < text.length(); ) {
+            int c = text.codePointAt(i);
+            if (Character.getType(c) != Character.SPACE_SEPARATOR) {
+                normal.appendCodePoint(Character.toUpperCase(c));
+            }
+            i += Character.charCount(c);
+        }
+        return normal.toString();
+    }
+
+    private static boolean isLetter(char c) {
+        return (c >= 'A' && c <= 'Z') || (c >= 'a' && c <= 'z');
+    }
+}
