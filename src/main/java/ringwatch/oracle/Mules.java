@@ -1,0 +1,112 @@
+package ringwatch.oracle;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Who is one or two steps from a mule. */
+final class Mules {
+    private final Customers customers;
+    private final Set<Account> everFlagged = new HashSet<>();
+
+    /** For each account, the sometime mules that were ever a step away. It only picks candidates for the exact test. */
+    private final Map<Account, Set<Account>> everBeside = new HashMap<>();
+
+    private boolean stale;
+
+    Mules(Customers customers) {
+        this.customers = customers;
+    }
+
+    void onFlagged(Account account) {
+        everFlagged.add(account);
+    }
+
+    void onEvent() {
+        stale = true;
+    }
+
+    boolean isNear(Account payee, long position) {
+        if (payee.isMule(position) || payee.isExempt(position)) {
+            return false;
+        }
+        refresh();
+        var middles = new HashSet<Account>();
+        forEverNeighbours(payee, other -> {
+            if (everBeside.containsKey(other)) {
+                middles.add(other);
+            }
+        });
+        return isBesideMule(payee, position)
+                || middles.stream()
+                        .anyMatch(middle -> !middle.isExempt(position)
+                                && isBesideMule(middle, position)
+                                && isStep(payee, middle, position));
+    }
+
+    /** Whether the legs and links, each in order and with none left over, make the steps along a path of accounts. */
+    boolean makeSteps(List<Account> path, List<Leg> legs, List<String> links, long position) {
+        if (path.size() == 1) {
+            return legs.isEmpty() && links.isEmpty();
+        }
+        boolean byLeg = !legs.isEmpty() && joins(legs.getFirst(), path.get(0), path.get(1));
+        boolean byLink = !links.isEmpty()
+                && customers.links(path.get(0), path.get(1), position).contains(links.getFirst());
+        return (byLeg && makeSteps(rest(path), rest(legs), links, position))
+                || (byLink && makeSteps(rest(path), legs, rest(links), position));
+    }
+
+    private boolean isBesideMule(Account account, long position) {
+        return everBeside.getOrDefault(account, Set.of()).stream()
+                .anyMatch(mule -> mule.isMule(position) && isStep(account, mule, position));
+    }
+
+    private boolean isStep(Account one, Account other, long position) {
+        return !one.equals(other)
+                && (hasPaid(one, other, position)
+                        || hasPaid(other, one, position)
+                        || !customers.links(one, other, position).isEmpty());
+    }
+
+    private static boolean hasPaid(Account payer, Account payee, long position) {
+        var paid = payer.paid.all();
+        var received = payee.received.all();
+        return (paid.size() < received.size() ? paid : received)
+                .stream().anyMatch(leg -> leg.position <= position && joins(leg, payer, payee));
+    }
+
+    private static boolean joins(Leg leg, Account one, Account other) {
+        return (leg.payer.equals(one) && leg.payee.equals(other)) || (leg.payer.equals(other) && leg.payee.equals(one));
+    }
+
+    private synchronized void refresh() {
+        if (stale) {
+            for (var mule : everFlagged) {
+                forEverNeighbours(
+                        mule,
+                        other -> everBeside
+                                .computeIfAbsent(other, _ -> new HashSet<>())
+                                .add(mule));
+            }
+            stale = false;
+        }
+    }
+
+    private void forEverNeighbours(Account account, Consumer<Account> action) {
+        account.paid.all().forEach(leg -> action.accept(leg.payee));
+        account.received.all().forEach(leg -> action.accept(leg.payer));
+        for (var row : account.row.ever()) {
+            if (row.customer() != null) {
+                customers.everLinked(row.customer()).forEach(action);
+            }
+        }
+    }
+
+    private static <T> List<T> rest(List<T> list) {
+        return new ArrayList<>(list.subList(1, list.size()));
+    }
+}
