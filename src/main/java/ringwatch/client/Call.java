@@ -1,0 +1,48 @@
+package ringwatch.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.vertx.core.http.HttpMethod;
+import java.net.URLEncoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP call.
+ *
+ * @param path with its query, already encoded
+ * @param repeatable whether it is harmless to send it again when it may already have taken effect
+ */
+public record Call(HttpMethod method, String path, @Nullable String contentType, byte[] body, boolean repeatable) {
+    public static final String JSON = "application/json";
+    public static final String NDJSON = "application/x-ndjson";
+    public static final String XML = "application/xml";
+    private static final byte[] NO_BODY = {};
+
+    public static Call get(String path) {
+        return new Call(HttpMethod.GET, path, null, NO_BODY, true);
+    }
+
+    /** Transfers carry their ids, so the cluster recognises a resend. */
+    public static Call transfers(String contentType, byte[] body) {
+        return new Call(HttpMethod.POST, "/v1/transfers", contentType, body, true);
+    }
+
+    /** Sent again only when it was certainly not saved: a late second copy could undo someone's newer change. */
+    public static Call post(String path, String contentType, byte[] body) {
+        return new Call(HttpMethod.POST, path, contentType, body, false);
+    }
+
+    public static Call put(String path, String contentType, byte[] body) {
+        return new Call(HttpMethod.PUT, path, contentType, body, true);
+    }
+
+    public static Call delete(String path) {
+        return new Call(HttpMethod.DELETE, path, null, NO_BODY, true);
+    }
+
+    /** Percent-encodes an id or a cursor, for a path or a query. */
+    public static String encode(String text) {
+        var encoded = URLEncoder.encode(text, UTF_8).replace("+", "%20");
+        return text.equals(".") || text.equals("..") ? encoded.replace(".", "%2E") : encoded;
+    }
+}

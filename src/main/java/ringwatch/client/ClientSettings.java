@@ -1,0 +1,50 @@
+package ringwatch.client;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import ringwatch.config.ClusterFolder;
+
+/**
+ * How to reach a cluster.
+ *
+ * @param authority the PEM certificate to trust, for {@code https} nodes
+ * @param threads each has its own connection to each node
+ * @param retryFor how long after its start a call is still sent again; zero to send each call once
+ */
+public record ClientSettings(List<URI> nodes, String token, Optional<Path> authority, int threads, Duration retryFor) {
+    private static final Duration DEFAULT_RETRY_FOR = Duration.ofMinutes(2);
+
+    public ClientSettings {
+        if (nodes.isEmpty() || threads < 1) {
+            throw new IllegalArgumentException("A client needs at least one node and one thread");
+        }
+    }
+
+    public ClientSettings(List<URI> nodes, String token, Optional<Path> authority) {
+        this(nodes, token, authority, 1, DEFAULT_RETRY_FOR);
+    }
+
+    /** All nodes of the cluster, as its admin. */
+    public static ClientSettings of(ClusterFolder folder) {
+        return new ClientSettings(folder.urls(), folder.adminToken(), folder.authority());
+    }
+
+    public ClientSettings withNodes(List<URI> nodes) {
+        return new ClientSettings(nodes, token, authority, threads, retryFor);
+    }
+
+    public ClientSettings withToken(String token) {
+        return new ClientSettings(nodes, token, authority, threads, retryFor);
+    }
+
+    public ClientSettings withThreads(int threads) {
+        return new ClientSettings(nodes, token, authority, threads, retryFor);
+    }
+
+    public ClientSettings withRetryFor(Duration retryFor) {
+        return new ClientSettings(nodes, token, authority, threads, retryFor);
+    }
+}

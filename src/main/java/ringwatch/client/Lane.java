@@ -1,0 +1,140 @@
+package ringwatch.client;
+
+import io.vertx.core.Future;
+import io.vertx.core.VerticleBase;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.PemTrustOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One thread of the client, with one HTTP/2 connection to each node. It picks nodes and retries. */
+final class Lane extends VerticleBase {
+    private static final long TICK_MILLIS = 25;
+    private static final int CONNECT_LIMIT_MILLIS = 5_000;
+    private static final int WINDOW_BYTES = 4 << 20;
+    private static final long FIRST_PAUSE_MILLIS = 20;
+    private static final int MAX_DOUBLINGS = 5;
+    private static final int REFUSED = 429;
+    private static final int UNAVAILABLE = 503;
+    private static final int UNKNOWN = 504;
+
+    private final ClientSettings settings;
+    private final List<Link> links = new ArrayList<>();
+    private int turn;
+
+    Lane(ClientSettings settings) {
+        this.settings = settings;
+        turn = ThreadLocalRandom.current().nextInt(settings.nodes().size());
+    }
+
+    @Override
+    public Future<?> start() {
+        var options = new HttpClientOptions()
+                .setProtocolVersion(HttpVersion.HTTP_2)
+                .setHttp2ClearTextUpgrade(false)
+                .setHttp2ConnectionWindowSize(WINDOW_BYTES)
+                .setConnectTimeout(CONNECT_LIMIT_MILLIS)
+                .setSsl("https".equals(settings.nodes().getFirst().getScheme()))
+                .setUseAlpn(true);
+        options.getInitialSettings().setInitialWindowSize(WINDOW_BYTES);
+        settings.authority()
+                .ifPresent(file -> options.setTrustOptions(new PemTrustOptions().addCertPath(file.toString())));
+        var http = vertx.createHttpClient(options);
+        settings.nodes().forEach(url -> links.add(new Link(http, url, settings.token())));
+        vertx.setPeriodic(TICK_MILLIS, _ -> links.forEach(link -> link.tick(System.nanoTime())));
+        return Future.succeededFuture();
+    }
+
+    /** Any thread may call. */
+    CompletableFuture<Reply> send(Call call) {
+        var exchange = new Exchange(call);
+        context.runOnContext(_ -> exchange.attempt());
+        return exchange.reply;
+    }
+
+    /** The next node in turn that is not shunned, or simply the next if all are. */
+    private Link pick() {
+        for (int i = 0; i <= links.size(); i++) {
+            turn = (turn + 1) % links.size();
+            if (!links.get(turn).shunned()) {
+                break;
+            }
+        }
+        return links.get(turn);
+    }
+
+    private boolean anyTrusted() {
+        return !links.stream().allMatch(Link::shunned);
+    }
+
+    /** Doubles with each try, to a bound, and is random so that callers do not come back in step. */
+    static long pauseMillis(int retries) {
+        long pause = FIRST_PAUSE_MILLIS << Math.min(retries, MAX_DOUBLINGS);
+        return ThreadLocalRandom.current().nextLong(pause / 2, pause);
+    }
+
+    /** One call, through all its attempts. */
+    private final class Exchange implements Link.Listener {
+        private final Call call;
+        private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+        private final long startNanos = System.nanoTime();
+        private int refusals;
+        private int retries;
+
+        Exchange(Call call) {
+            this.call = call;
+        }
+
+        void attempt() {
+            if (!reply.isDone()) {
+                pick().send(call, this);
+            }
+        }
+
+        @Override
+        public void answered(Link link, int status, @Nullable String retryAfter, byte[] body) {
+            refusals += status == REFUSED ? 1 : 0;
+            boolean again = status == REFUSED || (call.repeatable() && (status == UNAVAILABLE || status == UNKNOWN));
+            if (again && inTime()) {
+                boolean stated = status == REFUSED && retryAfter != null && retryAfter.matches("\\d{1,3}");
+                retryIn((stated ? 1000 * Long.parseLong(retryAfter) : 0) + pauseMillis(retries));
+            } else {
+                reply.complete(new Reply(status, body, link.url(), refusals, retries));
+            }
+        }
+
+        @Override
+        public void lost(Link link, boolean sent, String cause) {
+            if (sent && !call.repeatable()) {
+                fail(link.url() + " did not answer (" + cause + "), so the change may or may not be saved");
+            } else if (inTime()) {
+                retryIn(anyTrusted() ? 1 : pauseMillis(retries));
+            } else {
+                fail("No node answers. The last one tried was " + link.url() + ": " + cause);
+            }
+        }
+
+        @Override
+        public boolean mayMove() {
+            return call.repeatable() && inTime() && anyTrusted();
+        }
+
+        private boolean inTime() {
+            return Duration.ofNanos(System.nanoTime() - startNanos).compareTo(settings.retryFor()) < 0;
+        }
+
+        private void retryIn(long millis) {
+            retries++;
+            vertx.setTimer(millis, _ -> attempt());
+        }
+
+        private void fail(String message) {
+            reply.completeExceptionally(new CallFailed(message));
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package ringwatch.client;
+
+import io.vertx.core.AsyncResult;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.RequestOptions;
+import java.net.URI;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's way to one node, and its opinion of that node. Owned by the lane's thread.
+ *
+ * <p>A frozen node keeps its connections open, so only silence shows it. But silence may also mean a long call. So a
+ * silent node is asked for {@code /healthz}, and its calls go elsewhere only when that stays unanswered too.
+ */
+final class Link {
+    private static final long SILENCE_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long PROBE_PATIENCE_NANOS = Duration.ofMillis(300).toNanos();
+    /** A first connection also loads classes and shakes hands. */
+    private static final long FIRST_PROBE_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final long SHUN_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long ATTEMPT_LIMIT_NANOS = Duration.ofSeconds(60).toNanos();
+    private static final long PROBE_LIMIT_MILLIS = 5_000;
+    private static final int UNAVAILABLE = 503;
+
+    /** Hears exactly once how an attempt ended. */
+    interface Listener {
+        void answered(Link link, int status, @Nullable String retryAfter, byte[] body);
+
+        /** No answer came. Unless {@code sent}, the node has certainly not seen the call. */
+        void lost(Link link, boolean sent, String cause);
+
+        /** Whether the call may go to another node while this one seems frozen. */
+        boolean mayMove();
+    }
+
+    private final HttpClient http;
+    private final URI url;
+    private final CharSequence authorization;
+    private final SequencedSet<Attempt> attempts = new LinkedHashSet<>();
+    private boolean everHeard;
+    private boolean shunned;
+    private boolean probing;
+    private long heardNanos;
+    private long probedNanos;
+
+    Link(HttpClient http, URI url, String token) {
+        this.http = http;
+        this.url = url;
+        this.authorization = HttpHeaders.createOptimized("Bearer " + token);
+    }
+
+    URI url() {
+        return url;
+    }
+
+    boolean shunned() {
+        return shunned;
+    }
+
+    void send(Call call, Listener listener) {
+        var attempt = new Attempt(listener);
+        if (attempts.isEmpty()) {
+            heardNanos = attempt.startNanos;
+        }
+        attempts.add(attempt);
+        http.request(options(call)).onComplete(opened -> attempt.write(call, opened));
+    }
+
+    void tick(long nowNanos) {
+        while (!attempts.isEmpty() && nowNanos - attempts.getFirst().startNanos > ATTEMPT_LIMIT_NANOS) {
+            attempts.getFirst().lose("no answer for a minute");
+        }
+        boolean silent = !attempts.isEmpty() && nowNanos - heardNanos > SILENCE_NANOS;
+        if (!probing && (shunned ? nowNanos - probedNanos > SHUN_NANOS : silent)) {
+            probe(nowNanos);
+        }
+        long patience = everHeard ? PROBE_PATIENCE_NANOS : FIRST_PROBE_PATIENCE_NANOS;
+        if (silent && probing && nowNanos - Math.max(probedNanos, heardNanos) > patience) {
+            shunned = true;
+            List.copyOf(attempts).stream()
+                    .filter(attempt -> attempt.listener.mayMove())
+                    .forEach(attempt -> attempt.lose("it is silent"));
+        }
+    }
+
+    /** A shunned node is taken back once it says that it is ready. */
+    private void probe(long nowNanos) {
+        boolean forReadiness = shunned;
+        probing = true;
+        probedNanos = nowNanos;
+        http.request(options(Call.get(forReadiness ? "/readyz" : "/healthz")).setIdleTimeout(PROBE_LIMIT_MILLIS))
+                .compose(HttpClientRequest::send)
+                .onComplete(answer -> {
+                    probing = false;
+                    if (answer.succeeded()) {
+                        heard();
+                        shunned &= !(forReadiness && answer.result().statusCode() == 200);
+                    } else {
+                        shunned = true;
+                    }
+                });
+    }
+
+    private void heard() {
+        everHeard = true;
+        heardNanos = System.nanoTime();
+    }
+
+    private RequestOptions options(Call call) {
+        return new RequestOptions()
+                .setMethod(call.method())
+                .setHost(url.getHost())
+                .setPort(url.getPort())
+                .setURI(call.path());
+    }
+
+    private final class Attempt {
+        private final Listener listener;
+        private final long startNanos = System.nanoTime();
+        private @Nullable HttpClientRequest request;
+
+        Attempt(Listener listener) {
+            this.listener = listener;
+        }
+
+        void write(Call call, AsyncResult<HttpClientRequest> opened) {
+            if (opened.failed()) {
+                fail(opened.cause());
+            } else if (!attempts.contains(this)) {
+                cancel(opened.result());
+            } else {
+                var stream = opened.result().putHeader(HttpHeaders.AUTHORIZATION, authorization);
+                request = stream;
+                if (call.contentType() != null) {
+                    stream.putHeader(HttpHeaders.CONTENT_TYPE, call.contentType());
+                }
+                (call.body().length == 0 ? stream.send() : stream.send(Buffer.buffer(call.body())))
+                        .compose(response -> response.body()
+                                .onSuccess(
+                                        body -> answer(response.statusCode(), response.getHeader("retry-after"), body)))
+                        .onFailure(this::fail);
+            }
+        }
+
+        private void answer(int status, @Nullable String retryAfter, Buffer body) {
+            heard();
+            if (attempts.remove(this)) {
+                shunned |= status == UNAVAILABLE;
+                listener.answered(Link.this, status, retryAfter, body.getBytes());
+            }
+        }
+
+        private void fail(Throwable cause) {
+            lose(cause.getMessage() == null ? cause.toString() : cause.getMessage());
+        }
+
+        void lose(String cause) {
+            if (attempts.remove(this)) {
+                shunned = true;
+                if (request != null) {
+                    cancel(request);
+                }
+                listener.lost(Link.this, request != null, cause);
+            }
+        }
+
+        private static void cancel(HttpClientRequest stream) {
+            Future<Void> _ = stream.exceptionHandler(_ -> {}).reset();
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package ringwatch.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.config.ClusterFolder;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Calls a cluster. Any thread may use it; futures complete on the client's own threads, which must not be blocked.
+ *
+ * <p>Calls go to the nodes in turn. One that is refused (429) is sent again after {@code Retry-After}. One that is
+ * {@linkplain Call#repeatable repeatable} also goes to another node after 503, 504, a broken connection or a node's
+ * silence. When {@link ClientSettings#retryFor} has passed, the last answer stands, or else {@link CallFailed}.
+ */
+public final class RingwatchClient implements AutoCloseable {
+    private final ClientSettings settings;
+    private final Vertx vertx;
+    private final List<Lane> lanes;
+    private final AtomicInteger turn = new AtomicInteger();
+
+    /** All nodes of the cluster, as its admin. */
+    public RingwatchClient(ClusterFolder folder) {
+        this(ClientSettings.of(folder));
+    }
+
+    public RingwatchClient(ClientSettings settings) {
+        this.settings = settings;
+        vertx = Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(settings.threads())
+                .setPreferNativeTransport(true)
+                .setUseDaemonThread(true)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        lanes = Stream.generate(() -> new Lane(settings))
+                .limit(settings.threads())
+                .toList();
+        lanes.forEach(lane -> vertx.deployVerticle(lane).await());
+    }
+
+    /** Any call of the API. */
+    public CompletableFuture<Reply> call(Call call) {
+        return lanes.get(Math.floorMod(turn.getAndIncrement(), lanes.size())).send(call);
+    }
+
+    public CompletableFuture<Reply> get(String path) {
+        return call(Call.get(path));
+    }
+
+    /** Posts JSON to any path but that of transfers. */
+    public CompletableFuture<Reply> post(String path, String json) {
+        return call(Call.post(path, Call.JSON, json.getBytes(UTF_8)));
+    }
+
+    /** Submits one transfer, given as a JSON object. */
+    public CompletableFuture<Reply> submit(byte[] json) {
+        return call(Call.transfers(Call.JSON, json));
+    }
+
+    /**
+     * Submits up to 10,000 transfers, each a JSON object on one line. The reply has a line for each, in order. Lines that
+     * were refused or whose fate is unknown are sent again together, in their order.
+     */
+    public CompletableFuture<Reply> submitLines(List<byte[]> transfers) {
+        var answers = new ArrayList<>(Collections.nCopies(transfers.size(), ""));
+        var open = new ArrayList<>(IntStream.range(0, transfers.size()).boxed().toList());
+        return new Rounds(
+                        () -> Call.transfers(
+                                Call.NDJSON,
+                                ndjson(open.stream().map(transfers::get).toList())),
+                        reply -> {
+                            var lines = reply.text().lines().toList();
+                            if (lines.size() != open.size()) {
+                                throw new CallFailed(
+                                        open.size() + " lines were sent, but " + lines.size() + " answered");
+                            }
+                            IntStream.range(0, lines.size()).forEach(i -> answers.set(open.get(i), lines.get(i)));
+                            open.removeIf(i -> !Rounds.unsettled(answers.get(i)));
+                            return answers;
+                        })
+                .run();
+    }
+
+    /** Submits a pacs.008, and again while any transaction is refused or unknown. The reply has a line for each. */
+    public CompletableFuture<Reply> submitXml(byte[] message) {
+        return new Rounds(
+                        () -> Call.transfers(Call.XML, message),
+                        reply -> reply.text().lines().toList())
+                .run();
+    }
+
+    public CompletableFuture<Reply> transfer(String id) {
+        return get("/v1/transfers/" + Call.encode(id));
+    }
+
+    /**
+     * One page of a feed.
+     *
+     * @param feed {@code decisions}, {@code alerts} or {@code cases}
+     * @param after the {@code next} of the page before, or null for the first
+     */
+    public CompletableFuture<Reply> page(String feed, @Nullable String after, int limit) {
+        return get("/v1/" + feed + "?limit=" + limit + (after == null ? "" : "&after=" + Call.encode(after)));
+    }
+
+    /** Calls still under way are dropped. */
+    @Override
+    public void close() {
+        vertx.close().await();
+    }
+
+    private static byte[] ndjson(List<byte[]> lines) {
+        var body = new ByteArrayOutputStream();
+        for (var line : lines) {
+            body.writeBytes(line);
+            body.write('\n');
+        }
+        return body.toByteArray();
+    }
+
+    /** Repeats a call that is answered line by line until every line is settled. */
+    private final class Rounds {
+        private final Supplier<Call> next;
+        private final Function<Reply, List<String>> answersSoFar;
+        private final long startNanos = System.nanoTime();
+        private int refusals;
+        private int retries;
+
+        Rounds(Supplier<Call> next, Function<Reply, List<String>> answersSoFar) {
+            this.next = next;
+            this.answersSoFar = answersSoFar;
+        }
+
+        CompletableFuture<Reply> run() {
+            return call(next.get()).thenCompose(this::after);
+        }
+
+        private CompletableFuture<Reply> after(Reply reply) {
+            refusals += reply.refusals();
+            retries += reply.retries();
+            if (reply.status() != 200) {
+                return done(reply, reply.body());
+            }
+            var answers = answersSoFar.apply(reply);
+            var open = answers.stream().filter(Rounds::unsettled).toList();
+            refusals += open.stream().anyMatch(line -> status(line) == 429) ? 1 : 0;
+            if (open.isEmpty()
+                    || System.nanoTime() - startNanos >= settings.retryFor().toNanos()) {
+                return done(reply, (String.join("\n", answers) + "\n").getBytes(UTF_8));
+            }
+            var later = CompletableFuture.delayedExecutor(Lane.pauseMillis(retries++), MILLISECONDS);
+            return CompletableFuture.runAsync(() -> {}, later).thenCompose(_ -> run());
+        }
+
+        private CompletableFuture<Reply> done(Reply last, byte[] body) {
+            return CompletableFuture.completedFuture(new Reply(last.status(), body, last.node(), refusals, retries));
+        }
+
+        static boolean unsettled(String line) {
+            int status = status(line);
+            return status == 429 || status == 503 || status == 504;
+        }
+
+        private static int status(String line) {
+            // Inside a JSON string a quote is escaped, so this text can only be the field itself.
+            return line.contains("\"status\":200")
+                    ? 200
+                    : JsonMapper.shared().readTree(line).path("status").asInt(0);
+        }
+    }
+}

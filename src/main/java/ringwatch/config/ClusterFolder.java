@@ -1,0 +1,179 @@
+package ringwatch.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import ringwatch.model.Digests;
+import ringwatch.model.Member;
+
+/** Knows where everything lies in the folder that {@code --dir} names. Secrets are readable only by their owner. */
+public final class ClusterFolder {
+    private static final String SECRET = "rw-------";
+    private static final String PUBLIC = "rw-r--r--";
+    private static final int TOKEN_BYTES = 32;
+
+    private final Path dir;
+    private volatile ConfigFile.@Nullable Settings settings;
+
+    public ClusterFolder(Path dir) {
+        this.dir = dir.toAbsolutePath().normalize();
+    }
+
+    public Path dir() {
+        return dir;
+    }
+
+    public boolean exists() {
+        return Files.exists(configFile());
+    }
+
+    /** Makes a new cluster, with fresh secrets. */
+    public ClusterConfig create(Blueprint blueprint) {
+        return create(blueprint, new SecureRandom().nextLong(), blueprint.shards());
+    }
+
+    /** Makes a new cluster that places names as an earlier one did, so that it can take over that one's data. */
+    public ClusterConfig create(Blueprint blueprint, long keySeed, int shards) {
+        if (exists() || Files.exists(dir.resolve("data"))) {
+            throw new IllegalArgumentException(dir + " already holds a cluster, or its data. Choose a new folder");
+        }
+        var secret = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(secret);
+        var token = HexFormat.of().formatHex(secret);
+        var config = new ClusterConfig(
+                UUID.randomUUID(),
+                keySeed,
+                shards,
+                blueprint.currency(),
+                blueprint.zone(),
+                blueprint.members(),
+                HexFormat.of().formatHex(Digests.sha256().digest(token.getBytes(UTF_8))),
+                blueprint.rebuildAfter());
+        try {
+            write(tokenFile(), (token + "\n").getBytes(UTF_8), SECRET);
+            if (blueprint.tls()) {
+                issueCertificates(config);
+            }
+            for (var member : config.members()) {
+                write(foundingMarker(member.id()), new byte[0], PUBLIC);
+            }
+            // Last, so that a crash leaves either a whole cluster or none.
+            write(configFile(), ConfigFile.encode(config, blueprint.tls()), SECRET);
+            return config;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Could not make the certificates", e);
+        }
+    }
+
+    public ClusterConfig config() {
+        return settings().cluster();
+    }
+
+    public String adminToken() {
+        try {
+            return Files.readString(tokenFile()).strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Empty for a cluster without TLS, which listens on loopback only. */
+    public Optional<Credentials> credentials(int node) {
+        return authority().map(_ -> tlsFiles(node));
+    }
+
+    /** The certificate that clients trust. Empty for a cluster without TLS. */
+    public Optional<Path> authority() {
+        return settings().tls() ? Optional.of(authorityFile()) : Optional.empty();
+    }
+
+    public URI url(Member member) {
+        return URI.create((settings().tls() ? "https://" : "http://") + member.host() + ":" + member.port());
+    }
+
+    public List<URI> urls() {
+        return config().members().stream().map(this::url).toList();
+    }
+
+    /** Where a node keeps its state unless it is given another folder. */
+    public Path dataFolder(int node) {
+        return dir.resolve("data/node-" + node);
+    }
+
+    /** An empty file that lets a node with no data help found the cluster. The node deletes it once it has. */
+    public Path foundingMarker(int node) {
+        return dir.resolve("founding/node-" + node);
+    }
+
+    private ConfigFile.Settings settings() {
+        var known = settings;
+        if (known == null) {
+            if (!exists()) {
+                throw new IllegalArgumentException(dir + " holds no cluster. Create one with `up` or `init`");
+            }
+            known = ConfigFile.read(configFile());
+            settings = known;
+        }
+        return known;
+    }
+
+    private void issueCertificates(ClusterConfig config) throws GeneralSecurityException, IOException {
+        var authority = new Authority(config.id());
+        var own = authority.own();
+        write(authorityFile(), own.certificate(), PUBLIC);
+        write(dir.resolve("tls/authority.key"), own.key(), SECRET);
+        for (var member : config.members()) {
+            var issued = authority.issue(member);
+            var files = tlsFiles(member.id());
+            write(files.certificate(), issued.certificate(), PUBLIC);
+            write(files.key(), issued.key(), SECRET);
+        }
+    }
+
+    private Credentials tlsFiles(int node) {
+        return new Credentials(
+                authorityFile(), dir.resolve("tls/node-" + node + ".pem"), dir.resolve("tls/node-" + node + ".key"));
+    }
+
+    private Path authorityFile() {
+        return dir.resolve("authority.pem");
+    }
+
+    private Path configFile() {
+        return dir.resolve("cluster.json");
+    }
+
+    private Path tokenFile() {
+        return dir.resolve("admin.token");
+    }
+
+    private static void write(Path file, byte[] content, String permissions) throws IOException {
+        var folder = Files.createDirectories(file.resolveSibling(""));
+        var draft = file.resolveSibling(file.getFileName() + ".new");
+        Files.deleteIfExists(draft);
+        Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
+        Files.write(draft, content, WRITE, SYNC);
+        Files.move(draft, file, ATOMIC_MOVE);
+        try (var entries = FileChannel.open(folder)) {
+            entries.force(true);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package ringwatch.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The settings as JSON, with a checksum: nodes that disagreed on them would place the same account differently. */
+final class ConfigFile {
+    private static final int FORMAT = 1;
+    private static final JsonMapper JSON = new JsonMapper();
+
+    private ConfigFile() {}
+
+    static byte[] encode(ClusterConfig config, boolean tls) {
+        var settings = JSON.createObjectNode().put("tls", tls);
+        settings.set("cluster", JSON.valueToTree(config));
+        var file = JSON.createObjectNode().put("format", FORMAT).put("checksum", checksum(settings));
+        file.set("settings", settings);
+        return (file.toPrettyString() + "\n").getBytes(UTF_8);
+    }
+
+    /** What the file holds. */
+    record Settings(boolean tls, ClusterConfig cluster) {}
+
+    static Settings read(Path path) {
+        try {
+            var file = JSON.readTree(Files.readAllBytes(path));
+            if (file.path("format").asInt(0) != FORMAT) {
+                throw new IllegalArgumentException(path + " is not in format " + FORMAT + ", which this version reads");
+            }
+            if (file.path("checksum").asLong(-1) != checksum(file.path("settings"))) {
+                throw new IllegalArgumentException(
+                        path + " was changed or damaged: its checksum is wrong. Copy it again from another node");
+            }
+            return JSON.treeToValue(file.path("settings"), Settings.class);
+        } catch (JacksonException e) {
+            throw new IllegalArgumentException(path + " is damaged: " + e.getOriginalMessage(), e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static long checksum(JsonNode settings) {
+        var crc = new CRC32C();
+        crc.update(JSON.writeValueAsBytes(settings));
+        return crc.getValue();
+    }
+}
