@@ -1,0 +1,85 @@
+package ringwatch.graph.reference;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.Answers;
+import ringwatch.cluster.Question;
+import ringwatch.cluster.Reads;
+import ringwatch.graph.AccountView;
+import ringwatch.graph.Facts;
+import ringwatch.model.Flag;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+
+/** Shows an account to people, from its own shard and its customer's. */
+public final class AccountLookup {
+    interface Query<A> extends Question<A> {
+        @Override
+        default Lane lane() {
+            return Lane.QUERY;
+        }
+    }
+
+    record StateOf(Name account, long position) implements Query<AccountState> {}
+
+    record IdentifiersOf(Name customer, @Nullable Name from, long position) implements Query<Names> {}
+
+    private final Keys keys;
+    private final ReferenceData reference;
+
+    public AccountLookup(Keys keys, Facts facts) {
+        this.keys = keys;
+        this.reference = new ReferenceData(keys, facts);
+    }
+
+    public void serve(Answers answers) {
+        answers.serve(
+                StateOf.class, AccountState.class, (_, q) -> reference.account(q.account(), Span.at(q.position())));
+        answers.serve(
+                IdentifiersOf.class,
+                Names.class,
+                (_, q) -> reference.identifiersOf(q.customer(), q.from(), Span.at(q.position())));
+    }
+
+    /** An account of which nothing was saved gives a view with no row, flags or identifiers. */
+    public void find(Name account, long position, Reads reads, Consumer<AccountView> then) {
+        reads.ask(keys.shard(account), new StateOf(account, position), state -> {
+            var row = state.rows().isEmpty() ? null : state.rows().getFirst();
+            var identifiers = new ArrayList<Name>();
+            Runnable done = () -> then.accept(new AccountView(account, row, flagsOf(state), List.copyOf(identifiers)));
+            if (row == null || row.customer() == null) {
+                done.run();
+            } else {
+                collect(new IdentifiersOf(row.customer(), null, position), reads, identifiers, done);
+            }
+        });
+    }
+
+    private void collect(IdentifiersOf question, Reads reads, List<Name> identifiers, Runnable done) {
+        reads.ask(keys.shard(question.customer()), question, page -> {
+            identifiers.addAll(page.names());
+            if (page.next() == null) {
+                done.run();
+            } else {
+                collect(
+                        new IdentifiersOf(question.customer(), page.next(), question.position()),
+                        reads,
+                        identifiers,
+                        done);
+            }
+        });
+    }
+
+    private static List<Flag> flagsOf(AccountState state) {
+        var flags = new ArrayList<Flag>();
+        if (state.mule().set()) {
+            flags.add(Flag.MULE);
+        }
+        if (state.exempt().set()) {
+            flags.add(Flag.EXEMPT_ACCOUNT);
+        }
+        return List.copyOf(flags);
+    }
+}

@@ -1,0 +1,16 @@
+package ringwatch.graph.reference;
+
+import java.util.List;
+import java.util.Objects;
+import ringwatch.model.Event;
+import ringwatch.model.Name;
+
+/** An account over a {@link Span}: the rows that were in force, newest first, and its flags at the span's end. */
+public record AccountState(List<Event.Account> rows, FlagState mule, FlagState exempt) {
+    public List<Name> customers() {
+        return rows.stream()
+                .map(Event.Account::customer)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}

@@ -1,0 +1,190 @@
+package ringwatch.graph.reference;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import ringwatch.graph.FactKey;
+import ringwatch.graph.FactStore.Fact;
+import ringwatch.graph.Facts;
+import ringwatch.graph.reference.Versions.Kind;
+import ringwatch.graph.reference.Versions.Owner;
+import ringwatch.graph.reference.Versions.Topic;
+import ringwatch.model.Event;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+import ringwatch.model.Saved;
+import ringwatch.wire.Codec;
+
+/** Writes and reads reference data. Each read is for the shard of its first argument, and safe from any thread. */
+public final class ReferenceData {
+    /** The most names that one page looks at. */
+    public static final int PAGE_NAMES = 512;
+
+    private record Details(
+            @Nullable Name customer,
+            @Nullable String bank,
+            @Nullable String country) {}
+
+    private static final Codec<Details> DETAILS = Codec.of(Details.class);
+    private static final byte[] SET = FactKey.NONE;
+    private static final byte[] REMOVED = {0};
+
+    private final Keys keys;
+    private final Versions versions;
+
+    public ReferenceData(Keys keys, Facts facts) {
+        this.keys = keys;
+        this.versions = new Versions(facts);
+    }
+
+    /** The facts that an event makes, on all shards. */
+    public static List<Fact> factsOf(Keys keys, Saved saved) {
+        var maker = new Maker(keys, saved.position());
+        return switch (saved.event()) {
+            case Event.Account row -> maker.row(row);
+            case Event.Identifier(Name customer, Name identifier, boolean remove) ->
+                List.of(
+                        maker.ofCustomer(customer, new Topic(Kind.IDENTIFIER, identifier), valueOf(remove)),
+                        maker.ofIdentifier(identifier, new Topic(Kind.HOLDER, customer), valueOf(remove)));
+            case Event.Flagged flagged -> maker.flag(flagged);
+            default -> List.of();
+        };
+    }
+
+    public AccountState account(Name account, Span span) {
+        long key = keys.key(account);
+        var rows = new ArrayList<Event.Account>(1);
+        FlagState[] flags = {FlagState.NEVER_SET, FlagState.NEVER_SET};
+        versions.scan(keys.shard(key), new Owner.Account(key), null, span, (topic, position, value) -> {
+            if (topic.name().equals(account) && topic.kind() == Kind.ROW) {
+                var details = DETAILS.decode(value);
+                rows.add(new Event.Account(account, details.customer(), details.bank(), details.country()));
+            } else if (topic.name().equals(account)) {
+                int flag = topic.kind() == Kind.MULE ? 0 : 1;
+                flags[flag] = flags[flag].orNewer(new FlagState(isSet(value), position));
+            }
+            return true;
+        });
+        return new AccountState(rows, flags[0], flags[1]);
+    }
+
+    public Event.@Nullable Account row(Name account, long position) {
+        var rows = account(account, Span.at(position)).rows();
+        return rows.isEmpty() ? null : rows.getFirst();
+    }
+
+    public boolean isExempt(Name account, long position) {
+        return account(account, Span.at(position)).exempt().set();
+    }
+
+    /** The exempt accounts that have this key. Another account, which is not exempt, may have it too. */
+    public List<Name> exemptAccounts(long key, long position) {
+        return page(keys.shard(key), new Owner.Account(key), Kind.EXEMPT, null, Span.at(position), Integer.MAX_VALUE)
+                .names();
+    }
+
+    /** Every account that a row ever gave to the customer. Only its own row tells whether that still holds. */
+    public Names accountsOf(Name customer, @Nullable Name from, long position) {
+        return page(
+                keys.shard(customer), new Owner.Customer(customer), Kind.ACCOUNT, from, Span.at(position), PAGE_NAMES);
+    }
+
+    public Names identifiersOf(Name customer, @Nullable Name from, Span span) {
+        return page(keys.shard(customer), new Owner.Customer(customer), Kind.IDENTIFIER, from, span, PAGE_NAMES);
+    }
+
+    public Names holdersOf(Name identifier, @Nullable Name from, Span span) {
+        return page(keys.shard(identifier), new Owner.Identifier(identifier), Kind.HOLDER, from, span, PAGE_NAMES);
+    }
+
+    public Names mulesOf(int shard, @Nullable Name from, Span span) {
+        return page(shard, new Owner.Shard(), Kind.MULE, from, span, PAGE_NAMES);
+    }
+
+    public FlagState exemption(Name identifier, long position) {
+        return stateOf(identifier, new Topic(Kind.EXEMPT, identifier), position);
+    }
+
+    public boolean isHeldBy(Name identifier, Name customer, long position) {
+        return stateOf(identifier, new Topic(Kind.HOLDER, customer), position).set();
+    }
+
+    private FlagState stateOf(Name identifier, Topic wanted, long position) {
+        FlagState[] state = {FlagState.NEVER_SET};
+        var owner = new Owner.Identifier(identifier);
+        versions.scan(keys.shard(identifier), owner, wanted, Span.at(position), (topic, since, value) -> {
+            if (topic.equals(wanted)) {
+                state[0] = new FlagState(isSet(value), since);
+            }
+            return false;
+        });
+        return state[0];
+    }
+
+    private Names page(int shard, Owner owner, Kind kind, @Nullable Name from, Span span, int limit) {
+        var wasSet = new LinkedHashMap<Name, Boolean>();
+        var next = new ArrayList<Name>(1);
+        var first = new Topic(kind, from == null ? new Name(FactKey.NONE) : from);
+        versions.scan(shard, owner, first, span, (topic, _, value) -> {
+            if (topic.kind() != kind) {
+                return false;
+            } else if (wasSet.size() == limit && !wasSet.containsKey(topic.name())) {
+                next.add(topic.name());
+                return false;
+            }
+            wasSet.merge(topic.name(), isSet(value), Boolean::logicalOr);
+            return true;
+        });
+        var names = wasSet.entrySet().stream().filter(Map.Entry::getValue).map(Map.Entry::getKey);
+        return new Names(names.toList(), next.isEmpty() ? null : next.getFirst());
+    }
+
+    private static byte[] valueOf(boolean remove) {
+        return remove ? REMOVED : SET;
+    }
+
+    private static boolean isSet(byte[] value) {
+        return value.length == 0;
+    }
+
+    /** Makes the facts of the event at one position. */
+    private record Maker(Keys keys, long position) {
+        List<Fact> row(Event.Account row) {
+            var details = DETAILS.encode(new Details(row.customer(), row.bank(), row.country()));
+            var fact = ofAccount(new Topic(Kind.ROW, row.account()), details);
+            return row.customer() == null
+                    ? List.of(fact)
+                    : List.of(fact, ofCustomer(row.customer(), new Topic(Kind.ACCOUNT, row.account()), SET));
+        }
+
+        List<Fact> flag(Event.Flagged flagged) {
+            var subject = flagged.subject();
+            var value = valueOf(flagged.remove());
+            return switch (flagged.flag()) {
+                case MULE -> {
+                    var topic = new Topic(Kind.MULE, subject);
+                    yield List.of(
+                            ofAccount(topic, value),
+                            Versions.fact(keys.shard(subject), new Owner.Shard(), topic, position, value));
+                }
+                case EXEMPT_ACCOUNT -> List.of(ofAccount(new Topic(Kind.EXEMPT, subject), value));
+                case EXEMPT_IDENTIFIER -> List.of(ofIdentifier(subject, new Topic(Kind.EXEMPT, subject), value));
+            };
+        }
+
+        Fact ofAccount(Topic topic, byte[] value) {
+            long key = keys.key(topic.name());
+            return Versions.fact(keys.shard(key), new Owner.Account(key), topic, position, value);
+        }
+
+        Fact ofCustomer(Name customer, Topic topic, byte[] value) {
+            return Versions.fact(keys.shard(customer), new Owner.Customer(customer), topic, position, value);
+        }
+
+        Fact ofIdentifier(Name identifier, Topic topic, byte[] value) {
+            return Versions.fact(keys.shard(identifier), new Owner.Identifier(identifier), topic, position, value);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package ringwatch.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import ringwatch.cluster.Answers;
+import ringwatch.cluster.Reads;
+import ringwatch.graph.EdgeStore;
+import ringwatch.graph.FactStore;
+import ringwatch.graph.Transfers;
+import ringwatch.graph.reference.ReferenceData;
+import ringwatch.model.Event;
+import ringwatch.model.Evidence;
+import ringwatch.model.Keys;
+import ringwatch.model.Policy;
+import ringwatch.model.Saved;
+import ringwatch.model.Subject;
+import ringwatch.write.Writes;
+
+/**
+ * All shards in one pair of stores, with checks running on them in the caller's thread. Each started check stands for
+ * one node, and any of them may answer a question, so start only checks of one kind.
+ */
+public final class OneProcessGraph {
+    private final Keys keys;
+    private final EdgeStore edges;
+    private final FactStore facts;
+    private final List<Check> checks = new ArrayList<>();
+    private final List<OneProcessReads.Node> nodes = new ArrayList<>();
+    private final OneProcessReads reads;
+    private final OneProcessReads background;
+    private final List<Saved> unannounced = new ArrayList<>();
+    private Policy policy = Policy.DEFAULT;
+    private long position;
+
+    public OneProcessGraph(Keys keys, EdgeStore edges, FactStore facts, long seed) {
+        this.keys = keys;
+        this.edges = edges;
+        this.facts = facts;
+        var random = new SplittableRandom(seed);
+        this.reads = new OneProcessReads(nodes, random);
+        this.background = new OneProcessReads(nodes, random);
+    }
+
+    public Keys keys() {
+        return keys;
+    }
+
+    public EdgeStore edges() {
+        return edges;
+    }
+
+    public FactStore facts() {
+        return facts;
+    }
+
+    /** Carries the questions of checks, and counts them. */
+    public OneProcessReads reads() {
+        return reads;
+    }
+
+    /** Carries the background work of checks, which moves only while one is judged or when it is told to. */
+    public OneProcessReads background() {
+        return background;
+    }
+
+    /** Starts a node with this check, at the last saved position. */
+    public <C extends Check> C start(C check) {
+        announce();
+        serve(check::serve);
+        checks.add(check);
+        check.onAnnounced(position, List.of(), background::slowly);
+        return check;
+    }
+
+    /** Starts a node that only answers questions. */
+    public void serve(Consumer<Answers> server) {
+        var node = new OneProcessReads.Node();
+        server.accept(node);
+        nodes.add(node);
+    }
+
+    /** Takes a started check's node out of service. */
+    public void stop(Check check) {
+        nodes.remove(checks.indexOf(check));
+        checks.remove(check);
+    }
+
+    /** Saves an event at the next position, and returns it there. A transfer's id must be new. */
+    public Saved save(Event event) {
+        var saved = new Saved(++position, event);
+        if (event instanceof Event.Payment payment) {
+            Writes.addEdges(keys, edges, position, payment.transfer(), _ -> true);
+            facts.write(Transfers.factsOf(keys.shard(payment.transfer().id()), position, payment));
+        } else {
+            facts.write(ReferenceData.factsOf(keys, saved));
+        }
+        policy = policy.after(saved);
+        unannounced.add(saved);
+        return saved;
+    }
+
+    /** The transfer that was saved last, under the policy now in force. */
+    public Subject subjectOf(Saved last) {
+        return new Subject(last.position(), ((Event.Payment) last.event()).transfer(), policy);
+    }
+
+    /** Announces all that is saved. */
+    public void announce() {
+        if (!unannounced.isEmpty()) {
+            edges.announce(position, new long[0]);
+            var events = List.copyOf(unannounced);
+            unannounced.clear();
+            Consumer<Consumer<Reads>> slowly = background::slowly;
+            checks.forEach(check -> check.onAnnounced(position, events, slowly));
+        }
+    }
+
+    /** Announces all that is saved, then runs a check to its end. Background work gets a round for each of its rounds. */
+    public Optional<Evidence> judge(Check check, Subject subject) {
+        announce();
+        var verdicts = new ArrayList<Optional<Evidence>>();
+        check.judge(subject, reads, verdicts::add);
+        while (reads.runRound()) {
+            background.runRound();
+        }
+        if (verdicts.size() != 1) {
+            throw new AssertionError("The check gave " + verdicts.size() + " verdicts on " + subject);
+        }
+        return verdicts.getFirst();
+    }
+
+    /** Announces all that is saved, and runs background work until there is none. */
+    public void settle() {
+        announce();
+        boolean busy = true;
+        while (busy) {
+            busy = background.runRound();
+        }
+    }
+}
