@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Who is one or two steps from a mule. */
 final class Mules {
@@ -35,14 +35,10 @@ final class Mules {
             return false;
         }
         refresh();
-        var middles = new HashSet<Account>();
-        forEverNeighbours(payee, other -> {
-            if (everBeside.containsKey(other)) {
-                middles.add(other);
-            }
-        });
         return isBesideMule(payee, position)
-                || middles.stream()
+                || everNeighbours(payee)
+                        .filter(everBeside::containsKey)
+                        .distinct()
                         .anyMatch(middle -> !middle.isExempt(position)
                                 && isBesideMule(middle, position)
                                 && isStep(payee, middle, position));
@@ -86,9 +82,8 @@ final class Mules {
     private synchronized void refresh() {
         if (stale) {
             for (var mule : everFlagged) {
-                forEverNeighbours(
-                        mule,
-                        other -> everBeside
+                everNeighbours(mule)
+                        .forEach(other -> everBeside
                                 .computeIfAbsent(other, _ -> new HashSet<>())
                                 .add(mule));
             }
@@ -96,14 +91,13 @@ final class Mules {
         }
     }
 
-    private void forEverNeighbours(Account account, Consumer<Account> action) {
-        account.paid.all().forEach(leg -> action.accept(leg.payee));
-        account.received.all().forEach(leg -> action.accept(leg.payer));
-        for (var row : account.row.ever()) {
-            if (row.customer() != null) {
-                customers.everLinked(row.customer()).forEach(action);
-            }
-        }
+    private Stream<Account> everNeighbours(Account account) {
+        var payees = account.paid.all().stream().map(leg -> leg.payee);
+        var payers = account.received.all().stream().map(leg -> leg.payer);
+        var linked = account.row.ever().stream()
+                .flatMap(row -> Stream.ofNullable(row.customer()))
+                .flatMap(customer -> customers.everLinked(customer).stream());
+        return Stream.concat(linked, Stream.concat(payees, payers));
     }
 
     private static <T> List<T> rest(List<T> list) {

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import ringwatch.model.Rules;
 
 /**
@@ -21,17 +23,22 @@ record Rings(Leg subject, Rules rules) {
     /** Seven steps of 80 percent leave more than a fifth. */
     private static final int MOST_GROWTH = 5;
 
+    /** Short rings first: where hubs make the long search costly, they also tend to make a short ring. */
     boolean exist() {
-        var onwards = new Distances(true);
-        var backwards = new Distances(false);
-        while (!onwards.isComplete() && !backwards.isComplete()) {
-            if (onwards.cost <= backwards.cost) {
+        return IntStream.rangeClosed(MIN_RING_LEGS, MAX_LEGS).anyMatch(this::existWithin);
+    }
+
+    private boolean existWithin(int mostLegs) {
+        var onwards = new Distances(true, mostLegs);
+        var backwards = new Distances(false, mostLegs);
+        while (!onwards.isComplete() || !backwards.isComplete()) {
+            if (backwards.isComplete() || (!onwards.isComplete() && onwards.cost <= backwards.cost)) {
                 onwards.deepen(backwards);
             } else {
                 backwards.deepen(onwards);
             }
         }
-        return closes(new ArrayList<>(List.of(subject)), onwards.isComplete() ? onwards : backwards);
+        return closes(List.of(subject), onwards, backwards);
     }
 
     /** Takes legs in time order. */
@@ -44,41 +51,57 @@ record Rings(Leg subject, Rules rules) {
                 && legs.stream().allMatch(this::isUsable);
     }
 
-    /** Walks on against the direction in which the distances were counted. */
-    private boolean closes(List<Leg> walk, Distances home) {
-        for (var next : beside(walk.getLast(), !home.onwards)) {
-            if (!adjoin(walk.getLast(), next, !home.onwards)) {
-                continue;
-            }
-            if (next.equals(subject)) {
-                if (isRing(walk.stream()
-                        .sorted(Comparator.comparingLong(leg -> leg.time))
-                        .toList())) {
-                    return true;
-                }
-            } else if (walk.size() + home.atLeast(next) <= MAX_LEGS && isNewTo(walk, next)) {
-                walk.add(next);
-                if (closes(walk, home)) {
-                    return true;
-                }
-                walk.removeLast();
-            }
+    /** Tries every way to lengthen the walk, at the end where there are fewer. */
+    private boolean closes(List<Leg> walk, Distances onwards, Distances backwards) {
+        if (walk.getLast().payee.equals(walk.getFirst().payer)) {
+            return isRing(walk.stream()
+                    .sorted(Comparator.comparingLong(leg -> leg.time))
+                    .toList());
         }
-        return false;
+        var after = continuations(walk, backwards);
+        var before = continuations(walk.reversed(), onwards);
+        var longer = after.size() <= before.size()
+                ? after.stream().map(leg -> Stream.concat(walk.stream(), Stream.of(leg)))
+                : before.stream().map(leg -> Stream.concat(Stream.of(leg), walk.stream()));
+        return longer.anyMatch(legs -> closes(legs.toList(), onwards, backwards));
+    }
+
+    /** The legs that can come next on a walk that runs against the direction in which the distances were counted. */
+    private List<Leg> continuations(List<Leg> walk, Distances home) {
+        int steps = walk.size() - walk.indexOf(subject);
+        return beside(List.of(walk.getLast()), !home.onwards).stream()
+                .filter(next -> walk.size() < home.mostLegs && steps + home.atLeast(next) <= home.mostLegs)
+                .filter(next -> adjoin(walk.getLast(), next, !home.onwards) && isNewTo(walk, next))
+                .toList();
     }
 
     private static boolean isNewTo(List<Leg> walk, Leg next) {
         return walk.stream().noneMatch(leg -> leg.payer.equals(next.payer) || leg.payee.equals(next.payee));
     }
 
-    /** At least the legs that can stand directly after or before this one. Only amounts are looked at. */
-    private List<Leg> beside(Leg leg, boolean onwards) {
+    /** At least the legs that can stand directly after, or before, one of these. They all lead to one account. */
+    private List<Leg> beside(List<Leg> legs, boolean onwards) {
+        return (onwards ? legs.getFirst().payee.paid : legs.getFirst().payer.received)
+                .between(
+                        legs.stream()
+                                .mapToLong(leg -> least(leg, onwards))
+                                .min()
+                                .orElseThrow(),
+                        legs.stream().mapToLong(leg -> most(leg, onwards)).max().orElseThrow());
+    }
+
+    private long least(Leg leg, boolean onwards) {
         if (onwards) {
-            long most = leg.time < subject.time ? leg.amount : subject.amount * MOST_GROWTH;
-            return leg.payee.paid.between(leg.amount * 4 / 5, most);
+            return leg.amount * 4 / 5;
         }
-        long least = leg.time > subject.time ? leg.amount : subject.amount / MOST_GROWTH;
-        return leg.payer.received.between(least, leg.amount * 5 / 4);
+        return leg.time > subject.time ? leg.amount : subject.amount / MOST_GROWTH;
+    }
+
+    private long most(Leg leg, boolean onwards) {
+        if (onwards) {
+            return leg.time < subject.time ? leg.amount : subject.amount * MOST_GROWTH;
+        }
+        return leg.amount * 5 / 4;
     }
 
     private boolean adjoin(Leg leg, Leg next, boolean onwards) {
@@ -112,17 +135,22 @@ record Rings(Leg subject, Rules rules) {
     /** The fewest steps from the subject to each leg, in one direction, without asking that accounts be distinct. */
     private final class Distances {
         final boolean onwards;
+        final int mostLegs;
         private final Map<Leg, Integer> steps = new HashMap<>();
-        private List<Leg> frontier = List.of(subject);
+
+        /** The legs at the greatest depth, by the account that they lead to. */
+        private Map<Account, LegsByAmount> frontier = new HashMap<>();
+
         private int depth;
 
         /** How many legs the next level has to look at. */
         long cost;
 
-        Distances(boolean onwards) {
+        Distances(boolean onwards, int mostLegs) {
+            this.mostLegs = mostLegs;
             this.onwards = onwards;
-            this.cost = beside(subject, onwards).size();
             steps.put(subject, 0);
+            advanceTo(List.of(subject));
         }
 
         boolean isComplete() {
@@ -138,18 +166,30 @@ record Rings(Leg subject, Rules rules) {
         void deepen(Distances other) {
             var reached = new ArrayList<Leg>();
             depth++;
-            cost = 0;
-            for (var leg : frontier) {
-                for (var next : beside(leg, onwards)) {
-                    if (adjoin(leg, next, onwards)
-                            && depth + other.atLeast(next) <= MAX_LEGS
-                            && steps.putIfAbsent(next, depth) == null) {
+            for (var arrivals : frontier.values()) {
+                for (var next : beside(arrivals.all(), onwards)) {
+                    if (isUsable(next)
+                            && depth + other.atLeast(next) <= mostLegs
+                            && !steps.containsKey(next)
+                            && arrivals.between(least(next, !onwards), most(next, !onwards)).stream()
+                                    .anyMatch(leg -> adjoin(leg, next, onwards))) {
+                        steps.put(next, depth);
                         reached.add(next);
-                        cost += beside(next, onwards).size();
                     }
                 }
             }
-            frontier = reached;
+            advanceTo(reached);
+        }
+
+        private void advanceTo(List<Leg> reached) {
+            frontier = new HashMap<>();
+            for (var leg : reached) {
+                frontier.computeIfAbsent(onwards ? leg.payee : leg.payer, _ -> new LegsByAmount())
+                        .add(leg);
+            }
+            cost = frontier.values().stream()
+                    .mapToLong(legs -> beside(legs.all(), onwards).size())
+                    .sum();
         }
     }
 }
