@@ -18,6 +18,9 @@ public final class BadInput extends RuntimeException {
 
     /** The start of someone's text, with nothing in it that a terminal, a log or an XML reply could trip over. */
     public static String shown(String text) {
+        if (Names.isPrintable(text, MAX_SHOWN_CHARS)) {
+            return text;
+        }
         var shown = new StringBuilder();
         text.codePoints().limit(MAX_SHOWN_CHARS).forEach(c -> {
             if (Names.isPrintable(c)) {

@@ -87,15 +87,13 @@ public final class EventParser {
             case "exempt" -> false;
             default -> throw new BadInput("flag", flag, "mule or exempt");
         };
-        int colon = subject.indexOf(':');
-        if (colon < 0 || !Names.isKind(subject.substring(0, colon))) {
+        if (!Names.isIdentifier(subject)) {
             return new Event.Flagged(accountName(row, "subject"), mule ? Flag.MULE : Flag.EXEMPT_ACCOUNT, remove(row));
         }
         if (mule) {
             throw new BadInput("subject", subject, "an account: an identifier can be exempt, but not a mule");
         }
-        var identifier = Names.identifier("subject", subject.substring(0, colon), subject.substring(colon + 1));
-        return new Event.Flagged(Name.of(identifier), Flag.EXEMPT_IDENTIFIER, remove(row));
+        return new Event.Flagged(Name.of(Names.identifier("subject", subject)), Flag.EXEMPT_IDENTIFIER, remove(row));
     }
 
     public Event.HighRisk highRisk(Fields row) {

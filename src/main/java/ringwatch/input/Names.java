@@ -64,6 +64,20 @@ public final class Names {
         return name.toString();
     }
 
+    /** Takes the identifier as one text, {@code kind:value}. */
+    public static String identifier(String field, String text) {
+        if (!isIdentifier(text)) {
+            throw new BadInput(field, text, "kind:value, where the kind is " + A_KIND);
+        }
+        int colon = text.indexOf(':');
+        return identifier(field, text.substring(0, colon), text.substring(colon + 1));
+    }
+
+    static boolean isIdentifier(String text) {
+        int colon = text.indexOf(':');
+        return colon > 0 && isKind(text.substring(0, colon));
+    }
+
     /** Free text, on one line and without surplus spaces. */
     static String text(String field, String text) {
         var normal = SPACES.matcher(text).replaceAll(" ").strip();
@@ -73,7 +87,7 @@ public final class Names {
         return normal;
     }
 
-    static boolean isKind(String text) {
+    private static boolean isKind(String text) {
         return KINDS.contains(keyword(text));
     }
 
@@ -97,7 +111,7 @@ public final class Names {
         };
     }
 
-    private static boolean isPrintable(String text, int maxChars) {
+    static boolean isPrintable(String text, int maxChars) {
         int chars = 0;
         for (int i = 0; i < text.length(); chars++) {
             int c = text.codePointAt(i);

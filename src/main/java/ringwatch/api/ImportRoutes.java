@@ -1,0 +1,56 @@
+package ringwatch.api;
+
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import ringwatch.ingest.Receipt;
+import ringwatch.input.BadInput;
+import ringwatch.input.ImportChunk;
+import ringwatch.model.Chunk;
+import ringwatch.node.Service;
+
+/** What the {@code import} command speaks: files in numbered chunks, each of which is saved only once. */
+final class ImportRoutes {
+    private final Service service;
+
+    ImportRoutes(Service service) {
+        this.service = service;
+    }
+
+    void addTo(Routes routes) {
+        routes.add("GET", "/v1/imports/{digest}", Access.ADMIN, this::savedChunks);
+        routes.add("PUT", "/v1/imports/{digest}/{chunk}", Access.ADMIN, this::load);
+    }
+
+    private CompletionStage<Reply> savedChunks(Call call) {
+        return call.read(service.results().loadedChunks(digest(call)), chunks -> numbers("chunks", chunks));
+    }
+
+    private CompletionStage<Reply> load(Call call) {
+        var chunk = new Chunk(
+                digest(call), Integer.parseInt(matching(call, "chunk", "[0-9]{1,9}", "a number of 1 to 9 digits")));
+        var events = ImportChunk.decodeChecked(call.body().take()).events();
+        return call.after(service.intake().load(chunk, events), receipt -> {
+            if (receipt instanceof Receipt.Loaded(List<Integer> conflicts)) {
+                return numbers("conflicts", conflicts);
+            }
+            throw Outcomes.failure(receipt);
+        });
+    }
+
+    private static String digest(Call call) {
+        return matching(call, "digest", "\\p{Graph}{1,128}", "1 to 128 visible ASCII characters");
+    }
+
+    private static String matching(Call call, String parameter, String pattern, String accepted) {
+        var text = call.parameter(parameter);
+        if (!text.matches(pattern)) {
+            throw new BadInput(parameter, text, accepted);
+        }
+        return text;
+    }
+
+    private static Reply numbers(String name, List<Integer> numbers) {
+        return Reply.ok(json -> Json.numbers(
+                json, name, numbers.stream().mapToInt(Integer::intValue).toArray()));
+    }
+}

@@ -1,0 +1,117 @@
+package ringwatch.api;
+
+import io.vertx.core.http.HttpHeaders;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import ringwatch.ingest.Outcome;
+import ringwatch.input.BadInput;
+import ringwatch.input.EventParser;
+import ringwatch.input.Fields;
+import ringwatch.iso.Pacs002Writer;
+import ringwatch.iso.Pacs008Reader;
+import ringwatch.iso.Transaction;
+import ringwatch.model.Event;
+import ringwatch.model.Name;
+import ringwatch.model.Transfer;
+import ringwatch.node.Service;
+
+/** The main job: a bank submits transfers and is told their decisions. It never sees an id outside its own space. */
+final class TransferRoutes {
+    private final Service service;
+    private final EventParser parser;
+    private final Currency currency;
+
+    TransferRoutes(Service service, EventParser parser, Currency currency) {
+        this.service = service;
+        this.parser = parser;
+        this.currency = currency;
+    }
+
+    void addTo(Routes routes) {
+        routes.add("POST", "/v1/transfers", Access.BANK, this::submit);
+        routes.add("GET", "/v1/transfers/{id}", Access.ANY_TOKEN, this::show);
+    }
+
+    private CompletionStage<Reply> submit(Call call) {
+        var prefix = call.idPrefix();
+        Function<Fields, Transfer> parse = row -> parser.transfer(row, prefix);
+        if (call.body().type() == BodyType.XML) {
+            return submitXml(call, Batch.of(parse));
+        }
+        var batch = Batch.read(call.body().type(), call.body().take(), parse);
+        return decide(call, batch, outcomes -> inJson(batch, outcomes));
+    }
+
+    private CompletionStage<Reply> submitXml(Call call, Batch<Transfer> batch) {
+        var transactions = new ArrayList<Transaction>();
+        int version = Pacs008Reader.read(new ByteArrayInputStream(call.body().take()), transaction -> {
+            batch.add(transaction);
+            transactions.add(transaction);
+        });
+        return decide(
+                call,
+                batch,
+                outcomes -> wantsXml(call) ? inXml(batch, outcomes, version, transactions) : inJson(batch, outcomes));
+    }
+
+    private CompletionStage<Reply> decide(Call call, Batch<Transfer> batch, Function<List<Outcome>, Reply> reply) {
+        if (batch.values().isEmpty()) {
+            return reply.apply(List.of()).now();
+        }
+        var decided = service.intake().submit(call.caller().name(), batch.values(), call.arrivedNanos());
+        return call.after(decided, outcomes -> {
+            if (outcomes.getFirst() instanceof Outcome.Refused(String cause)
+                    && outcomes.stream().allMatch(Outcome.Refused.class::isInstance)) {
+                return Problem.refused(cause).reply();
+            }
+            return reply.apply(outcomes);
+        });
+    }
+
+    private CompletionStage<Reply> show(Call call) {
+        var id = call.parameter("id");
+        return call.read(
+                service.results().transfer(Name.of(call.idPrefix() + id)),
+                () -> new Problem(404, "id: no transfer is saved as " + BadInput.shown(id)),
+                stored -> {
+                    boolean undecided = stored.row() == null && stored.payment() instanceof Event.Live;
+                    return new Answer(undecided ? 202 : 200, Views.transfer(stored, currency))
+                            .withId(id)
+                            .reply();
+                });
+    }
+
+    private static Reply inJson(Batch<Transfer> batch, List<Outcome> outcomes) {
+        var answers = new ArrayList<Answer>(outcomes.size());
+        outcomes.forEach(outcome -> answers.add(Outcomes.answer(outcome)));
+        return batch.reply(answers);
+    }
+
+    private static Reply inXml(
+            Batch<Transfer> batch, List<Outcome> outcomes, int version, List<Transaction> transactions) {
+        var report = new Pacs002Writer.Report(
+                UUID.randomUUID().toString().replace("-", ""),
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+                version,
+                transactions);
+        var statuses = batch.results(outcomes.stream().map(Outcomes::status).toList(), Outcomes::invalid);
+        var out = new ByteArrayOutputStream();
+        Pacs002Writer.write(report, statuses, out);
+        return Reply.ok(Reply.XML, out.toByteArray());
+    }
+
+    private static boolean wantsXml(Call call) {
+        var accept =
+                String.valueOf(call.request().getHeader(HttpHeaders.ACCEPT)).toLowerCase(Locale.ROOT);
+        return (accept.contains(Reply.XML) || accept.contains("text/xml")) && !accept.contains(Reply.NDJSON);
+    }
+}
