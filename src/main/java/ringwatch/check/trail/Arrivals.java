@@ -1,0 +1,63 @@
+package ringwatch.check.trail;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Trails of one heading by the account where they end, without those that others make needless. */
+final class Arrivals {
+    private final Long2ObjectOpenHashMap<Trail> newest = new Long2ObjectOpenHashMap<>();
+    private final Dominance dominance;
+    private long size;
+
+    Arrivals(Dominance dominance) {
+        this.dominance = dominance;
+    }
+
+    /** The first of the trails at an account. {@link Trail#sameAccount} leads to the others. */
+    @Nullable
+    Trail at(long account) {
+        return newest.get(account);
+    }
+
+    /** How many trails have been admitted. */
+    long size() {
+        return size;
+    }
+
+    /** Files new trails, and takes from the list those that are covered from the start. */
+    void admit(List<Trail> trails) {
+        LongLinkedOpenHashSet contested = null;
+        for (var trail : trails) {
+            trail.sameAccount = newest.put(trail.account, trail);
+            if (trail.sameAccount != null) {
+                contested = contested == null ? new LongLinkedOpenHashSet() : contested;
+                contested.add(trail.account);
+            }
+        }
+        if (contested != null) {
+            contested.forEach(this::settle);
+            trails.removeIf(trail -> trail.covered);
+        }
+        size += trails.size();
+    }
+
+    private void settle(long account) {
+        var rivals = new ArrayList<Trail>();
+        for (var trail = at(account); trail != null; trail = trail.sameAccount) {
+            rivals.add(trail);
+        }
+        var oldestFirst = new ArrayList<>(rivals.reversed());
+        dominance.sweep(oldestFirst);
+        Trail head = null;
+        for (var trail : oldestFirst) {
+            if (!trail.covered) {
+                trail.sameAccount = head;
+                head = trail;
+            }
+        }
+        newest.put(account, head);
+    }
+}

@@ -1,0 +1,77 @@
+package ringwatch.check.trail;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.check.Check;
+import ringwatch.cluster.Answers;
+import ringwatch.cluster.Reads;
+import ringwatch.graph.Edges;
+import ringwatch.graph.Facts;
+import ringwatch.model.Evidence;
+import ringwatch.model.Iban;
+import ringwatch.model.Keys;
+import ringwatch.model.Subject;
+
+/** Tells whether a transfer ends a chain at a payee in a high-risk country. */
+public final class FlowCheck implements Check {
+    private final Keys keys;
+    private final Shards shards;
+    private final long maxTrails;
+
+    /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
+    public FlowCheck(Keys keys, Edges edges, Facts facts) {
+        this(keys, edges, facts, Pursuit.MAX_TRAILS);
+    }
+
+    FlowCheck(Keys keys, Edges edges, Facts facts, long maxTrails) {
+        this.keys = keys;
+        this.shards = new Shards(keys, edges, facts);
+        this.maxTrails = maxTrails;
+    }
+
+    @Override
+    public void serve(Answers answers) {
+        shards.serve(answers);
+    }
+
+    @Override
+    public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+        var transfer = subject.transfer();
+        var reader = new Reader(keys, subject.position(), reads);
+        if (!transfer.isLeg() || subject.policy().highRiskCountries().isEmpty()) {
+            done.accept(Optional.empty());
+        } else if (isHighRisk(subject, transfer.payeeCountry())
+                || isHighRisk(subject, Iban.country(transfer.payee()).orElse(null))) {
+            trace(subject, reader, done);
+        } else {
+            reader.describe(List.of(transfer.payee()), payee -> {
+                if (isHighRisk(subject, payee.getFirst().country())) {
+                    trace(subject, reader, done);
+                } else {
+                    done.accept(Optional.empty());
+                }
+            });
+        }
+    }
+
+    private static boolean isHighRisk(Subject subject, @Nullable String country) {
+        return country != null && subject.policy().highRiskCountries().contains(country);
+    }
+
+    private void trace(Subject subject, Reader reader, Consumer<Optional<Evidence>> done) {
+        var rules = subject.policy().rules();
+        new Pursuit(
+                        keys,
+                        subject,
+                        reader,
+                        graph -> new ChainSearch(
+                                Scope.of(subject.transfer(), rules.flowWindowMicros(), List.of(), graph),
+                                rules.flowMinLegs(),
+                                maxTrails),
+                        Witness::isPath,
+                        found -> done.accept(found.map(Witness::asFlow)))
+                .start(false);
+    }
+}

@@ -1,0 +1,25 @@
+package ringwatch.check.trail;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import ringwatch.graph.Edges;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+
+/** The graph as stored. Accounts that share a key look like one, so what is found here needs confirming. */
+record KeyedGraph(Keys keys, Reader reader, boolean skipExempt) implements Graph {
+    @Override
+    public long number(Name account) {
+        return keys.key(account);
+    }
+
+    @Override
+    public void list(List<Probe> probes, Consumer<List<Edges.Slice>> then) {
+        var wanted = new ArrayList<Shards.Wanted>(probes.size());
+        for (var probe : probes) {
+            wanted.add(new Shards.Wanted(probe.trail().band(probe.trail().account), probe.limit()));
+        }
+        reader.list(wanted, skipExempt, then);
+    }
+}

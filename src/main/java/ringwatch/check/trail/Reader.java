@@ -1,0 +1,81 @@
+package ringwatch.check.trail;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import ringwatch.cluster.Question.Lane;
+import ringwatch.cluster.Reads;
+import ringwatch.graph.Edges;
+import ringwatch.graph.Ref;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+import ringwatch.model.Transfer;
+
+/** One check's reads, all at its transfer's position. It counts their work, and gives way to other checks by it. */
+final class Reader {
+    /** A few milliseconds' worth. After this much a search moves to the long lane, and there lets others take a turn. */
+    static final int TURN_WORK = 16_384;
+
+    private final Keys keys;
+    private final long position;
+    private Reads reads;
+    private Lane lane = Lane.QUICK;
+    private long workThisTurn;
+
+    Reader(Keys keys, long position, Reads reads) {
+        this.keys = keys;
+        this.position = position;
+        this.reads = reads;
+    }
+
+    /** Runs a round of this much likely work, now or in a later turn. */
+    void inTurn(long work, Runnable round) {
+        workThisTurn += work;
+        if (workThisTurn <= TURN_WORK) {
+            round.run();
+            return;
+        }
+        reads.slowly(slow -> {
+            reads = slow;
+            lane = Lane.SLOW;
+            workThisTurn = work;
+            round.run();
+        });
+    }
+
+    /** Asks each shard once, and gives the slices in the order wanted. */
+    void list(List<Shards.Wanted> wanted, boolean skipExempt, Consumer<List<Edges.Slice>> then) {
+        var slotsByShard = new Int2ObjectLinkedOpenHashMap<IntArrayList>(Math.min(wanted.size(), keys.shards()));
+        for (int slot = 0; slot < wanted.size(); slot++) {
+            int shard = keys.shard(wanted.get(slot).band().account());
+            slotsByShard.computeIfAbsent(shard, _ -> new IntArrayList(2)).add(slot);
+        }
+        var slices = new Edges.Slice[wanted.size()];
+        int[] missing = {slotsByShard.size()};
+        slotsByShard.forEach((shard, slots) -> {
+            var share = new ArrayList<Shards.Wanted>(slots.size());
+            slots.forEach(slot -> share.add(wanted.get(slot)));
+            reads.ask(shard, new Shards.Listing(position, skipExempt, share, lane), listed -> {
+                for (int i = 0; i < slots.size(); i++) {
+                    slices[slots.getInt(i)] = listed.slices().get(i);
+                }
+                if (--missing[0] == 0) {
+                    then.accept(Arrays.asList(slices));
+                }
+            });
+        });
+    }
+
+    void transfers(long[] refs, Consumer<List<Transfer>> then) {
+        var boxed = LongStream.of(refs).boxed().toList();
+        reads.askAll(boxed, Ref::idShard, ref -> new Shards.TransferAt(Ref.position(ref), lane), then);
+    }
+
+    void describe(List<Name> accounts, Consumer<List<Shards.Description>> then) {
+        reads.askAll(accounts, keys::shard, account -> new Shards.Describe(account, position), then);
+    }
+}

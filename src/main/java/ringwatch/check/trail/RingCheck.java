@@ -1,0 +1,89 @@
+package ringwatch.check.trail;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import ringwatch.check.Check;
+import ringwatch.cluster.Answers;
+import ringwatch.cluster.Reads;
+import ringwatch.graph.Edges;
+import ringwatch.graph.Facts;
+import ringwatch.model.Evidence;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+import ringwatch.model.Subject;
+
+/** Tells whether a transfer is a leg of a ring. */
+public final class RingCheck implements Check {
+    private final Keys keys;
+    private final Shards shards;
+    private final long maxTrails;
+
+    /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
+    public RingCheck(Keys keys, Edges edges, Facts facts) {
+        this(keys, edges, facts, Pursuit.MAX_TRAILS);
+    }
+
+    RingCheck(Keys keys, Edges edges, Facts facts, long maxTrails) {
+        this.keys = keys;
+        this.shards = new Shards(keys, edges, facts);
+        this.maxTrails = maxTrails;
+    }
+
+    @Override
+    public void serve(Answers answers) {
+        shards.serve(answers);
+    }
+
+    @Override
+    public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+        search(subject, new Reader(keys, subject.position(), reads), List.of(), done);
+    }
+
+    private void search(Subject subject, Reader reader, List<Name> barred, Consumer<Optional<Evidence>> done) {
+        var transfer = subject.transfer();
+        if (!transfer.isLeg() || barred.contains(transfer.payer()) || barred.contains(transfer.payee())) {
+            done.accept(Optional.empty());
+            return;
+        }
+        var rules = subject.policy().rules();
+        Consumer<Optional<Witness>> onEnd = found -> {
+            if (found.isPresent() && rules.ringSkipsExempt()) {
+                screen(found.get(), subject, reader, barred, done);
+            } else {
+                done.accept(found.map(Witness::asRing));
+            }
+        };
+        new Pursuit(
+                        keys,
+                        subject,
+                        reader,
+                        graph -> new RingSearch(Scope.of(transfer, rules.ringWindowMicros(), barred, graph), maxTrails),
+                        Witness::isRing,
+                        onEnd)
+                .start(rules.ringSkipsExempt());
+    }
+
+    /** Shards lead no trail through an exempt account, but two trails may meet at one. Then the search starts again. */
+    private void screen(
+            Witness ring, Subject subject, Reader reader, List<Name> barred, Consumer<Optional<Evidence>> done) {
+        var accounts = ring.payers();
+        reader.describe(accounts, descriptions -> {
+            var exempt = IntStream.range(0, accounts.size())
+                    .filter(i -> descriptions.get(i).exempt())
+                    .mapToObj(accounts::get)
+                    .toList();
+            if (exempt.isEmpty()) {
+                done.accept(Optional.of(ring.asRing()));
+            } else {
+                search(
+                        subject,
+                        reader,
+                        Stream.concat(barred.stream(), exempt.stream()).toList(),
+                        done);
+            }
+        });
+    }
+}

@@ -1,0 +1,115 @@
+package ringwatch.check.trail;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import ringwatch.graph.Edges;
+
+/**
+ * Looks for a ring from both ends of the judged transfer.
+ *
+ * <p>Why it is exact: take the ring with the fewest legs not yet listed. The trails at both ends of its gap are open and
+ * allow each other, because a trail is only retired when another can finish any ring that it could. So neither side runs
+ * out before a join.
+ */
+final class RingSearch implements Search {
+    private final Scope scope;
+    private final long maxTrails;
+    private final Side forward;
+    private final Side backward;
+    private final Schedule schedule = new Schedule();
+    private @Nullable Overflow overflow;
+    private Optional<Join> join = Optional.empty();
+
+    /** A search that holds all the trails it may. One side goes on depth first and forgets; the other stands still. */
+    private record Overflow(Descent descent, Bounds standing) {}
+
+    RingSearch(Scope scope, long maxTrails) {
+        this.scope = scope;
+        this.maxTrails = maxTrails;
+        this.forward = new Side(Heading.FORWARD, scope);
+        this.backward = new Side(Heading.BACKWARD, scope);
+    }
+
+    @Override
+    public List<Probe> nextRound() {
+        if (join.isPresent()) {
+            return List.of();
+        }
+        if (overflow == null && forward.trailsHeld() + backward.trailsHeld() > maxTrails) {
+            overflow = startOverflow();
+        }
+        if (overflow != null) {
+            return overflow.descent.nextRound(overflow.standing::narrow);
+        }
+        var round = schedule.nextRound();
+        if (round.isEmpty() && narrowSides()) {
+            schedule.plan(forward, backward);
+            return schedule.nextRound();
+        }
+        return round;
+    }
+
+    @Override
+    public void absorb(List<Probe> probes, List<Edges.Slice> slices) {
+        var ahead = new ArrayList<Trail>();
+        var behind = new ArrayList<Trail>();
+        for (int i = 0; i < probes.size(); i++) {
+            var probe = probes.get(i);
+            probe.extend(slices.get(i), scope, probe.trail().heading == Heading.FORWARD ? ahead : behind);
+        }
+        advance(forward, ahead, backward);
+        advance(backward, behind, forward);
+    }
+
+    @Override
+    public Optional<long[]> witness() {
+        return join.map(Join::refs);
+    }
+
+    /** Returns whether both sides still have open trails. The larger side is narrowed first, by the finer bounds. */
+    private boolean narrowSides() {
+        var smaller = forward.open.size() <= backward.open.size() ? forward : backward;
+        var larger = opposite(smaller);
+        larger.narrow(smaller.bounds());
+        smaller.narrow(larger.bounds());
+        return !smaller.open.isEmpty();
+    }
+
+    private void advance(Side side, List<Trail> trails, Side opposite) {
+        var goingOn = new ArrayList<Trail>(trails.size());
+        for (var trail : trails) {
+            if (side.canGoOn(trail)) {
+                goingOn.add(trail);
+            } else {
+                tryToJoin(trail, opposite);
+            }
+        }
+        if (overflow == null) {
+            side.admit(goingOn);
+        } else {
+            goingOn.forEach(overflow.descent::add);
+            side.twinsOf(goingOn).forEach(overflow.descent::add);
+        }
+        goingOn.forEach(trail -> tryToJoin(trail, opposite));
+    }
+
+    private void tryToJoin(Trail trail, Side opposite) {
+        if (join.isEmpty()) {
+            join = opposite.join(trail);
+        }
+    }
+
+    private Overflow startOverflow() {
+        narrowSides();
+        var moving = forward.workLeft() <= backward.workLeft() ? forward : backward;
+        var descent = new Descent();
+        moving.open.forEach(descent::add);
+        return new Overflow(descent, opposite(moving).bounds());
+    }
+
+    private Side opposite(Side side) {
+        return side.heading == Heading.FORWARD ? backward : forward;
+    }
+}

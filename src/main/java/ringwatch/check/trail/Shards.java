@@ -1,0 +1,75 @@
+package ringwatch.check.trail;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.Answers;
+import ringwatch.cluster.Question;
+import ringwatch.graph.Edges;
+import ringwatch.graph.Facts;
+import ringwatch.graph.Transfers;
+import ringwatch.graph.reference.ReferenceData;
+import ringwatch.graph.reference.Span;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+import ringwatch.model.Transfer;
+
+/** The questions that searches ask of a shard, and this node's answers. Shards keep nothing between questions. */
+final class Shards {
+    private static final Edges.Slice NOTHING = new Edges.Slice(new long[0], 0, 0);
+
+    record Wanted(Edges.Band band, int limit) {}
+
+    /** All of one round's probes for one shard. With {@code skipExempt}, an exempt account has no edges. */
+    record Listing(long position, boolean skipExempt, List<Wanted> wanted, Question.Lane lane)
+            implements Question<Listed> {}
+
+    record Listed(List<Edges.Slice> slices) {}
+
+    record TransferAt(long position, Question.Lane lane) implements Question<Transfer> {}
+
+    record Describe(Name account, long position) implements Question<Description> {}
+
+    record Description(boolean exempt, @Nullable String country) {}
+
+    private final Edges edges;
+    private final Facts facts;
+    private final ReferenceData reference;
+
+    Shards(Keys keys, Edges edges, Facts facts) {
+        this.edges = edges;
+        this.facts = facts;
+        this.reference = new ReferenceData(keys, facts);
+    }
+
+    void serve(Answers answers) {
+        answers.serve(Listing.class, Listed.class, (_, listing) -> list(listing));
+        answers.serve(
+                TransferAt.class,
+                Transfer.class,
+                (shard, question) ->
+                        Transfers.at(facts, shard, question.position).transfer());
+        answers.serve(Describe.class, Description.class, (_, question) -> describe(question));
+    }
+
+    private Listed list(Listing listing) {
+        var slices = new ArrayList<Edges.Slice>(listing.wanted.size());
+        for (var wanted : listing.wanted) {
+            var slice = edges.slice(wanted.band, wanted.limit, listing.position);
+            boolean skip = listing.skipExempt
+                    && (slice.edges().length > 0 || slice.remaining() > 0)
+                    && !reference
+                            .exemptAccounts(wanted.band.account(), listing.position)
+                            .isEmpty();
+            slices.add(skip ? NOTHING : slice);
+        }
+        return new Listed(slices);
+    }
+
+    private Description describe(Describe question) {
+        var state = reference.account(question.account, Span.at(question.position));
+        return new Description(
+                state.exempt().set(),
+                state.rows().isEmpty() ? null : state.rows().getFirst().country());
+    }
+}
