@@ -1,0 +1,27 @@
+package ringwatch.log.ratis;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.protocol.RaftGroupId;
+import ringwatch.config.ClusterConfig;
+
+/**
+ * What the parts of one node's log share.
+ *
+ * @param changed tells the listener that more is committed or the state may be another
+ * @param fatal stops the node
+ */
+record Context(
+        ClusterConfig config,
+        int node,
+        LogFolder folder,
+        Optional<GrpcTlsConfig> tls,
+        Founding founding,
+        Hazards hazards,
+        Runnable changed,
+        Consumer<Throwable> fatal) {
+    RaftGroupId group() {
+        return RaftGroupId.valueOf(config.id());
+    }
+}

@@ -1,0 +1,16 @@
+package ringwatch.log.ratis;
+
+import java.io.IOException;
+
+/** Where tests cut a link or stall a disk, which Ratis's own sockets and files do not otherwise allow. */
+interface Hazards {
+    Hazards NONE = new Hazards() {};
+
+    /** Whether a message from this node gets through. */
+    default boolean hears(int node) {
+        return true;
+    }
+
+    /** Runs on the thread that is about to force entries to disk. */
+    default void beforeSync() throws IOException {}
+}

@@ -1,0 +1,220 @@
+package ringwatch.log.ratis;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.RaftException;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every message from another member passes here on its way into Ratis.
+ *
+ * <p>Ratis checks the term of an append under its lock but adds the entries after releasing it. A vote in between would
+ * be cast without them, and the old leader would still get its acknowledgement. So all that changes the log or reads its
+ * end takes one lock here. Nothing holds it while waiting for entries to be synced.
+ */
+final class Inbox {
+    private final Context context;
+    private final Gate gate;
+    private final TrimPoint trimPoint;
+    private final RaftServer server;
+    private final Object order = new Object();
+    private final Object trimming = new Object();
+
+    /** Guarded by {@link #order}. */
+    private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
+
+    Inbox(Context context, Gate gate, TrimPoint trimPoint, RaftServer server) {
+        this.context = context;
+        this.gate = gate;
+        this.trimPoint = trimPoint;
+        this.server = server;
+    }
+
+    /** The server as the network sees it. Ratis's calls for clients and administrators are not on offer. */
+    RaftServer asServer() {
+        return (RaftServer) Proxy.newProxyInstance(
+                RaftServer.class.getClassLoader(),
+                new Class<?>[] {RaftServer.class},
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "getId" -> Seat.id(context.node());
+                    case "getProperties" -> server.getProperties();
+                    case "appendEntriesAsync" -> append((AppendEntriesRequestProto) arguments[0]);
+                    case "requestVote" -> vote((RequestVoteRequestProto) arguments[0]);
+                    case "installSnapshot" -> install((InstallSnapshotRequestProto) arguments[0]);
+                    case "startLeaderElection" -> takeLead((StartLeaderElectionRequestProto) arguments[0]);
+                    default -> throw new UnsupportedOperationException(method.getName());
+                });
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto sent) throws IOException {
+        hear(sent.getServerRequest());
+        gate.admitLeader(sent.getLeaderTerm());
+        var request = withProvenCommit(sent);
+        var reply = request.getEntriesCount() == 0 ? server.appendEntriesAsync(request) : appendInOrder(request);
+        return reply.whenComplete((_, failure) -> {
+            stopIfDiskFailed(failure);
+            context.changed().run();
+        });
+    }
+
+    /** Ratis acknowledges a resent entry at once, though its first copy may still be waiting for the disk. */
+    private CompletableFuture<AppendEntriesReplyProto> appendInOrder(AppendEntriesRequestProto request)
+            throws IOException {
+        synchronized (order) {
+            var reply = server.appendEntriesAsync(request).thenCombine(lastAppend, (own, _) -> own);
+            lastAppend = reply.exceptionally(_ -> null);
+            return reply;
+        }
+    }
+
+    /** Given no previous entry, Ratis commits one entry more than the request shows to be the leader's. */
+    private static AppendEntriesRequestProto withProvenCommit(AppendEntriesRequestProto request) {
+        return request.hasPreviousLog()
+                ? request
+                : request.toBuilder()
+                        .setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L))
+                        .build();
+    }
+
+    private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+        hear(request.getServerRequest());
+        gate.admitVote(request);
+        return voteInOrder(request);
+    }
+
+    private RequestVoteReplyProto voteInOrder(RequestVoteRequestProto request) throws IOException {
+        synchronized (order) {
+            try {
+                return server.requestVote(request);
+            } catch (IOException e) {
+                stopIfDiskFailed(e);
+                throw e;
+            }
+        }
+    }
+
+    private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
+        hear(request.getServerRequest());
+        gate.admitLeader(request.getLeaderTerm());
+        synchronized (trimming) {
+            synchronized (order) {
+                // Ratis would drop the writes that are still queued, and leave their replies hanging.
+                if (!lastAppend.isDone()) {
+                    throw new RaftException("Still syncing earlier entries");
+                }
+                var reply = server.installSnapshot(request);
+                try {
+                    LogFolder.sync(context.folder().group());
+                    LogFolder.sync(context.folder().segments());
+                    trimPoint.load();
+                } catch (IOException e) {
+                    context.fatal().accept(e);
+                    throw e;
+                }
+                return reply;
+            }
+        }
+    }
+
+    private StartLeaderElectionReplyProto takeLead(StartLeaderElectionRequestProto request) throws IOException {
+        hear(request.getServerRequest());
+        gate.admitHandOver();
+        synchronized (order) {
+            return server.startLeaderElection(request);
+        }
+    }
+
+    /** Answers another member's guard. */
+    Report answer(Peers.Question question) throws IOException {
+        hear(question.from());
+        if (gate.counts()) {
+            moveToTerm(question.fence());
+        }
+        return report();
+    }
+
+    Report report() throws IOException {
+        var division = server.getDivision(context.group());
+        boolean founder = context.founding().permitted();
+        boolean counts = gate.counts();
+        synchronized (order) {
+            // Ratis changes term and role under this lock.
+            synchronized (division) {
+                var info = division.getInfo();
+                return new Report(
+                        context.node(),
+                        info.getCurrentTerm(),
+                        Replica.last(division),
+                        Seating.of(division.getRaftConf()),
+                        founder,
+                        counts,
+                        info.isLeader());
+            }
+        }
+    }
+
+    /** Ratis's only way in from outside is a request for a vote. This one is from a candidate with no log, so it fails. */
+    void moveToTerm(long term) throws IOException {
+        var division = server.getDivision(context.group());
+        if (division.getInfo().getCurrentTerm() < term
+                && division.getInfo().getLifeCycleState().isRunning()) {
+            var self = Seat.id(context.node()).toByteString();
+            voteInOrder(RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(RaftRpcRequestProto.newBuilder()
+                            .setRequestorId(self)
+                            .setReplyId(self)
+                            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(context.group())))
+                    .setCandidateTerm(term)
+                    .setCandidateLastEntry(TermIndexProto.newBuilder().setIndex(-1))
+                    .build());
+        }
+    }
+
+    /** Trims through an entry that Ratis has applied, unless the leader's trim point has come first. */
+    void trim(long index) throws IOException {
+        synchronized (trimming) {
+            var log = server.getDivision(context.group()).getRaftLog();
+            var entry = log.getTermIndex(index);
+            var point = trimPoint.getLatestSnapshot();
+            if (entry != null && (point == null || point.getIndex() < index)) {
+                LogFolder.sync(context.folder().segments());
+                trimPoint.advance(Place.of(entry));
+                log.updateSnapshotIndex(index);
+                var _ = log.purge(index).whenComplete((_, failure) -> stopIfDiskFailed(failure));
+            }
+        }
+    }
+
+    private void hear(RaftRpcRequestProto request) throws RaftException {
+        hear(Seat.node(RaftPeerId.valueOf(request.getRequestorId())));
+    }
+
+    private void hear(int node) throws RaftException {
+        if (!context.hazards().hears(node)) {
+            throw new RaftException("Cut off from node " + node);
+        }
+    }
+
+    /** Ratis's refusals have a type of their own. Any other I/O error here comes from a file. */
+    private void stopIfDiskFailed(@Nullable Throwable failure) {
+        var cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (cause instanceof IOException && !(cause instanceof RaftException)) {
+            context.fatal().accept(cause);
+        }
+    }
+}

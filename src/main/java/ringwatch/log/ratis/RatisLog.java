@@ -1,0 +1,302 @@
+package ringwatch.log.ratis;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.jspecify.annotations.Nullable;
+import ringwatch.config.ClusterConfig;
+import ringwatch.config.Credentials;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.model.Invariant;
+import ringwatch.model.Member;
+
+/**
+ * The log of a real node. Beside Ratis's threads it runs three: the <em>keeper</em> does what may wait for a disk or the
+ * network (starting, the guard, trimming), the <em>watcher</em> what must not, and the third submits proposals.
+ */
+public final class RatisLog implements ReplicatedLog, AutoCloseable {
+    private static final Duration LOOK_FOR_SEAT = Duration.ofMillis(500);
+
+    private final Context context;
+    private final Consumer<Throwable> fatal;
+    private final Gate gate = new Gate();
+    private final Peers peers;
+    private final Guard guard;
+    private final Leadership leadership;
+    private final Proposals proposals = new Proposals();
+    private final List<Thread> threads = new ArrayList<>();
+    private final AtomicBoolean stopped = new AtomicBoolean();
+    private final AtomicBoolean handOverAsked = new AtomicBoolean();
+    private final AtomicLong trimAsked = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
+
+    private volatile Runnable listener = () -> {};
+    private volatile List<Member> named = List.of();
+    private volatile @Nullable Replica replica;
+
+    // Owned by the keeper.
+    private final Stopwatch sinceLooked = new Stopwatch();
+    private boolean knownSpare;
+    private boolean founded;
+
+    // Owned by the watcher.
+    private @Nullable State shownState;
+    private long shownCommit;
+
+    private interface Step {
+        void take() throws IOException, InterruptedException;
+    }
+
+    private RatisLog(
+            ClusterConfig config,
+            int node,
+            LogFolder folder,
+            Optional<Credentials> tls,
+            Founding founding,
+            Consumer<Throwable> fatal,
+            Hazards hazards) {
+        this.fatal = fatal;
+        var mutualTls = tls.map(files -> new GrpcTlsConfig(
+                files.key().toFile(),
+                files.certificate().toFile(),
+                files.authority().toFile(),
+                true));
+        context = new Context(config, node, folder, mutualTls, founding, hazards, () -> listener.run(), this::fail);
+        peers = new Peers(context);
+        guard = new Guard(context, gate, peers);
+        leadership = new Leadership(node);
+    }
+
+    /**
+     * Returns at once, and joins the other members in the background.
+     *
+     * @param fatal is told, once and on any thread, of a failed write or another fault that the node must stop for
+     * @throws UncheckedIOException if the folder cannot be made, or another process is using it
+     */
+    public static RatisLog open(
+            ClusterConfig config,
+            int node,
+            Path folder,
+            Optional<Credentials> tls,
+            Founding founding,
+            Consumer<Throwable> fatal) {
+        return open(config, node, folder, tls, founding, fatal, Hazards.NONE);
+    }
+
+    static RatisLog open(
+            ClusterConfig config,
+            int node,
+            Path folder,
+            Optional<Credentials> tls,
+            Founding founding,
+            Consumer<Throwable> fatal,
+            Hazards hazards) {
+        try {
+            var log = new RatisLog(config, node, new LogFolder(folder, config.id()), tls, founding, fatal, hazards);
+            log.repeat("keeper", log::keep);
+            log.repeat("watcher", log::watch);
+            log.repeat("proposer", () -> log.proposals.submitNext(Leadership.TICK));
+            return log;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        this.listener = listener;
+    }
+
+    @Override
+    public State state() {
+        var running = replica;
+        if (running == null) {
+            return new State(
+                    0,
+                    NOBODY,
+                    Seat.among(Seating.first(context.config()).current(), context.node()) && !guard.foundUnseated(),
+                    false,
+                    List.of());
+        }
+        boolean seated = running.isSeated() && !guard.foundUnseated();
+        long term = running.info().getCurrentTerm();
+        int leader = running.leader();
+        boolean sameTerm = running.info().getCurrentTerm() == term;
+        return new State(term, sameTerm ? leader : NOBODY, seated, seated && gate.counts(), guard.waitingFor());
+    }
+
+    /** The caller gives up the array. */
+    @Override
+    public void append(byte[] entry) {
+        Invariant.check(entry.length <= Settings.MAX_ENTRY_BYTES, "an entry is at most 4 MiB", entry.length);
+        var running = replica;
+        if (running != null) {
+            proposals.add(running, entry);
+        }
+    }
+
+    @Override
+    public Span read(long afterIndex, int maxBytes) {
+        var running = replica;
+        try {
+            if (running != null) {
+                return running.read(afterIndex, maxBytes);
+            }
+        } catch (RaftLogIOException | IllegalStateException e) {
+            if (running != null && running.info().isAlive()) {
+                fail(e);
+            }
+        }
+        return new Entries(List.of(), afterIndex);
+    }
+
+    @Override
+    public void trim(long throughIndex) {
+        trimAsked.accumulateAndGet(throughIndex, Math::max);
+    }
+
+    @Override
+    public void seat(List<Member> seats) {
+        Invariant.check(
+                seats.stream().map(Member::id).distinct().count() == ClusterConfig.LOG_SEATS, "the log has five seats");
+        named = List.copyOf(seats);
+    }
+
+    @Override
+    public void handOver() {
+        handOverAsked.set(true);
+    }
+
+    @Override
+    public void declareLost(int node) {
+        guard.declareLost(node);
+    }
+
+    private void keep() throws IOException, InterruptedException {
+        var running = replica;
+        if (running == null) {
+            startIfNeeded();
+        } else if (!running.info().isAlive()) {
+            // Ratis also closes a member that stands for election while its log does not list it.
+            Invariant.check(
+                    !Seat.among(running.seating().current(), context.node()),
+                    "Ratis runs until it is closed; its own log lines say why it stopped");
+            replica = null;
+            running.close();
+        } else {
+            guard.step(running, Seat.of(named));
+            endFounding(running);
+            long through = trimAsked.get();
+            if (through > running.log().getSnapshotIndex()
+                    && through <= running.info().getLastAppliedIndex()) {
+                running.rpc().inbox().trim(through);
+            }
+        }
+        Thread.sleep(Leadership.TICK);
+    }
+
+    private void startIfNeeded() throws IOException, InterruptedException {
+        var self = Stream.concat(named.stream(), context.config().members().stream())
+                .filter(member -> member.id() == context.node())
+                .findFirst();
+        boolean needed = context.folder().holdsLog()
+                || Seating.first(context.config()).holds(context.node())
+                || Seat.among(Seat.of(named), context.node())
+                || holdsSeatWithoutLog();
+        if (needed && self.isPresent()) {
+            guard.onStart();
+            replica = Replica.start(context, self.get(), gate, peers);
+        }
+    }
+
+    /** If the whole cluster starts, the others wait for a spare that took a seat and has since lost its disk. */
+    private boolean holdsSeatWithoutLog() throws InterruptedException {
+        if (knownSpare || !sinceLooked.passed(LOOK_FOR_SEAT)) {
+            return false;
+        }
+        var seats = guard.findSeats();
+        sinceLooked.reset();
+        knownSpare = seats.isPresent() && !seats.get().holds(context.node());
+        return seats.isPresent() && !knownSpare;
+    }
+
+    private void endFounding(Replica running) throws IOException {
+        if (!founded && running.log().getLastCommittedIndex() >= 0) {
+            context.founding().end();
+            founded = true;
+        }
+    }
+
+    private void watch() throws InterruptedException {
+        var running = replica;
+        boolean handOver = handOverAsked.getAndSet(false);
+        long commit = shownCommit;
+        if (running != null && running.log().isOpened()) {
+            running.lastIfOpen().ifPresent(gate::onLogEndsAt);
+            leadership.tick(running, Seat.of(named), handOver);
+            commit = running.log().getLastCommittedIndex();
+        }
+        var state = state();
+        if (commit != shownCommit || !state.equals(shownState)) {
+            shownCommit = commit;
+            shownState = state;
+            listener.run();
+        }
+        Thread.sleep(Leadership.TICK);
+    }
+
+    private void repeat(String name, Step step) {
+        threads.add(Thread.ofPlatform()
+                .name("log-" + name + "-" + context.node())
+                .daemon()
+                .uncaughtExceptionHandler((_, e) -> fail(e))
+                .start(() -> {
+                    try {
+                        while (!stopped.get()) {
+                            step.take();
+                        }
+                    } catch (IOException | InterruptedException e) {
+                        fail(e);
+                    }
+                }));
+    }
+
+    private void fail(Throwable cause) {
+        gate.shut();
+        if (stopped.compareAndSet(false, true)) {
+            fatal.accept(cause);
+        }
+    }
+
+    @Override
+    public void close() {
+        stopped.set(true);
+        peers.close();
+        try (var _ = context.folder()) {
+            for (var thread : threads) {
+                if (!thread.equals(Thread.currentThread())) {
+                    thread.join(Settings.CALL_TIMEOUT.multipliedBy(5));
+                }
+            }
+            gate.shut();
+            var running = replica;
+            if (running != null) {
+                running.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package ringwatch.log.ratis;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import ringwatch.model.Member;
+
+/** Where we depart from Ratis's defaults, and why. */
+final class Settings {
+    /** A leader sends a heartbeat after half of this, and a follower that has heard one within it backs no rival. */
+    static final Duration ELECTION_MIN = Duration.ofMillis(200);
+
+    static final Duration ELECTION_MAX = Duration.ofMillis(300);
+
+    /** Generous, since the first call of a cold JVM includes loading TLS. */
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    static final int MAX_ENTRY_BYTES = 4 << 20;
+
+    /** One entry and Ratis's wrapping of it. Also the most that one message carries to a follower. */
+    static final SizeInBytes MAX_RECORD = SizeInBytes.valueOf(MAX_ENTRY_BYTES + 4096);
+
+    private Settings() {}
+
+    static RaftProperties of(Member self, Path folder) {
+        var properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
+        network(properties, self);
+        elections(properties);
+        disk(properties);
+        // Nobody retries a proposal through Ratis, so remembering its replies only costs memory.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, time(Duration.ofSeconds(1)));
+        return properties;
+    }
+
+    private static void network(RaftProperties properties, Member self) {
+        RaftConfigKeys.Rpc.setType(properties, new GatedRpc.Type());
+        GrpcConfigKeys.Server.setHost(properties, self.host());
+        GrpcConfigKeys.Server.setPort(properties, self.logPort());
+        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
+        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 1);
+        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
+        GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf("8MB"));
+        GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("4MB"));
+        Rpc.setRequestTimeout(properties, time(CALL_TIMEOUT));
+        Log.Appender.setBufferByteLimit(properties, MAX_RECORD);
+        // The default backs off to 5 s, which a member that returns would have to sit out.
+        Log.Appender.setRetryPolicy(properties, "1ms,10, 50ms,2000000000");
+        RaftServerConfigKeys.setStagingTimeout(properties, time(Duration.ofSeconds(10)));
+    }
+
+    private static void elections(RaftProperties properties) {
+        Rpc.setTimeoutMin(properties, time(ELECTION_MIN));
+        Rpc.setTimeoutMax(properties, time(ELECTION_MAX));
+        // A follower that was itself held up this long does not blame the leader for the silence.
+        RaftServerConfigKeys.setSleepDeviationThreshold(properties, time(Duration.ofMillis(100)));
+        // A deposed leader may hold the only log that can win, and by default would not stand for 10 s.
+        LeaderElection.setLeaderStepDownWaitTime(properties, time(Duration.ofMillis(600)));
+        // By default a pause of a minute closes the server for good.
+        RaftServerConfigKeys.setCloseThreshold(properties, time(Duration.ofDays(3650)));
+    }
+
+    private static void disk(RaftProperties properties) {
+        // Otherwise a follower accepts entries, votes as if it lacked them, and then acknowledges them.
+        Log.setAppendEntriesComposeEnabled(properties, false);
+        // Ratis would log an entry of its own after each commit. Appender sends a notice instead, which needs no sync.
+        Log.setLogMetadataEnabled(properties, false);
+        // A segment is the unit of trimming, and of reading back what has left the cache.
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+        Log.setSegmentCacheNumMax(properties, 8);
+        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("64MB"));
+        Log.setPurgeGap(properties, 1);
+    }
+
+    private static TimeDuration time(Duration duration) {
+        return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
+    }
+}
