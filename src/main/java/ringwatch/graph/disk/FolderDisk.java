@@ -1,0 +1,170 @@
+package ringwatch.graph.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import ringwatch.graph.Damaged;
+import ringwatch.graph.Disk;
+
+/** A real folder. Safe to share between threads. Failures are {@link UncheckedIOException}s. */
+public final class FolderDisk implements Disk {
+    /** A long file is forced as it grows, or its last sync would hold up the log's syncs on the same device. */
+    private static final int FORCE_EVERY_BYTES = 8 << 20;
+
+    private static final String DRAFT_SUFFIX = ".draft";
+
+    private interface Io<T> {
+        T run() throws IOException;
+    }
+
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    private final Path folder;
+    private final Map<String, FileChannel> unfinished = new ConcurrentHashMap<>();
+    private final Map<String, Long> mappedBytes = new ConcurrentHashMap<>();
+    private final Unmapper unmapper = new Unmapper();
+
+    /** Creates the folder if need be. */
+    public FolderDisk(Path folder) {
+        this.folder = folder.toAbsolutePath();
+        step(() -> {
+            Files.createDirectories(this.folder);
+            forceFolder(this.folder.resolve(".."));
+        });
+    }
+
+    @Override
+    public NewFile create(String name) {
+        var channel = io(() -> FileChannel.open(folder.resolve(name), CREATE_NEW, WRITE));
+        unfinished.put(name, channel);
+        return new NewFile() {
+            private long unforced;
+
+            @Override
+            public void append(MemorySegment bytes) {
+                var buffer = bytes.asByteBuffer();
+                while (buffer.hasRemaining()) {
+                    unforced += io(() -> channel.write(buffer));
+                }
+                if (unforced >= FORCE_EVERY_BYTES) {
+                    unforced = 0;
+                    step(() -> channel.force(false));
+                }
+            }
+
+            @Override
+            public void finish() {
+                step(() -> {
+                    channel.force(true);
+                    close(name);
+                    forceFolder(folder);
+                });
+            }
+        };
+    }
+
+    @Override
+    public MemorySegment map(String name) {
+        try (var channel = FileChannel.open(folder.resolve(name), READ)) {
+            mappedBytes.put(name, channel.size());
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+        } catch (NoSuchFileException e) {
+            throw new Damaged("The file " + folder.resolve(name) + " is missing", e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public synchronized void replace(String name, byte[] bytes) {
+        var draft = name + DRAFT_SUFFIX;
+        delete(draft);
+        var file = create(draft);
+        file.append(MemorySegment.ofArray(bytes));
+        file.finish();
+        step(() -> {
+            Files.move(folder.resolve(draft), folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            forceFolder(folder);
+        });
+    }
+
+    @Override
+    public Optional<byte[]> read(String name) {
+        var file = folder.resolve(name);
+        return Files.notExists(file) ? Optional.empty() : Optional.of(io(() -> Files.readAllBytes(file)));
+    }
+
+    @Override
+    public List<String> list() {
+        return io(() -> {
+            try (var files = Files.list(folder)) {
+                return files.filter(Files::isRegularFile)
+                        .map(file -> folder.relativize(file).toString())
+                        .filter(name -> !name.endsWith(DRAFT_SUFFIX))
+                        .sorted()
+                        .toList();
+            }
+        });
+    }
+
+    @Override
+    public void delete(String name) {
+        step(() -> {
+            close(name);
+            Files.deleteIfExists(folder.resolve(name));
+        });
+        var bytes = mappedBytes.remove(name);
+        if (bytes != null) {
+            unmapper.onDeleted(bytes);
+        }
+    }
+
+    @Override
+    public long freeBytes() {
+        return io(() -> Files.getFileStore(folder).getUsableSpace());
+    }
+
+    private void close(String name) throws IOException {
+        var channel = unfinished.remove(name);
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    private static void forceFolder(Path path) throws IOException {
+        try (var channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private void step(Step step) {
+        io(() -> {
+            step.run();
+            return true;
+        });
+    }
+
+    private <T> T io(Io<T> work) {
+        try {
+            return work.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot use the folder " + folder + ": " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,235 @@
+package ringwatch.graph.disk;
+
+import static ringwatch.graph.disk.RocksSettings.FILTERED_PREFIX_BYTES;
+import static ringwatch.graph.disk.RocksSettings.HEADER_BYTES;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import ringwatch.graph.Damaged;
+import ringwatch.graph.FactStore;
+import ringwatch.graph.Table;
+import ringwatch.model.Invariant;
+
+/** Facts in RocksDB, with no write-ahead log. Closing does not flush. Any call may throw {@link Damaged}. */
+public final class RocksFactStore implements FactStore, AutoCloseable {
+    private interface Call<T extends @Nullable Object> {
+        T run() throws RocksDBException;
+    }
+
+    private interface Step {
+        void run() throws RocksDBException;
+    }
+
+    private final Path folder;
+    private final RocksSettings settings;
+    private final RocksDB db;
+    private final List<ColumnFamilyHandle> families = new ArrayList<>();
+    private final WriteOptions unlogged;
+    private final Set<Integer> droppedSinceFlush = ConcurrentHashMap.newKeySet();
+
+    /** Every call shares it and closing takes it alone, since a call into a closed RocksDB ends the process. */
+    private final ReadWriteLock open = new ReentrantReadWriteLock();
+
+    private RocksFactStore(Path folder, RocksSettings settings, boolean mayCreate) throws RocksDBException {
+        this.folder = folder;
+        this.settings = settings;
+        db = RocksDB.open(settings.database(mayCreate), folder.toString(), settings.families(), families);
+        unlogged = settings.own(new WriteOptions()).setDisableWAL(true);
+    }
+
+    /**
+     * Opens the store in a folder, or makes a new one if the folder is missing or holds no facts.
+     *
+     * @param memoryBytes for unflushed facts and cached blocks. Filters and indexes take about 2 bytes a transfer more
+     */
+    public static RocksFactStore open(Path folder, long memoryBytes) {
+        boolean mayCreate = holdsNoFacts(folder);
+        var settings = new RocksSettings(memoryBytes);
+        try {
+            return new RocksFactStore(folder, settings, mayCreate);
+        } catch (RocksDBException e) {
+            settings.close();
+            throw failure(folder, e);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(int shard, Table table, byte[] key) {
+        return this.<byte @Nullable []>call(() -> db.get(familyOf(table), stored(shard, table, key)));
+    }
+
+    @Override
+    public void scan(int shard, Table table, byte[] prefix, byte[] from, Visitor visitor) {
+        var storedPrefix = stored(shard, table, prefix);
+        var start = Arrays.compareUnsigned(from, prefix) > 0 ? stored(shard, table, from) : storedPrefix;
+        step(() -> {
+            try (var end = new Slice(afterAllWith(storedPrefix));
+                    var options = new ReadOptions()
+                            .setIterateUpperBound(end)
+                            .setTotalOrderSeek(storedPrefix.length < FILTERED_PREFIX_BYTES);
+                    var facts = db.newIterator(familyOf(table), options)) {
+                for (facts.seek(start); facts.isValid(); facts.next()) {
+                    var key = facts.key();
+                    if (!visitor.visit(Arrays.copyOfRange(key, HEADER_BYTES, key.length), facts.value())) {
+                        break;
+                    }
+                }
+                facts.status();
+            }
+        });
+    }
+
+    @Override
+    public void write(List<Fact> batch) {
+        step(() -> {
+            try (var puts = new WriteBatch()) {
+                for (var fact : batch) {
+                    puts.put(familyOf(fact.table()), stored(fact.shard(), fact.table(), fact.key()), fact.value());
+                }
+                db.write(unlogged, puts);
+            }
+        });
+    }
+
+    /** Also gives back the disk space of the shards that were dropped. */
+    @Override
+    public void flush() {
+        step(() -> {
+            try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+                db.flush(options, families);
+            }
+            for (int shard : List.copyOf(droppedSinceFlush)) {
+                droppedSinceFlush.remove(shard);
+                for (var family : Family.values()) {
+                    db.compactRange(families.get(family.ordinal()), firstOf(shard), lastOf(shard));
+                }
+            }
+        });
+    }
+
+    @Override
+    public void drop(int shard) {
+        if (isEmpty(shard)) {
+            return;
+        }
+        step(() -> {
+            try (var deletes = new WriteBatch()) {
+                for (var family : Family.values()) {
+                    deletes.deleteRange(families.get(family.ordinal()), firstOf(shard), lastOf(shard));
+                }
+                db.write(unlogged, deletes);
+            }
+        });
+        droppedSinceFlush.add(shard);
+    }
+
+    /** Waits for the calls in progress. Later ones throw. */
+    @Override
+    public void close() {
+        open.writeLock().lock();
+        try {
+            families.forEach(ColumnFamilyHandle::close);
+            db.close();
+            settings.close();
+        } finally {
+            open.writeLock().unlock();
+        }
+    }
+
+    /** A range deletion slows every read until it is compacted away, so none is written in vain. */
+    private boolean isEmpty(int shard) {
+        var found = new ArrayList<byte[]>();
+        for (var table : Table.values()) {
+            scan(shard, table, new byte[0], new byte[0], (key, _) -> !found.add(key));
+        }
+        return found.isEmpty();
+    }
+
+    private ColumnFamilyHandle familyOf(Table table) {
+        return families.get(Family.of(table).ordinal());
+    }
+
+    private void step(Step step) {
+        call(() -> {
+            step.run();
+            return true;
+        });
+    }
+
+    private <T extends @Nullable Object> T call(Call<T> call) {
+        open.readLock().lock();
+        try {
+            Invariant.check(db.isOwningHandle(), "the facts are open");
+            return call.run();
+        } catch (RocksDBException e) {
+            throw failure(folder, e);
+        } finally {
+            open.readLock().unlock();
+        }
+    }
+
+    private static RuntimeException failure(Path folder, RocksDBException e) {
+        var cause = String.valueOf(e.getMessage());
+        boolean corrupt = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
+        // The Java binding has no code for a missing file.
+        if (corrupt || cause.contains("No such file") || cause.contains("does not exist")) {
+            return new Damaged("The facts in " + folder + " are damaged: " + cause, e);
+        }
+        return new UncheckedIOException(new IOException("Cannot use the facts in " + folder + ": " + cause, e));
+    }
+
+    private static boolean holdsNoFacts(Path folder) {
+        try (var files = Files.list(Files.createDirectories(folder))) {
+            return files.noneMatch(file -> file.toString().endsWith(".sst"));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot use the folder " + folder, e);
+        }
+    }
+
+    private static byte[] stored(int shard, Table table, byte[] key) {
+        var stored = new byte[HEADER_BYTES + key.length];
+        stored[0] = (byte) shard;
+        stored[1] = (byte) table.ordinal();
+        System.arraycopy(key, 0, stored, HEADER_BYTES, key.length);
+        return stored;
+    }
+
+    private static byte[] firstOf(int shard) {
+        return new byte[] {(byte) shard};
+    }
+
+    /** Above every key of the shard, since no table has this number. */
+    private static byte[] lastOf(int shard) {
+        return new byte[] {(byte) shard, -1};
+    }
+
+    /** The table's byte is never the highest, so there always is such a key. */
+    private static byte[] afterAllWith(byte[] storedPrefix) {
+        int length = storedPrefix.length;
+        while (storedPrefix[length - 1] == -1) {
+            length--;
+        }
+        var after = Arrays.copyOf(storedPrefix, length);
+        after[length - 1]++;
+        return after;
+    }
+}

@@ -1,0 +1,133 @@
+package ringwatch.graph.disk;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
+import org.rocksdb.WriteBufferManager;
+
+/** How RocksDB is tuned for facts. It owns the native objects that say so. */
+final class RocksSettings implements AutoCloseable {
+    /** A stored key starts with its shard and its table. */
+    static final int HEADER_BYTES = 2;
+
+    /** The filters of {@link Family#LOOKUPS} serve prefixes of this length or more. That of an account just has it. */
+    static final int FILTERED_PREFIX_BYTES = HEADER_BYTES + 10;
+
+    private static final long MIB = 1 << 20;
+    private static final int FILTER_BITS_PER_KEY = 10;
+    private static final double MEMTABLE_FILTER_SHARE = 0.02;
+
+    private final List<AbstractNativeReference> owned = new ArrayList<>();
+    private final long memoryBytes;
+    private final Cache cache;
+
+    RocksSettings(long memoryBytes) {
+        RocksDB.loadLibrary();
+        this.memoryBytes = memoryBytes;
+        cache = own(new LRUCache(memoryBytes));
+    }
+
+    <T extends AbstractNativeReference> T own(T object) {
+        owned.add(object);
+        return object;
+    }
+
+    DBOptions database(boolean mayCreate) {
+        return own(new DBOptions())
+                .setCreateIfMissing(mayCreate)
+                .setCreateMissingColumnFamilies(mayCreate)
+                // The replicated log is the write-ahead log. Flushing all families as one keeps batches whole.
+                .setAtomicFlush(true)
+                .setAvoidFlushDuringShutdown(true)
+                .setWriteBufferManager(own(new WriteBufferManager(memoryBytes / 2, cache)))
+                .setMaxBackgroundJobs(3)
+                .setBytesPerSync(MIB)
+                .setAllowFAllocate(false)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(4 * MIB)
+                .setKeepLogFileNum(3);
+    }
+
+    /** One for each {@link Family} in order, and then the default one, which RocksDB insists on. */
+    List<ColumnFamilyDescriptor> families() {
+        var families = new ArrayList<ColumnFamilyDescriptor>();
+        for (var family : Family.values()) {
+            var options = switch (family) {
+                case IDS -> ids();
+                case SEQUENCES -> sequences();
+                case LOOKUPS -> lookups();
+            };
+            families.add(new ColumnFamilyDescriptor(family.storedName(), options));
+        }
+        families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, own(new ColumnFamilyOptions())));
+        return families;
+    }
+
+    @Override
+    public void close() {
+        owned.reversed().forEach(AbstractNativeReference::close);
+    }
+
+    private ColumnFamilyOptions ids() {
+        return common().setCompressionType(CompressionType.NO_COMPRESSION)
+                .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
+                .setMemtableWholeKeyFiltering(true)
+                .setTableFormatConfig(blocks(8 << 10).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY))));
+    }
+
+    /** Files are cut between tables and shards, so that they never overlap and sink through the levels unread. */
+    private ColumnFamilyOptions sequences() {
+        return common().setCompressionPerLevel(
+                        List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
+                .setCompressionOptions(fastest())
+                .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(HEADER_BYTES)))
+                .setMaxBytesForLevelBase(64 * MIB)
+                .setTableFormatConfig(blocks(16 << 10));
+    }
+
+    private ColumnFamilyOptions lookups() {
+        return common().setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+                .useCappedPrefixExtractor(FILTERED_PREFIX_BYTES)
+                .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
+                .setTableFormatConfig(blocks(4 << 10)
+                        .setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY)))
+                        .setWholeKeyFiltering(false));
+    }
+
+    /** Writes slow down only when compaction is far behind. */
+    private ColumnFamilyOptions common() {
+        return own(new ColumnFamilyOptions())
+                .setWriteBufferSize(memoryBytes / 4)
+                .setMaxWriteBufferNumber(6)
+                .setLevel0SlowdownWritesTrigger(40)
+                .setLevel0StopWritesTrigger(80)
+                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setBottommostCompressionOptions(fastest());
+    }
+
+    private CompressionOptions fastest() {
+        return own(new CompressionOptions()).setLevel(1).setEnabled(true);
+    }
+
+    /** Filters and indexes stay outside the cache, where a burst of reads cannot push them out. */
+    private BlockBasedTableConfig blocks(int blockBytes) {
+        return new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(blockBytes)
+                .setBlockRestartInterval(32);
+    }
+}

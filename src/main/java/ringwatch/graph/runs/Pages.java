@@ -1,0 +1,29 @@
+package ringwatch.graph.runs;
+
+import java.io.ByteArrayOutputStream;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import ringwatch.graph.EdgeStore.Page;
+import ringwatch.wire.Codec;
+
+/** A page is a small run in memory. Each has room for its whole shard, so the first tells a loader the layout. */
+final class Pages {
+    private static final Codec<Merge.Place> PLACE = Codec.of(Merge.Place.class);
+
+    private Pages() {}
+
+    static Page write(List<Source> sources, long maxRef, byte[] from, int maxEdges) {
+        var merge = new Merge(sources, from.length == 0 ? Merge.Place.FIRST : PLACE.decode(from), maxRef);
+        var bytes = new ByteArrayOutputStream();
+        var writer = new RunWriter(
+                block -> bytes.writeBytes(block.toArray(ValueLayout.JAVA_BYTE)), Source.boundsOf(sources));
+        boolean more = writer.copy(merge, Math.max(1, maxEdges));
+        writer.finish();
+        return new Page(bytes.toByteArray(), more ? PLACE.encode(merge.place()) : new byte[0]);
+    }
+
+    static Run read(Page page) {
+        return Run.open("a page of edges", MemorySegment.ofArray(page.edges()));
+    }
+}

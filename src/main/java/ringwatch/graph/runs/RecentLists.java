@@ -1,0 +1,134 @@
+package ringwatch.graph.runs;
+
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import ringwatch.graph.Direction;
+
+/**
+ * One shard's lists among some {@link Arrivals}. A short list is only a chain of links. A longer one also has {@link
+ * Block}s for all but its newest few edges. One thread adds while any read.
+ */
+final class RecentLists implements Source {
+    private static final int CHAIN_EDGES = 16;
+
+    /** An edge among the arrivals, and its usual share of the heads and the blocks. */
+    private static final int BYTES_PER_EDGE = 72;
+
+    private record ListKey(long account, Direction direction) {}
+
+    private final int shard;
+    private final Arrivals arrivals;
+    private final Heads heads = new Heads();
+    private final Map<ListKey, Block> blocks = new ConcurrentHashMap<>();
+    private final Bounds.Builder bounds = new Bounds.Builder();
+    private final AtomicLong edges = new AtomicLong();
+
+    RecentLists(int shard, Arrivals arrivals) {
+        this.shard = shard;
+        this.arrivals = arrivals;
+    }
+
+    void add(long account, Direction direction, long other, long amount, long time, long ref) {
+        int edge = arrivals.append(shard, heads.get(account, direction), other, amount, time, ref);
+        bounds.include(amount, time, ref);
+        heads.set(account, direction, edge);
+        edges.setRelease(edges.getPlain() + 1);
+        if (arrivals.length(edge) % CHAIN_EDGES == 0) {
+            blocks.compute(new ListKey(account, direction), (_, older) -> {
+                var top = Block.stack(arrivals, edge, older);
+                return top == null ? null : top.settled();
+            });
+        }
+    }
+
+    /** Once nothing more is added: the lists of the edges above a position. */
+    RecentLists above(long position) {
+        var kept = new RecentLists(shard, arrivals.above(position));
+        if (arrivals.hasAbove(position)) {
+            for (long account : heads.accounts(0, kept.arrivals.floor())) {
+                kept.takeOver(this, account, Direction.OUT);
+                kept.takeOver(this, account, Direction.IN);
+            }
+        }
+        return kept;
+    }
+
+    boolean isAmong(Arrivals some) {
+        return arrivals == some;
+    }
+
+    long bytes() {
+        return edges.get() * BYTES_PER_EDGE;
+    }
+
+    @Override
+    public void find(long account, Direction direction, Parts parts) {
+        int newest = heads.get(account, direction);
+        if (newest == Arrivals.NONE) {
+            return;
+        }
+        // The blocks may be newer than the head or lag behind it. Either way the chain gives just what they lack.
+        var indexed = arrivals.length(newest) < CHAIN_EDGES ? null : blocks.get(new ListKey(account, direction));
+        for (var block = Block.stack(arrivals, newest, indexed); block != null; block = block.older()) {
+            parts.accept(block, 0, block.size());
+        }
+    }
+
+    @Override
+    public Accounts accountsFrom(long account) {
+        return new Ascending(heads.accounts(account, arrivals.floor()));
+    }
+
+    @Override
+    public Bounds bounds() {
+        return bounds.build();
+    }
+
+    private void takeOver(RecentLists whole, long account, Direction direction) {
+        int newest = whole.heads.get(account, direction);
+        if (newest < arrivals.floor()) {
+            return;
+        }
+        heads.set(account, direction, newest);
+        var key = new ListKey(account, direction);
+        var indexed = whole.blocks.get(key);
+        if (indexed != null) {
+            blocks.compute(key, (_, _) -> indexed.within(arrivals));
+        }
+        for (int edge = newest; edge >= arrivals.floor(); edge = arrivals.previous(edge)) {
+            bounds.include(arrivals.amount(edge), arrivals.time(edge), arrivals.ref(edge) & Shard.MAX_REF);
+            edges.incrementAndGet();
+        }
+    }
+
+    /** A heap rather than a sort, since a page needs only the first few accounts. */
+    private final class Ascending implements Accounts {
+        private final LongHeapPriorityQueue queue;
+
+        Ascending(long[] accounts) {
+            queue = new LongHeapPriorityQueue(accounts, Long::compareUnsigned);
+        }
+
+        @Override
+        public boolean exhausted() {
+            return queue.isEmpty();
+        }
+
+        @Override
+        public long account() {
+            return queue.firstLong();
+        }
+
+        @Override
+        public void parts(Direction direction, Parts parts) {
+            find(account(), direction, parts);
+        }
+
+        @Override
+        public void advance() {
+            queue.dequeueLong();
+        }
+    }
+}

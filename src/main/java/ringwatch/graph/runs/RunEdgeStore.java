@@ -1,0 +1,132 @@
+package ringwatch.graph.runs;
+
+import java.util.List;
+import java.util.function.Supplier;
+import ringwatch.graph.Direction;
+import ringwatch.graph.Disk;
+import ringwatch.graph.EdgeStore;
+import ringwatch.model.Invariant;
+import ringwatch.model.Keys;
+
+/** Edges in sorted runs on a {@link Disk}. Any call that reads a run may throw {@link ringwatch.graph.Damaged}. */
+public final class RunEdgeStore implements EdgeStore {
+    private final Keys keys;
+    private final Shards shards;
+    private final RecentWriter writer;
+    private final RunKeeper keeper;
+
+    private RunEdgeStore(Disk disk, Keys keys, Manifest manifest) {
+        Invariant.check(manifest.shards() == keys.shards(), "the number of shards is fixed", manifest.shards());
+        this.keys = keys;
+        shards = new Shards(keys.shards());
+        writer = new RecentWriter(shards, manifest.position());
+        keeper = new RunKeeper(disk, shards, manifest);
+    }
+
+    /**
+     * Opens the store as of a manifest, with that one's position announced, or an empty store from an empty array. It
+     * deletes all other runs, and leaves files of other kinds alone.
+     */
+    public static RunEdgeStore open(Disk disk, Keys keys, byte[] manifest) {
+        return new RunEdgeStore(
+                disk,
+                keys,
+                manifest.length == 0 ? new Manifest(0, keys.shards(), 0, List.of()) : Manifest.decode(manifest));
+    }
+
+    @Override
+    public Slice slice(Band band, int limit, long position) {
+        long maxRef = lastRefOf(position);
+        var slicer = new Slicer(band, limit, maxRef);
+        shardOf(band.account()).find(band.account(), band.direction(), band.minTime(), band.maxTime(), maxRef, slicer);
+        return slicer.finish();
+    }
+
+    @Override
+    public boolean scan(long account, Direction direction, long position, Visitor visitor) {
+        long maxRef = lastRefOf(position);
+        var scan = new Source.Parts() {
+            boolean goOn = true;
+
+            @Override
+            public void accept(SortedEdges edges, int from, int to) {
+                for (int i = from; goOn && i < to; i++) {
+                    long ref = edges.ref(i);
+                    goOn = ref > maxRef || visitor.visit(edges.other(i), edges.amount(i), edges.time(i), ref);
+                }
+            }
+        };
+        shardOf(account).find(account, direction, 0, Long.MAX_VALUE, maxRef, scan);
+        return scan.goOn;
+    }
+
+    @Override
+    public long degree(long account, Direction direction) {
+        var degree = new long[1];
+        shardOf(account)
+                .find(account, direction, 0, Long.MAX_VALUE, Shard.MAX_REF, (_, from, to) -> degree[0] += to - from);
+        return degree[0];
+    }
+
+    @Override
+    public void add(long account, Direction direction, long other, long amountMinor, long timeMicros, long ref) {
+        writer.add(keys.shard(account), account, direction, other, amountMinor, timeMicros, ref);
+    }
+
+    @Override
+    public void announce(long through, long[] voids) {
+        writer.announce(through, voids);
+    }
+
+    @Override
+    public void drop(int shard) {
+        writer.drop(shard);
+    }
+
+    @Override
+    public Supplier<byte[]> freeze() {
+        keeper.freeze(writer.announced(), writer.freeze());
+        return () -> keeper.seal().encode();
+    }
+
+    @Override
+    public void onCheckpointed() {
+        keeper.onCheckpointed();
+    }
+
+    @Override
+    public boolean compact() {
+        return keeper.compact();
+    }
+
+    @Override
+    public Page page(int shard, long position, byte[] from, int maxEdges) {
+        long maxRef = lastRefOf(position);
+        return Pages.write(shards.get(shard).sources(), maxRef, from, maxEdges);
+    }
+
+    @Override
+    public Loader load(int shard) {
+        return keeper.load(shard);
+    }
+
+    @Override
+    public long size() {
+        return shards.edges();
+    }
+
+    @Override
+    public long recentBytes() {
+        return shards.recentBytes();
+    }
+
+    private Shard shardOf(long account) {
+        return shards.get(keys.shard(account));
+    }
+
+    /** Reading the announced position first is also what makes the writer's edges and voids visible to this thread. */
+    private long lastRefOf(long position) {
+        Invariant.check(position <= writer.announced(), "a read names an announced position", position);
+        return Shard.lastRefOf(position);
+    }
+}

@@ -1,0 +1,175 @@
+package ringwatch.graph.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.graph.FactKey;
+import ringwatch.graph.FactStore;
+import ringwatch.graph.FactStore.Fact;
+import ringwatch.graph.MemoryFacts;
+import ringwatch.graph.Table;
+
+/** What holds for the real store holds for the simulator's. */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
+class FactStoreContractTest {
+    private static final long MEMORY_BYTES = 2 << 20;
+    private static final HexFormat HEX = HexFormat.of();
+
+    @Parameter
+    boolean real;
+
+    @TempDir
+    Path folder;
+
+    private final RandomGenerator random = new SplittableRandom(1);
+    private FactStore facts;
+
+    @BeforeEach
+    void open() {
+        facts = real ? RocksFactStore.open(folder, MEMORY_BYTES) : new MemoryFacts();
+    }
+
+    @AfterEach
+    void close() {
+        if (facts instanceof RocksFactStore rocks) {
+            rocks.close();
+        }
+    }
+
+    @Test
+    void getsAndScansAgreeWithASortedSet() {
+        var expected = new TreeSet<String>();
+        for (int round = 0; round < 3_000; round++) {
+            var fact = new Fact(shard(), table(), key(), new byte[0]);
+            facts.write(List.of(new Fact(fact.shard(), fact.table(), fact.key(), fact.key())));
+            expected.add(name(fact.shard(), fact.table(), fact.key()));
+            if (round % 500 == 499) {
+                int dropped = shard();
+                facts.drop(dropped);
+                expected.removeIf(name -> name.startsWith(dropped + "/"));
+            }
+            if (round % 300 == 0) {
+                facts.flush();
+            }
+            int shard = shard();
+            var table = table();
+            var key = key();
+            assertThat(facts.get(shard, table, key)).isEqualTo(expected.contains(name(shard, table, key)) ? key : null);
+            var from = random.nextBoolean() ? FactKey.NONE : key();
+            var wanted = name(shard, table, key);
+            assertThat(scan(shard, table, key, from))
+                    .isEqualTo(expected.tailSet(name(shard, table, from)).stream()
+                            .filter(name -> name.startsWith(wanted))
+                            .toList());
+        }
+    }
+
+    @Test
+    void aVisitorCanStopAScanAndReadWithinIt() {
+        IntStream.range(0, 10).forEach(number -> facts.write(batch(number)));
+        var seen = new ArrayList<byte[]>();
+
+        facts.scan(0, Table.ROWS, FactKey.NONE, FactKey.of(4), (key, _) -> {
+            seen.add(facts.get(0, Table.IDS, key));
+            return seen.size() < 2;
+        });
+
+        assertThat(seen).containsExactly(value(4), value(5));
+    }
+
+    @Test
+    void aCrashKeepsWhatWasFlushedAndAPrefixOfWholeBatches() {
+        IntStream.range(0, 100).forEach(number -> facts.write(batch(number)));
+        facts.flush();
+        IntStream.range(100, 5_000).forEach(number -> facts.write(batch(number)));
+
+        crash();
+
+        int kept = scan(0, Table.IDS, FactKey.NONE, FactKey.NONE).size();
+        assertThat(kept).isGreaterThanOrEqualTo(100);
+        for (var table : Table.values()) {
+            assertThat(scan(0, table, FactKey.NONE, FactKey.NONE))
+                    .isEqualTo(IntStream.range(0, kept)
+                            .mapToObj(number -> name(0, table, FactKey.of(number)))
+                            .toList());
+        }
+    }
+
+    @Test
+    void aFlushedDropOutlivesACrashAndSparesLaterWrites() {
+        facts.write(batch(1));
+        facts.flush();
+        facts.drop(0);
+        facts.write(batch(2));
+        facts.flush();
+
+        crash();
+
+        for (var table : Table.values()) {
+            assertThat(scan(0, table, FactKey.NONE, FactKey.NONE)).containsExactly(name(0, table, FactKey.of(2)));
+        }
+    }
+
+    private void crash() {
+        if (facts instanceof MemoryFacts fake) {
+            fake.crash(random);
+        } else {
+            close();
+            open();
+        }
+    }
+
+    private List<String> scan(int shard, Table table, byte[] prefix, byte[] from) {
+        var names = new ArrayList<String>();
+        facts.scan(shard, table, prefix, from, (key, _) -> names.add(name(shard, table, key)));
+        return names;
+    }
+
+    private int shard() {
+        return random.nextBoolean() ? 0 : 255;
+    }
+
+    private Table table() {
+        return List.of(Table.IDS, Table.ROWS, Table.ROW_FEED, Table.REFERENCE).get(random.nextInt(4));
+    }
+
+    /** Keys that often share a prefix, both shorter and longer than the one that filters know. */
+    private byte[] key() {
+        var key = new byte[random.nextInt(RocksSettings.FILTERED_PREFIX_BYTES + 3)];
+        Arrays.fill(key, (byte) random.nextInt(-1, 1));
+        for (int i = Math.max(0, key.length - 3); i < key.length; i++) {
+            key[i] = (byte) random.nextInt(-1, 2);
+        }
+        return key;
+    }
+
+    private static String name(int shard, Table table, byte[] key) {
+        return shard + "/" + table + "/" + HEX.formatHex(key);
+    }
+
+    private static List<Fact> batch(int number) {
+        return Arrays.stream(Table.values())
+                .map(table -> new Fact(0, table, FactKey.of(number), value(number)))
+                .toList();
+    }
+
+    private static byte[] value(int number) {
+        return FactKey.of(new byte[100], number);
+    }
+}
