@@ -1,0 +1,160 @@
+package ringwatch.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import ringwatch.cluster.NodeStatus;
+import ringwatch.graph.AccountView;
+import ringwatch.ingest.Intake;
+import ringwatch.ingest.Outcome;
+import ringwatch.ingest.Receipt;
+import ringwatch.model.Alert;
+import ringwatch.model.Chunk;
+import ringwatch.model.Event;
+import ringwatch.model.Grant;
+import ringwatch.model.Name;
+import ringwatch.model.Policy;
+import ringwatch.model.Row;
+import ringwatch.model.Transfer;
+import ringwatch.node.Service;
+import ringwatch.sink.Read;
+import ringwatch.sink.Results;
+
+/** A node that keeps what it is sent and approves it, unless a test sets another outcome. */
+class FakeService implements Service, Intake, Results {
+    final List<Event> saved = new ArrayList<>();
+    final Map<String, Grant> knownHere = new ConcurrentHashMap<>();
+    final List<Grant> inForce = new CopyOnWriteArrayList<>();
+    volatile Function<Transfer, Outcome> outcome = transfer -> new Outcome.Decided(approval(transfer.id()));
+    volatile Supplier<Receipt> receipt = () -> new Receipt.Stored(7);
+    volatile Supplier<CompletableFuture<Read<List<Grant>>>> grants = () -> found(inForce);
+    volatile Read<Stored> stored = new Read.Missing<>();
+    volatile List<Alert> alerts = List.of();
+    volatile String problem = "";
+    volatile long peerAnnouncedThrough = Long.MAX_VALUE;
+    volatile Name askedFor;
+
+    static Row approval(Name id) {
+        return new Row(id, 812, List.of(), 1_799_143_200_004_211L, 0);
+    }
+
+    String know(String token, Grant.Role role) {
+        var grant = new Grant(Tokens.hash(token), token, role);
+        knownHere.put(grant.tokenHash(), grant);
+        inForce.add(grant);
+        return token;
+    }
+
+    synchronized List<Transfer> transfers() {
+        return saved.stream().map(event -> ((Event.Payment) event).transfer()).toList();
+    }
+
+    @Override
+    public synchronized CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long nanos) {
+        transfers.forEach(transfer -> saved.add(new Event.Live(transfer)));
+        return CompletableFuture.supplyAsync(
+                () -> transfers.stream().map(outcome).toList());
+    }
+
+    @Override
+    public synchronized CompletableFuture<Receipt> save(List<Event> events) {
+        saved.addAll(events);
+        return CompletableFuture.supplyAsync(receipt);
+    }
+
+    @Override
+    public CompletableFuture<Receipt> load(Chunk chunk, List<Event> events) {
+        return save(events);
+    }
+
+    @Override
+    public Intake intake() {
+        return this;
+    }
+
+    @Override
+    public Results results() {
+        return this;
+    }
+
+    @Override
+    public NodeStatus status() {
+        return new NodeStatus(0, problem, 1, 0, true, 0, peerAnnouncedThrough, 0, 0, 0, new int[1], new int[0], 0);
+    }
+
+    @Override
+    public List<NodeStatus> peers() {
+        return List.of(status());
+    }
+
+    @Override
+    public Optional<Grant> grant(String tokenHash) {
+        return Optional.ofNullable(knownHere.get(tokenHash));
+    }
+
+    @Override
+    public CompletableFuture<Read<Stored>> transfer(Name id) {
+        askedFor = id;
+        return completedFuture(stored);
+    }
+
+    @Override
+    public CompletableFuture<Read<Page<Row>>> decisions(long after, int limit) {
+        return completedFuture(new Read.Unavailable<>("it is behind"));
+    }
+
+    @Override
+    public CompletableFuture<Read<Page<Alert>>> alerts(long after, int limit) {
+        return after > alerts.size() ? completedFuture(new Read.Missing<>()) : found(new Page<>(alerts, alerts.size()));
+    }
+
+    @Override
+    public CompletableFuture<Read<Page<Case>>> cases(long after, int limit) {
+        return found(new Page<>(List.of(), after));
+    }
+
+    @Override
+    public CompletableFuture<Read<Case>> oneCase(String id, long alertsAfter) {
+        return alerts.isEmpty()
+                ? completedFuture(new Read.Missing<>())
+                : found(new Case(
+                        id, alerts.getFirst(), List.of(alerts.getFirst().id()), alertsAfter == 0 ? 9 : 0));
+    }
+
+    @Override
+    public CompletableFuture<Read<AccountView>> account(Name account) {
+        return found(new AccountView(account, null, List.of(), List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Read<Long>> announcedThrough() {
+        return found(0L);
+    }
+
+    @Override
+    public CompletableFuture<Read<Policy>> policy() {
+        return found(Policy.DEFAULT);
+    }
+
+    @Override
+    public CompletableFuture<Read<List<Grant>>> grants() {
+        return grants.get();
+    }
+
+    @Override
+    public CompletableFuture<Read<List<Integer>>> loadedChunks(String fileDigest) {
+        return found(List.of(0, 2));
+    }
+
+    private static <T> CompletableFuture<Read<T>> found(T value) {
+        return completedFuture(new Read.Found<>(value));
+    }
+}

@@ -1,0 +1,82 @@
+package ringwatch.iso;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static ringwatch.iso.Messages.document;
+import static ringwatch.iso.Messages.transaction;
+
+import java.io.ByteArrayInputStream;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import ringwatch.input.BadInput;
+import ringwatch.input.EventParser;
+import ringwatch.input.Times;
+import ringwatch.model.Name;
+import ringwatch.model.Transfer;
+
+class Pacs008ReaderTest {
+    private static final String MESSAGE = document("M", transaction("T1", "12.50"));
+
+    private static List<Transfer> read(String xml) {
+        var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
+        var transfers = new ArrayList<Transfer>();
+        Pacs008Reader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), row -> transfers.add(parser.transfer(row)));
+        return transfers;
+    }
+
+    private static void assertRefused(String xml, String cause) {
+        assertThatThrownBy(() -> read(xml)).isInstanceOf(BadInput.class).hasMessageContaining(cause);
+    }
+
+    @Test
+    void everySpellingGivesTheSameTransfer() {
+        var expected = new Transfer(
+                Name.of("T1"),
+                Name.of("DE89370400440532013000"),
+                Name.of("BNPAFRPP:4711"),
+                1250,
+                Times.parse("2027-01-05T10:00:00Z", ZoneOffset.UTC),
+                false,
+                "FR");
+        assertThat(read(MESSAGE)).containsExactly(expected);
+        assertThat(Messages.spellings(MESSAGE))
+                .allSatisfy(xml -> assertThat(read(xml)).containsExactly(expected));
+    }
+
+    @Test
+    void theIdIsTheUetrElseTheTransactionIdElseItsPlaceInTheMessage() {
+        var withUetr = transaction("T1", "1").replace("</PmtId>", "<UETR>u-1</UETR></PmtId>");
+        assertThat(read(document("M", withUetr, transaction("T2", "1"), transaction("", "1"))))
+                .extracting(transfer -> transfer.id().toString())
+                .containsExactly("u-1", "T2", "M:3");
+    }
+
+    @Test
+    void theTimeOfAcceptanceComesBeforeThatOfTheMessage() {
+        var accepted = MESSAGE.replace("<DbtrAcct>", "<AccptncDtTm>2027-01-04T09:00:00+01:00</AccptncDtTm><DbtrAcct>");
+        assertThat(Times.format(read(accepted).getFirst().timeMicros())).startsWith("2027-01-04T08:00:00");
+    }
+
+    @Test
+    void whatIsMissingOrDoubtfulIsNamed() {
+        assertRefused(MESSAGE.replace("DbtrAcct", "DbtrAgtAcct"), "payer: missing, expected DbtrAcct");
+        assertRefused(MESSAGE.replace("CdtrAgt", "InstdAgt"), "payee: missing, expected CdtrAgt");
+        assertRefused(MESSAGE.replace(" Ccy=\"EUR\"", ""), "currency: missing");
+        assertRefused(MESSAGE.replace("<DbtrAcct>", "<IntrBkSttlmAmt>1</IntrBkSttlmAmt><DbtrAcct>"), "came twice");
+        assertRefused("<Two>" + MESSAGE + MESSAGE + "</Two>", "one message at a time");
+        assertRefused(MESSAGE.replace("FIToFICstmrCdtTrf", "FICdtTrf"), "expected a pacs.008");
+    }
+
+    @Test
+    void brokenDeepOrEntityLadenDocumentsAreRefused() {
+        assertRefused("", "XML: ");
+        assertRefused(MESSAGE.substring(0, MESSAGE.length() - 3), "XML: ");
+        assertRefused("<a>".repeat(100_000), "Depth");
+        assertRefused("<!DOCTYPE d [<!ENTITY e 'x'>]>" + MESSAGE.replace("T1", "&e;"), "DOCTYPE");
+        assertRefused(MESSAGE.replace("T1", "T&e;"), "entity");
+    }
+}
