@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.ScopeType;
 import ringwatch.client.CallFailed;
+import ringwatch.input.BadInput;
 
 /** The {@code ringwatch} command. Exit status 0 is success, 1 a failure and 2 a mistake in the arguments. */
 @Command(
@@ -22,6 +23,14 @@ import ringwatch.client.CallFailed;
         version = "Ringwatch ${ringwatch.version:-(development)}",
         scope = ScopeType.INHERIT,
         subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            InitCommand.class,
+            NodeCommand.class,
+            StatusCommand.class,
+            ImportCommand.class,
+            SubmitCommand.class,
+            TokenCommand.class,
             HelpCommand.class,
         })
 public final class Main {
@@ -55,7 +64,7 @@ public final class Main {
             when cause != null -> report(cause, err);
             case NoSuchFileException e -> err.println("ringwatch: " + e.getFile() + " does not exist");
             case AccessDeniedException e -> err.println("ringwatch: no permission for " + e.getFile());
-            case Failure _, CallFailed _, IllegalArgumentException _, IOException _ ->
+            case Failure _, BadInput _, CallFailed _, IllegalArgumentException _, IOException _ ->
                 err.println("ringwatch: " + failure.getMessage());
             default -> failure.printStackTrace(err);
         }

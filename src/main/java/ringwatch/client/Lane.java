@@ -85,6 +85,7 @@ final class Lane extends VerticleBase {
         private final long startNanos = System.nanoTime();
         private int refusals;
         private int retries;
+        private boolean maybeSaved;
 
         Exchange(Call call) {
             this.call = call;
@@ -98,11 +99,15 @@ final class Lane extends VerticleBase {
 
         @Override
         public void answered(Link link, int status, @Nullable String retryAfter, byte[] body) {
+            maybeSaved |= status == UNKNOWN;
             refusals += status == REFUSED ? 1 : 0;
             boolean again = status == REFUSED || (call.repeatable() && (status == UNAVAILABLE || status == UNKNOWN));
             if (again && inTime()) {
                 boolean stated = status == REFUSED && retryAfter != null && retryAfter.matches("\\d{1,3}");
                 retryIn((stated ? 1000 * Long.parseLong(retryAfter) : 0) + pauseMillis(retries));
+            } else if (status == REFUSED && maybeSaved) {
+                // A 429 would say that nothing was saved.
+                fail(link.url() + " refused the call, but an earlier attempt may have been saved");
             } else {
                 reply.complete(new Reply(status, body, link.url(), refusals, retries));
             }
@@ -110,6 +115,7 @@ final class Lane extends VerticleBase {
 
         @Override
         public void lost(Link link, boolean sent, String cause) {
+            maybeSaved |= sent;
             if (sent && !call.repeatable()) {
                 fail(link.url() + " did not answer (" + cause + "), so the change may or may not be saved");
             } else if (inTime()) {

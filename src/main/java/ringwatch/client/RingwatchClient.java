@@ -136,6 +136,7 @@ public final class RingwatchClient implements AutoCloseable {
         private final Supplier<Call> next;
         private final Function<Reply, List<String>> answersSoFar;
         private final long startNanos = System.nanoTime();
+        private List<String> answers = List.of();
         private int refusals;
         private int retries;
 
@@ -152,21 +153,25 @@ public final class RingwatchClient implements AutoCloseable {
             refusals += reply.refusals();
             retries += reply.retries();
             if (reply.status() != 200) {
-                return done(reply, reply.body());
+                return answers.isEmpty() ? done(reply.status(), reply.body(), reply) : done(reply);
             }
-            var answers = answersSoFar.apply(reply);
+            answers = answersSoFar.apply(reply);
             var open = answers.stream().filter(Rounds::unsettled).toList();
             refusals += open.stream().anyMatch(line -> status(line) == 429) ? 1 : 0;
             if (open.isEmpty()
                     || System.nanoTime() - startNanos >= settings.retryFor().toNanos()) {
-                return done(reply, (String.join("\n", answers) + "\n").getBytes(UTF_8));
+                return done(reply);
             }
             var later = CompletableFuture.delayedExecutor(Lane.pauseMillis(retries++), MILLISECONDS);
             return CompletableFuture.runAsync(() -> {}, later).thenCompose(_ -> run());
         }
 
-        private CompletableFuture<Reply> done(Reply last, byte[] body) {
-            return CompletableFuture.completedFuture(new Reply(last.status(), body, last.node(), refusals, retries));
+        private CompletableFuture<Reply> done(Reply last) {
+            return done(200, (String.join("\n", answers) + "\n").getBytes(UTF_8), last);
+        }
+
+        private CompletableFuture<Reply> done(int status, byte[] body, Reply last) {
+            return CompletableFuture.completedFuture(new Reply(status, body, last.node(), refusals, retries));
         }
 
         static boolean unsettled(String line) {

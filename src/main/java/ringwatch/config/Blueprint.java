@@ -64,7 +64,7 @@ public record Blueprint(
         return hosts.size() < LARGE_FROM_NODES ? SMALL_SHARDS : LARGE_SHARDS;
     }
 
-    List<Member> members() {
+    public List<Member> members() {
         return IntStream.range(0, hosts.size())
                 .mapToObj(id -> new Member(
                         id,

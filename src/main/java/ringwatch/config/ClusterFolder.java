@@ -161,7 +161,7 @@ public final class ClusterFolder {
         return dir.resolve("cluster.json");
     }
 
-    private Path tokenFile() {
+    public Path tokenFile() {
         return dir.resolve("admin.token");
     }
 

@@ -1,0 +1,22 @@
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>release</id>
+  <formats><format>tar.gz</format></formats>
+  <files>
+    <file><source>ringwatch</source><fileMode>0755</fileMode></file>
+    <file><source>packaging/ringwatch@.service</source></file>
+  </files>
+  <fileSets>
+    <fileSet><directory>${project.build.directory}/lib</directory><outputDirectory>lib</outputDirectory></fileSet>
+    <fileSet>
+      <directory>${project.basedir}</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>README.md</include>
+        <include>LICENSE*</include>
+        <include>docs/**</include>
+        <include>examples/**</include>
+        <include>scripts/find-java.sh</include>
+      </includes>
+    </fileSet>
+  </fileSets>
+</assembly>

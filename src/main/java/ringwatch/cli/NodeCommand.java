@@ -1,0 +1,41 @@
+package ringwatch.cli;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Runs one node in the foreground.")
+final class NodeCommand implements Callable<Integer> {
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Option(names = "--id", required = true, paramLabel = "I", description = "The node's number, from 0.")
+    int id;
+
+    @Option(
+            names = "--data",
+            paramLabel = "PATH",
+            description = "Holds all of the node's state. Default: the one it last ran with, at first DIR/data/node-I.")
+    private @Nullable Path data;
+
+    @Override
+    public Integer call() throws Exception {
+        var folder = dir.folder();
+        var config = folder.config();
+        if (id < 0 || id >= config.members().size()) {
+            throw new Failure("--id must be 0 to " + (config.members().size() - 1) + ", not " + id);
+        }
+        var claim = new NodeClaim(folder, id);
+        var dataFolder = data == null ? claim.data() : data.toAbsolutePath().normalize();
+        try (var _ = claim.take(dataFolder)) {
+            Class.forName("ringwatch.node.NodeProcess")
+                    .getMethod("run", config.getClass(), int.class, Path.class, Optional.class, Path.class)
+                    .invoke(null, config, id, dataFolder, folder.credentials(id), folder.foundingMarker(id));
+        }
+        return 0;
+    }
+}

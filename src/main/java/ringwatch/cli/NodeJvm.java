@@ -1,0 +1,89 @@
+package ringwatch.cli;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import picocli.CommandLine;
+import ringwatch.config.ClusterConfig;
+import ringwatch.config.ClusterFolder;
+
+/** The one place for a node's JVM flags. They depend on how many nodes share its machine. */
+public final class NodeJvm {
+    private static final long MIN_HEAP_MIB = 256;
+    private static final long MAX_HEAP_MIB = 8192;
+    /** The graph lies off the heap, in mapped files, and needs most of the memory. */
+    private static final int HEAP_SHARE_DIVISOR = 4;
+
+    private static final int MIN_CORES = 2;
+    private static final int CROWDED_NODES_PER_CORE = 4;
+
+    private NodeJvm() {}
+
+    /** Prints the flags for the launcher, given the arguments of {@code node}. */
+    public static void main(String[] args) {
+        try {
+            var node = CommandLine.populateCommand(new NodeCommand(), args);
+            flags(node.dir.folder().config(), node.id).forEach(System.out::println);
+        } catch (RuntimeException _) {
+            // The command itself runs next, and reports the same mistake properly.
+        }
+    }
+
+    /** Runs the node on this process's own Java and classes. */
+    static List<String> command(ClusterFolder folder, int id) {
+        var command = java(flags(folder.config(), id));
+        command.addAll(List.of("node", "--dir", folder.dir().toString(), "--id", Integer.toString(id)));
+        return command;
+    }
+
+    /** The start of a command line that runs {@link Main}. The launcher and the jar's manifest give the same access. */
+    static List<String> java(List<String> flags) {
+        var command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow"));
+        command.addAll(flags);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+        return command;
+    }
+
+    private static List<String> flags(ClusterConfig config, int id) {
+        var machine = machine(config.members().get(id).host());
+        long sharing = config.members().stream()
+                .filter(member -> machine(member.host()).equals(machine))
+                .count();
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        var flags = flags((int) sharing, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
+        var extra = Objects.requireNonNullElse(System.getenv("RINGWATCH_NODE_OPTS"), "");
+        Pattern.compile("\\s+").splitAsStream(extra).filter(s -> !s.isEmpty()).forEach(flags::add);
+        return flags;
+    }
+
+    static List<String> flags(int sharing, int cores, long memoryMib) {
+        long heapMib = Math.clamp(memoryMib / sharing / HEAP_SHARE_DIVISOR, MIN_HEAP_MIB, MAX_HEAP_MIB);
+        var flags = new ArrayList<>(List.of(
+                "-Dringwatch.log.level=INFO",
+                "-Xmx" + heapMib + "m",
+                "-XX:ActiveProcessorCount=" + Math.max(MIN_CORES, Math.ceilDiv(cores, sharing)),
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+UseCompactObjectHeaders",
+                // Otherwise a busy disk can stall a garbage collection that writes the JVM's counters to a file.
+                "-XX:+PerfDisableSharedMem",
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=20"));
+        if (sharing > CROWDED_NODES_PER_CORE * cores) {
+            // So many optimising compilers would take the cores for minutes.
+            flags.add("-XX:TieredStopAtLevel=1");
+        }
+        return flags;
+    }
+
+    private static String machine(String host) {
+        return host.startsWith("127.") ? "localhost" : host;
+    }
+}

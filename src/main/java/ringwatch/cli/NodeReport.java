@@ -1,0 +1,21 @@
+package ringwatch.cli;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node, as {@code status} shows it.
+ *
+ * @param pid null if it is not running
+ * @param log {@code leader}, {@code follower}, or null if it has no seat in the log or does not answer
+ * @param edges 0 if it does not answer
+ * @param problem why it is not ready, or null
+ */
+public record NodeReport(
+        int id,
+        String url,
+        @Nullable Long pid,
+        String data,
+        boolean ready,
+        @Nullable String log,
+        long edges,
+        @Nullable String problem) {}

@@ -1,0 +1,49 @@
+package ringwatch.cli;
+
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+@Command(name = "status", description = "Shows each node's process, readiness, part in the log and size.")
+final class StatusCommand extends Printing implements Runnable {
+    private static final Duration PATIENCE = Duration.ofMillis(800);
+
+    @Mixin
+    private DirOption dir = new DirOption();
+
+    @Option(names = "--json", description = "Print one JSON object.")
+    private boolean json;
+
+    @Override
+    public void run() {
+        var nodes = new Survey(dir.folder()).take(PATIENCE);
+        if (json) {
+            out().println(JsonMapper.shared().writeValueAsString(Map.of("nodes", nodes)));
+        } else {
+            print(nodes, out());
+        }
+    }
+
+    private static void print(List<NodeReport> nodes, PrintWriter out) {
+        int width = nodes.stream().mapToInt(node -> node.url().length()).max().orElse(1);
+        var row = "%4s  %-" + width + "s  %8s  %-8s  %13s  %s%n";
+        out.printf(row, "NODE", "URL", "PID", "LOG", "EDGES", "STATE");
+        for (var node : nodes) {
+            out.printf(
+                    row,
+                    node.id(),
+                    node.url(),
+                    Objects.toString(node.pid(), "-"),
+                    Objects.toString(node.log(), "-"),
+                    String.format(Locale.ROOT, "%,d", node.edges()),
+                    node.ready() ? "ready" : (node.pid() == null ? "down: " : "not ready: ") + node.problem());
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package ringwatch.cli;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import ringwatch.config.ClusterFolder;
+import ringwatch.model.Member;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Asks all nodes at once how they are. It uses the JDK's plain HTTP connection, because {@code status} has two seconds
+ * in all and must ask each node once, where the client would load a network stack and try other nodes.
+ */
+final class Survey {
+    private final ClusterFolder folder;
+    private final String token;
+    private final Optional<SSLSocketFactory> tls;
+
+    Survey(ClusterFolder folder) {
+        this.folder = folder;
+        this.tls = folder.authority().map(Survey::trusting);
+        this.token = folder.adminToken();
+    }
+
+    List<NodeReport> take(Duration patience) {
+        var members = folder.config().members();
+        var asked = members.stream()
+                .map(member -> CompletableFuture.supplyAsync(() -> ask(member, patience), Thread::startVirtualThread)
+                        .completeOnTimeout(silence("no answer"), patience.toMillis(), MILLISECONDS))
+                .toList();
+        var answers = asked.stream().map(CompletableFuture::join).toList();
+        long term = answers.stream()
+                .mapToLong(answer -> answer.path("term").asLong(0))
+                .max()
+                .orElse(0);
+        return members.stream()
+                .map(member -> report(member, answers.get(member.id()), term))
+                .toList();
+    }
+
+    private NodeReport report(Member member, JsonNode answer, long newestTerm) {
+        var claim = new NodeClaim(folder, member.id());
+        var pid = claim.process().map(ProcessHandle::pid);
+        if (pid.isEmpty() && answer.has("pid")) {
+            pid = Optional.of(answer.path("pid").asLong());
+        }
+        boolean ready = answer.path("ready").asBoolean(false);
+        // A leader that was cut off may not know yet that it has a successor.
+        boolean leads = answer.path("leader").asInt(-1) == member.id()
+                && answer.path("term").asLong(0) == newestTerm;
+        return new NodeReport(
+                member.id(),
+                folder.url(member).toString(),
+                pid.orElse(null),
+                claim.data().toString(),
+                ready,
+                leads ? "leader" : answer.path("seated").asBoolean(false) ? "follower" : null,
+                answer.path("edges").asLong(0),
+                ready ? null : answer.path("problem").asString(""));
+    }
+
+    private JsonNode ask(Member member, Duration patience) {
+        try {
+            var call = (HttpURLConnection)
+                    folder.url(member).resolve("/v1/status").toURL().openConnection(Proxy.NO_PROXY);
+            if (call instanceof HttpsURLConnection secure) {
+                tls.ifPresent(secure::setSSLSocketFactory);
+            }
+            call.setConnectTimeout((int) patience.toMillis());
+            call.setReadTimeout((int) patience.toMillis());
+            call.setRequestProperty("Authorization", "Bearer " + token);
+            return switch (call.getResponseCode()) {
+                case HttpURLConnection.HTTP_OK -> JsonMapper.shared().readTree(call.getInputStream());
+                case HttpURLConnection.HTTP_UNAUTHORIZED -> silence("its port refuses this folder's admin token");
+                default -> silence("it answers " + call.getResponseCode());
+            };
+        } catch (IOException | JacksonException e) {
+            return silence("no answer (" + e.getMessage() + ")");
+        }
+    }
+
+    private static JsonNode silence(String problem) {
+        return JsonMapper.shared().createObjectNode().put("problem", problem);
+    }
+
+    private static SSLSocketFactory trusting(Path authority) {
+        try (var pem = Files.newInputStream(authority)) {
+            var store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            store.setCertificateEntry(
+                    "cluster", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(store);
+            var context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context.getSocketFactory();
+        } catch (IOException | GeneralSecurityException e) {
+            throw new Failure("Cannot read the cluster's authority: " + e.getMessage());
+        }
+    }
+}

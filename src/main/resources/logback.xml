@@ -1,0 +1,9 @@
+<configuration>
+  <!-- Standard output is for results. Commands log only warnings; nodes set the level to INFO. -->
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder><pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level [%thread] %logger{0}: %msg%n</pattern></encoder>
+  </appender>
+  <logger name="ringwatch" level="${ringwatch.log.level:-WARN}"/>
+  <root level="WARN"><appender-ref ref="stderr"/></root>
+</configuration>
