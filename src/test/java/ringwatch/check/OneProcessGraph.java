@@ -9,8 +9,11 @@ import ringwatch.cluster.Answers;
 import ringwatch.cluster.Reads;
 import ringwatch.graph.EdgeStore;
 import ringwatch.graph.FactStore;
+import ringwatch.graph.MemoryDisk;
+import ringwatch.graph.MemoryFacts;
 import ringwatch.graph.Transfers;
 import ringwatch.graph.reference.ReferenceData;
+import ringwatch.graph.runs.RunEdgeStore;
 import ringwatch.model.Event;
 import ringwatch.model.Evidence;
 import ringwatch.model.Keys;
@@ -34,6 +37,11 @@ public final class OneProcessGraph {
     private final List<Saved> unannounced = new ArrayList<>();
     private Policy policy = Policy.DEFAULT;
     private long position;
+
+    /** On stores in memory. */
+    public OneProcessGraph(Keys keys, long seed) {
+        this(keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), new MemoryFacts(), seed);
+    }
 
     public OneProcessGraph(Keys keys, EdgeStore edges, FactStore facts, long seed) {
         this.keys = keys;
@@ -130,6 +138,18 @@ public final class OneProcessGraph {
             throw new AssertionError("The check gave " + verdicts.size() + " verdicts on " + subject);
         }
         return verdicts.getFirst();
+    }
+
+    /** Announces all that is saved, and moves its edges into fully merged runs. */
+    public void checkpoint() {
+        announce();
+        var _ = edges.freeze().get();
+        boolean merged = true;
+        while (merged) {
+            merged = edges.compact();
+        }
+        var _ = edges.freeze().get();
+        edges.onCheckpointed();
     }
 
     /** Announces all that is saved, and runs background work until there is none. */

@@ -1,0 +1,122 @@
+package ringwatch.check.mule;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.Question;
+import ringwatch.graph.Ref;
+import ringwatch.graph.reference.AccountState;
+import ringwatch.graph.reference.FlagState;
+import ringwatch.graph.reference.Names;
+import ringwatch.graph.reference.Span;
+import ringwatch.model.Name;
+import ringwatch.model.Transfer;
+
+/** The questions of searches and filters, and their answers. */
+final class Ask {
+    private Ask() {}
+
+    /**
+     * An account's standing, and its transfers that may reach the goal, newest first.
+     *
+     * @param beforeRef only transfers with a lower {@link Ref} are wanted
+     * @param retries how often the answer was unsure. A retry pays for a step of the work that would make it sure
+     */
+    record Probe(Name account, Goal goal, long position, long beforeRef, int retries) implements Question<Probed> {
+        private static final int QUICK_RETRIES = 16;
+
+        /** The first lead is nearly always good, so the first answer is short. */
+        private static final int FIRST_LEADS = 4;
+
+        private static final int LATER_LEADS = 256;
+
+        static Probe first(Name account, Goal goal, long position) {
+            return new Probe(account, goal, position, Ref.of(position + 1, 0), 0);
+        }
+
+        int maxLeads() {
+            return beforeRef == Ref.of(position + 1, 0) && retries == 0 ? FIRST_LEADS : LATER_LEADS;
+        }
+
+        /** A transfer with a mule itself goes first, because one step is better evidence than two. */
+        Leads leads(LongList toMule, LongList newestFirst, boolean sure) {
+            long rest = newestFirst.size() < maxLeads() ? 0 : newestFirst.getLong(newestFirst.size() - 1);
+            var refs = new LongArrayList(toMule);
+            refs.addAll(newestFirst);
+            return new Leads(refs.toLongArray(), sure ? rest : beforeRef);
+        }
+
+        Probe after(Leads leads) {
+            return new Probe(
+                    account, goal, position, leads.beforeRef(), leads.beforeRef() == beforeRef ? retries + 1 : 0);
+        }
+
+        @Override
+        public Lane lane() {
+            return retries > QUICK_RETRIES ? Lane.SLOW : Lane.QUICK;
+        }
+    }
+
+    record Probed(boolean mule, boolean exempt, @Nullable Name customer, Leads leads) {}
+
+    /**
+     * Transfers worth reading.
+     *
+     * @param beforeRef where to go on: 0 if no lead is left, and unmoved if the node is unsure that it knows of all
+     */
+    record Leads(long[] refs, long beforeRef) {
+        static final Leads NONE = new Leads(new long[0], 0);
+    }
+
+    record TransferAt(long position, Lane lane) implements Question<Leg> {}
+
+    /** As much of a transfer as makes a step. */
+    record Leg(Name id, Name payer, Name payee, long position) {
+        static Leg of(Transfer transfer, long position) {
+            return new Leg(transfer.id(), transfer.payer(), transfer.payee(), position);
+        }
+
+        /** The far end, or null if the account only shares its key with an end. */
+        @Nullable
+        Name otherThan(Name account) {
+            if (payer.equals(account)) {
+                return payee;
+            }
+            return payee.equals(account) ? payer : null;
+        }
+    }
+
+    record AccountsOf(Name customer, @Nullable Name from, long position, Lane lane) implements Question<Names> {}
+
+    record IdentifiersOf(Name customer, @Nullable Name from, Span span, Lane lane) implements Question<Names> {}
+
+    record HoldersOf(Name identifier, @Nullable Name from, Span span, Lane lane) implements Question<Holders> {}
+
+    /** None is listed if the identifier was exempt all through the span. */
+    record Holders(FlagState exempt, Names page) {}
+
+    record Holds(Name identifier, Name customer, long position) implements Question<Holding> {}
+
+    enum Holding {
+        HELD,
+        NOT_HELD,
+        EXEMPT
+    }
+
+    /** Lets a round go by. */
+    record Pause() implements Question<Boolean> {}
+
+    /** A question that only filters ask. */
+    interface Background<A> extends Question<A> {
+        @Override
+        default Lane lane() {
+            return Lane.SLOW;
+        }
+    }
+
+    record MulesOf(@Nullable Name from, Span span) implements Background<Names> {}
+
+    record StateOf(Name account, Span span) implements Background<AccountState> {}
+
+    record EdgesOf(long account, EdgePage.Cursor from, long position) implements Background<EdgePage> {}
+}

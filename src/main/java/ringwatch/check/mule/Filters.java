@@ -1,0 +1,150 @@
+package ringwatch.check.mule;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import ringwatch.cluster.Reads;
+import ringwatch.model.Event;
+import ringwatch.model.Keys;
+import ringwatch.model.Saved;
+
+/**
+ * One node's filters, lowest floor first, and the lock on all that the check keeps in memory.
+ *
+ * <p>There is mostly one. A filter only grows, so once it is wasteful another is built from a higher floor to replace it.
+ * A check below every floor has one built from a lower floor. There are never more than three.
+ */
+final class Filters {
+    private static final int MAX_FILTERS = 3;
+
+    /** A filter is replaced once its waste is this part of its size. */
+    private static final int WASTE_DIVISOR = 4;
+
+    private static final class Held {
+        final Filter filter;
+        long lastUsedNotice;
+
+        Held(Filter filter, long notice) {
+            this.filter = filter;
+            this.lastUsedNotice = notice;
+        }
+    }
+
+    private final Keys keys;
+    private final Limits limits;
+    private final BusyAccounts busy;
+    private final List<Held> held = new ArrayList<>();
+    private Consumer<Consumer<Reads>> background = _ -> {};
+    private long announced;
+    private long notices;
+
+    Filters(Keys keys, Limits limits) {
+        this.keys = keys;
+        this.limits = limits;
+        this.busy = new BusyAccounts(limits);
+    }
+
+    synchronized <T> T withBusy(Function<BusyAccounts, T> use) {
+        return use.apply(busy);
+    }
+
+    /** Runs a function under the lock, on the best filter for a position. It may not cover the position yet. */
+    synchronized <T> T at(long position, Function<Filter, T> use) {
+        Held best = null;
+        for (var candidate : held) {
+            if (candidate.filter.floor <= position && (best == null || candidate.filter.isWarm())) {
+                best = candidate;
+            }
+        }
+        if (best == null) {
+            makeRoom(0);
+            best = build(Math.max(0, position - limits.lateness()));
+            held.addFirst(best);
+        }
+        best.lastUsedNotice = notices;
+        return use.apply(best.filter);
+    }
+
+    /** Counts the questions of a search that the filter led astray. */
+    synchronized void onMisled(long position, int questions) {
+        var newest = held.getLast().filter;
+        if (newest.floor <= position) {
+            newest.waste.onMisled(questions);
+        }
+    }
+
+    synchronized void onPage(long key, BusyAccount.Unread asked, EdgePage page) {
+        busy.onPage(key, asked, page);
+    }
+
+    synchronized boolean isWarm() {
+        return held.stream().anyMatch(one -> one.filter.isWarm());
+    }
+
+    synchronized long size() {
+        return held.stream().mapToLong(one -> one.filter.size()).sum();
+    }
+
+    synchronized void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        this.background = background;
+        announced = through;
+        notices++;
+        for (var saved : events) {
+            follow(saved);
+        }
+        busy.onAnnounced(through);
+        held.forEach(one -> one.filter.stages.onAnnounced(through, background));
+        if (held.isEmpty()) {
+            held.add(build(Math.max(0, through - limits.lateness())));
+        } else if (held.getLast().filter.isWarm()) {
+            renew();
+        }
+    }
+
+    private void follow(Saved saved) {
+        if (!(saved.event() instanceof Event.Payment payment)) {
+            held.forEach(one -> one.filter.onReference(saved.position(), saved.event()));
+        } else if (payment.transfer().isLeg()) {
+            var transfer = payment.transfer();
+            long payer = keys.key(transfer.payer());
+            long payee = keys.key(transfer.payee());
+            busy.onLeg(keys, payer, payee, transfer.id(), saved.position());
+            for (var one : held) {
+                if (one.filter.watches(payer) || one.filter.watches(payee)) {
+                    one.filter.onLeg(Ask.Leg.of(transfer, saved.position()));
+                }
+            }
+        }
+    }
+
+    private void renew() {
+        if (held.size() > 1 && notices - held.getFirst().lastUsedNotice > limits.idleNotices()) {
+            drop(0);
+        }
+        var newest = held.getLast().filter;
+        long waste = newest.waste.weight() - limits.staleSlack();
+        if (waste > 0 && waste > newest.size() / WASTE_DIVISOR) {
+            makeRoom(1);
+            held.add(build(announced));
+        }
+    }
+
+    private void makeRoom(int leastNeeded) {
+        if (held.size() == MAX_FILTERS) {
+            drop(leastNeeded);
+        }
+    }
+
+    private void drop(int index) {
+        var filter = held.remove(index).filter;
+        filter.stages.stop();
+        busy.forget(filter.nearKeys);
+    }
+
+    private Held build(long floor) {
+        var filter = new Filter(this, keys, limits, floor);
+        filter.stages.onAnnounced(announced, background);
+        return new Held(filter, notices);
+    }
+}

@@ -1,0 +1,160 @@
+package ringwatch.check.mule;
+
+import static ringwatch.cluster.Question.Lane.QUICK;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.check.mule.Guide.Coverage;
+import ringwatch.check.mule.Guide.Known;
+import ringwatch.graph.reference.Span;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+
+/**
+ * One search's steps through customers and identifiers. It tries the filter's leads, and lists everyone from the shards
+ * only where the filter may lack some.
+ */
+final class Links {
+    /** The end of a path with its customer, and a way on from there, named as evidence names it. */
+    private record Way(Path path, Name customer, String link) {
+        Goal goal() {
+            return path.goal();
+        }
+    }
+
+    private record Tried(Name from, String link, Name customer) {}
+
+    private final Keys keys;
+    private final Guide guide;
+    private final Moves moves;
+    private final long position;
+    private final BiConsumer<Path, Name> visit;
+    private final Set<Tried> tried = new HashSet<>();
+    private final Set<Name> exemptIdentifiers = new HashSet<>();
+
+    /** {@code visit} gets each longer path, with the customer that its end must prove to have. */
+    Links(Keys keys, Guide guide, Moves moves, long position, BiConsumer<Path, Name> visit) {
+        this.keys = keys;
+        this.guide = guide;
+        this.moves = moves;
+        this.position = position;
+        this.visit = visit;
+    }
+
+    void follow(Path path, Name customer) {
+        if (guide.mayBeLinked(customer, path.goal())) {
+            toAccounts(new Way(path, customer, "customer:" + customer), customer);
+            listIdentifiers(path, customer, null);
+        }
+    }
+
+    private void toAccounts(Way way, Name customer) {
+        var known = guide.accountsOf(customer, way.goal());
+        tryEach(known, account -> stepTo(way, account, customer));
+        if (known.coverage() != Coverage.WHOLE) {
+            listAccounts(way, customer, null);
+        }
+    }
+
+    private void listAccounts(Way way, Name customer, @Nullable Name from) {
+        moves.ask(keys.shard(customer), new Ask.AccountsOf(customer, from, position, QUICK), page -> {
+            tryEach(page.names(), 0, account -> {
+                if (guide.mayMeet(account, way.goal())) {
+                    stepTo(way, account, customer);
+                }
+            });
+            var next = page.next();
+            if (next != null) {
+                moves.add(() ->
+                        onceCovered(way, () -> toAccounts(way, customer), () -> listAccounts(way, customer, next)));
+            }
+        });
+    }
+
+    private void stepTo(Way way, Name account, Name customer) {
+        visit.accept(way.path().by(way.link(), account), customer);
+    }
+
+    private void listIdentifiers(Path path, Name customer, @Nullable Name from) {
+        moves.ask(keys.shard(customer), new Ask.IdentifiersOf(customer, from, Span.at(position), QUICK), page -> {
+            tryEach(
+                    page.names(),
+                    0,
+                    identifier -> toHolders(new Way(path, customer, identifier.toString()), identifier));
+            if (page.next() != null) {
+                listIdentifiers(path, customer, page.next());
+            }
+        });
+    }
+
+    private void toHolders(Way way, Name identifier) {
+        var known = guide.holdersOf(identifier, way.goal());
+        tryEach(known, holder -> confirmHolder(way, identifier, holder));
+        if (known.coverage() != Coverage.WHOLE) {
+            listHolders(way, identifier, null);
+        }
+    }
+
+    private void confirmHolder(Way way, Name identifier, Name holder) {
+        if (exemptIdentifiers.contains(identifier) || !isNew(way, holder)) {
+            return;
+        }
+        moves.ask(keys.shard(identifier), new Ask.Holds(identifier, holder, position), holding -> {
+            switch (holding) {
+                case HELD -> toAccounts(way, holder);
+                case EXEMPT -> exemptIdentifiers.add(identifier);
+                case NOT_HELD -> {}
+            }
+        });
+    }
+
+    private void listHolders(Way way, Name identifier, @Nullable Name from) {
+        moves.ask(keys.shard(identifier), new Ask.HoldersOf(identifier, from, Span.at(position), QUICK), holders -> {
+            var next = holders.page().next();
+            Runnable walk = () -> {
+                tryEach(holders.page().names(), 0, holder -> {
+                    if (isNew(way, holder)) {
+                        toAccounts(way, holder);
+                    }
+                });
+                if (next != null) {
+                    listHolders(way, identifier, next);
+                }
+            };
+            moves.add(next == null ? walk : () -> onceCovered(way, () -> toHolders(way, identifier), walk));
+        });
+    }
+
+    /** For a list of more than a page: waiting for the filter is quicker than walking it, unless that is in vain. */
+    private void onceCovered(Way way, Runnable byFilter, Runnable byWalking) {
+        switch (guide.coverage(way.goal())) {
+            case WHOLE -> byFilter.run();
+            case NEVER -> byWalking.run();
+            case NOT_YET ->
+                moves.ask(keys.shard(way.customer()), new Ask.Pause(), _ -> onceCovered(way, byFilter, byWalking));
+        }
+    }
+
+    private boolean isNew(Way way, Name holder) {
+        return !holder.equals(way.customer()) && tried.add(new Tried(way.path().end(), way.link(), holder));
+    }
+
+    private void tryEach(Known known, Consumer<Name> attempt) {
+        tryEach(known.ofMules(), 0, attempt);
+        tryEach(known.ofNeighbours(), 0, attempt);
+    }
+
+    /** One move at a time, so that a long list costs only as much as is used of it. */
+    private void tryEach(List<Name> names, int index, Consumer<Name> attempt) {
+        if (index < names.size()) {
+            moves.add(() -> {
+                attempt.accept(names.get(index));
+                tryEach(names, index + 1, attempt);
+            });
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package ringwatch.check.mule;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import ringwatch.check.Check;
+import ringwatch.cluster.Answers;
+import ringwatch.cluster.Reads;
+import ringwatch.graph.Edges;
+import ringwatch.graph.Facts;
+import ringwatch.graph.Transfers;
+import ringwatch.graph.reference.AccountState;
+import ringwatch.graph.reference.Names;
+import ringwatch.graph.reference.ReferenceData;
+import ringwatch.model.Evidence;
+import ringwatch.model.Keys;
+import ringwatch.model.Saved;
+import ringwatch.model.Subject;
+
+/**
+ * The reasons {@code mule} and {@code near_mule}, of which at most one holds.
+ *
+ * <p>It keeps the {@code background} of the last notice, and calls it later from any thread.
+ */
+public final class MuleCheck implements Check {
+    private final Keys keys;
+    private final Edges edges;
+    private final Facts facts;
+    private final Limits limits;
+    private final ReferenceData reference;
+    private final Filters filters;
+
+    public MuleCheck(Keys keys, Edges edges, Facts facts) {
+        this(keys, edges, facts, Limits.DEFAULT);
+    }
+
+    MuleCheck(Keys keys, Edges edges, Facts facts, Limits limits) {
+        this.keys = keys;
+        this.edges = edges;
+        this.facts = facts;
+        this.limits = limits;
+        this.reference = new ReferenceData(keys, facts);
+        this.filters = new Filters(keys, limits);
+    }
+
+    @Override
+    public void serve(Answers answers) {
+        var prober = new Prober(keys, edges, reference, filters, limits);
+        answers.serve(Ask.Probe.class, Ask.Probed.class, (_, q) -> prober.answer(q));
+        answers.serve(Ask.TransferAt.class, Ask.Leg.class, (shard, q) -> legAt(shard, q.position()));
+        answers.serve(
+                Ask.AccountsOf.class,
+                Names.class,
+                (_, q) -> reference.accountsOf(q.customer(), q.from(), q.position()));
+        answers.serve(
+                Ask.IdentifiersOf.class,
+                Names.class,
+                (_, q) -> reference.identifiersOf(q.customer(), q.from(), q.span()));
+        answers.serve(Ask.HoldersOf.class, Ask.Holders.class, (_, q) -> holders(q));
+        answers.serve(Ask.Holds.class, Ask.Holding.class, (_, q) -> holding(q));
+        answers.serve(Ask.Pause.class, Boolean.class, (_, _) -> true);
+        answers.serve(Ask.MulesOf.class, Names.class, (shard, q) -> reference.mulesOf(shard, q.from(), q.span()));
+        answers.serve(Ask.StateOf.class, AccountState.class, (_, q) -> reference.account(q.account(), q.span()));
+        answers.serve(Ask.EdgesOf.class, EdgePage.class, (_, q) -> edgesOf(q));
+    }
+
+    @Override
+    public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+        new MuleSearch(keys, new Guide(keys, filters, subject.position()), subject, done).start(reads);
+    }
+
+    @Override
+    public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        filters.onAnnounced(through, events, background);
+    }
+
+    @Override
+    public boolean isWarm() {
+        return filters.isWarm();
+    }
+
+    /** About how many entries this node's filters hold. */
+    public long filterSize() {
+        return filters.size();
+    }
+
+    private Ask.Leg legAt(int shard, long position) {
+        return Ask.Leg.of(Transfers.at(facts, shard, position).transfer(), position);
+    }
+
+    private Ask.Holders holders(Ask.HoldersOf q) {
+        var exempt = reference.exemption(q.identifier(), q.span().through());
+        return new Ask.Holders(
+                exempt,
+                exempt.isSetFrom(q.span().from())
+                        ? new Names(List.of(), null)
+                        : reference.holdersOf(q.identifier(), q.from(), q.span()));
+    }
+
+    private Ask.Holding holding(Ask.Holds q) {
+        if (reference.exemption(q.identifier(), q.position()).set()) {
+            return Ask.Holding.EXEMPT;
+        }
+        return reference.isHeldBy(q.identifier(), q.customer(), q.position()) ? Ask.Holding.HELD : Ask.Holding.NOT_HELD;
+    }
+
+    private EdgePage edgesOf(Ask.EdgesOf q) {
+        var page = EdgePage.read(edges, q.account(), q.from(), limits.pageEdges(), q.position());
+        return EdgePage.degree(edges, q.account()) > limits.hubEdges() ? page.withoutRefs() : page;
+    }
+}

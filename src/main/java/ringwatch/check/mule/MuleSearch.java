@@ -1,0 +1,117 @@
+package ringwatch.check.mule;
+
+import static ringwatch.cluster.Question.Lane.QUICK;
+
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.check.mule.Ask.Leg;
+import ringwatch.check.mule.Ask.Probe;
+import ringwatch.check.mule.Ask.Probed;
+import ringwatch.cluster.Reads;
+import ringwatch.graph.Ref;
+import ringwatch.model.Evidence;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+import ringwatch.model.Subject;
+
+/** Walks from one transfer's payee towards a mule. Each step is confirmed by name, at the transfer's position. */
+final class MuleSearch {
+    /** A search that finds a mule with no more questions than this was not misled. */
+    private static final int FAIR_QUESTIONS = 6;
+
+    private record Visit(Name account, Goal goal, @Nullable Name customer) {}
+
+    private record Lead(Name account, long ref) {}
+
+    private final Keys keys;
+    private final Guide guide;
+    private final Subject subject;
+    private final Consumer<Optional<Evidence>> done;
+    private final Moves moves = new Moves(this::finish);
+    private final Links links;
+    private final Set<Record> tried = new HashSet<>();
+
+    MuleSearch(Keys keys, Guide guide, Subject subject, Consumer<Optional<Evidence>> done) {
+        this.keys = keys;
+        this.guide = guide;
+        this.subject = subject;
+        this.done = done;
+        this.links = new Links(keys, guide, moves, subject.position(), this::visit);
+    }
+
+    void start(Reads reads) {
+        var path = Path.from(subject.transfer().payee());
+        probe(path, null, Probe.first(path.end(), path.goal(), subject.position()), true);
+        moves.run(reads);
+    }
+
+    private void finish(Optional<Path> found) {
+        int wasted = moves.questions() - (found.isPresent() ? FAIR_QUESTIONS : 1);
+        if (wasted > 0) {
+            guide.onMisled(wasted);
+        }
+        done.accept(found.map(Path::evidence));
+    }
+
+    /** Goes on from the end of a path. If its last step is a link, that holds only if the end has this customer. */
+    private void visit(Path path, @Nullable Name customer) {
+        boolean repeats = path.accounts().indexOf(path.end()) < path.accounts().size() - 1;
+        if (repeats || !tried.add(new Visit(path.end(), path.goal(), customer))) {
+            return;
+        }
+        var known = customer == null ? guide.complete(path) : Optional.<Path>empty();
+        known.ifPresentOrElse(
+                moves::finish,
+                () -> probe(path, customer, Probe.first(path.end(), path.goal(), subject.position()), true));
+    }
+
+    private void probe(Path path, @Nullable Name customer, Probe probe, boolean first) {
+        moves.ask(keys.shard(path.end()), probe, answer -> {
+            if (customer != null && !customer.equals(answer.customer())) {
+                return;
+            }
+            if (answer.mule()) {
+                moves.finish(path);
+            } else if (!answer.exempt() && path.goal() != Goal.NOTHING) {
+                goOn(path, probe, answer, first);
+            }
+        });
+    }
+
+    private void goOn(Path path, Probe probe, Probed answer, boolean first) {
+        if (first && path.goal() == Goal.MULE) {
+            guide.complete(path).ifPresent(moves::finish);
+        }
+        for (long ref : answer.leads().refs()) {
+            moves.add(() -> follow(path, ref));
+        }
+        var customer = answer.customer();
+        if (first && customer != null) {
+            moves.add(() -> links.follow(path, customer));
+        }
+        if (answer.leads().beforeRef() != 0) {
+            probe(path, null, probe.after(answer.leads()), false);
+        }
+    }
+
+    private void follow(Path path, long ref) {
+        if (!tried.add(new Lead(path.end(), ref))) {
+            return;
+        }
+        if (Ref.position(ref) == subject.position()) {
+            step(path, Leg.of(subject.transfer(), subject.position()));
+        } else {
+            moves.ask(Ref.idShard(ref), new Ask.TransferAt(Ref.position(ref), QUICK), leg -> step(path, leg));
+        }
+    }
+
+    private void step(Path path, Leg leg) {
+        var other = leg.otherThan(path.end());
+        if (other != null) {
+            visit(path.by(leg, other), null);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package ringwatch.check.mule;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+
+/** The keys of a filter's mules and of the accounts a step from them, which is what edges are tested against. */
+final class NearKeys {
+    /** More than all the names that can share a key. */
+    private static final int FOR_GOOD = 1 << 30;
+
+    private final LongOpenHashSet mules = new LongOpenHashSet();
+
+    /** How many names under each key count as near. One that proves exempt takes back only its own share. */
+    private final KeyMap near = new KeyMap();
+
+    private final LongArrayList arrivals = new LongArrayList();
+
+    boolean mayReach(long key, Goal goal) {
+        return goal == Goal.NEAR ? near.get(key) > 0 : mules.contains(key);
+    }
+
+    /** Each key as it came to meet a goal, so that a kept answer can catch up with what is new. */
+    LongList arrivals() {
+        return arrivals;
+    }
+
+    void addMule(long key) {
+        near.put(key, FOR_GOOD);
+        if (mules.add(key)) {
+            arrivals.add(key);
+        }
+    }
+
+    void addUnnamed(long key) {
+        if (near.put(key, FOR_GOOD) == 0) {
+            arrivals.add(key);
+        }
+    }
+
+    void addName(long key) {
+        if (near.add(key, 1) == 0) {
+            arrivals.add(key);
+        }
+    }
+
+    void removeName(long key) {
+        near.add(key, -1);
+    }
+}

@@ -1,0 +1,74 @@
+package ringwatch.check.mule;
+
+import ringwatch.check.mule.Ask.Leads;
+import ringwatch.check.mule.Ask.Probe;
+import ringwatch.check.mule.Ask.Probed;
+import ringwatch.check.mule.Stages.Stage;
+import ringwatch.cluster.Question.Lane;
+import ringwatch.graph.Direction;
+import ringwatch.graph.Edges;
+import ringwatch.graph.reference.ReferenceData;
+import ringwatch.graph.reference.Span;
+import ringwatch.model.Keys;
+
+/** Answers probes on an account's shard, by sifting its edges through this node's filter. */
+final class Prober {
+    /** In the quick lane, a step of long work is this many times smaller. */
+    private static final int QUICK_DIVISOR = 4;
+
+    private final Keys keys;
+    private final Edges edges;
+    private final ReferenceData reference;
+    private final Filters filters;
+    private final Limits limits;
+
+    Prober(Keys keys, Edges edges, ReferenceData reference, Filters filters, Limits limits) {
+        this.keys = keys;
+        this.edges = edges;
+        this.reference = reference;
+        this.filters = filters;
+        this.limits = limits;
+    }
+
+    Probed answer(Probe probe) {
+        var state = reference.account(probe.account(), Span.at(probe.position()));
+        boolean mule = state.mule().set();
+        boolean exempt = state.exempt().set();
+        if (mule || exempt || probe.goal() == Goal.NOTHING) {
+            return new Probed(mule, exempt, state.customer(), Leads.NONE);
+        }
+        long key = keys.key(probe.account());
+        var leads = EdgePage.degree(edges, key) > limits.busyEdges() ? ofBusy(key, probe) : byScanning(key, probe);
+        return new Probed(false, false, state.customer(), leads);
+    }
+
+    private Leads byScanning(long key, Probe probe) {
+        var sieve = new Sieve(filters, probe);
+        edges.scan(key, Direction.IN, probe.position(), sieve);
+        edges.scan(key, Direction.OUT, probe.position(), sieve);
+        return sieve.leads();
+    }
+
+    private Leads ofBusy(long key, Probe probe) {
+        boolean slow = probe.lane() == Lane.SLOW;
+        if (slow && filters.withBusy(busy -> busy.hasNoRoomFor(key))) {
+            return byScanning(key, probe);
+        }
+        int steps = slow ? limits.pageEdges() : Math.ceilDiv(limits.pageEdges(), QUICK_DIVISOR);
+        // Only a search that has run out of leads reads on, so an account that is near a mule is seldom read whole.
+        if (probe.retries() > 0) {
+            filters.withBusy(busy -> busy.nextPage(key)).ifPresent(unread -> readPage(key, unread, steps));
+        }
+        return filters.at(probe.position(), filter -> {
+            var sifted = filters.withBusy(busy -> busy.get(key)).siftedBy(filter.nearKeys);
+            boolean sure =
+                    sifted.catchUp(2 * steps) && filter.stages.covers(Stage.toKnow(probe.goal()), probe.position());
+            var toMule = sifted.leads(Goal.MULE, probe.beforeRef(), 1);
+            return probe.leads(toMule, sifted.leads(probe.goal(), probe.beforeRef(), probe.maxLeads()), sure);
+        });
+    }
+
+    private void readPage(long key, BusyAccount.Unread unread, int limit) {
+        filters.onPage(key, unread, EdgePage.read(edges, key, unread.from(), limit, unread.position()));
+    }
+}

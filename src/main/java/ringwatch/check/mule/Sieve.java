@@ -1,0 +1,69 @@
+package ringwatch.check.mule;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongComparators;
+import ringwatch.check.mule.Ask.Leads;
+import ringwatch.check.mule.Ask.Probe;
+import ringwatch.check.mule.Stages.Stage;
+import ringwatch.graph.Edges;
+
+/** Picks one probe's leads out of the edges that a scan shows it, taking the filter's lock for a batch at a time. */
+final class Sieve implements Edges.Visitor {
+    private static final int BATCH_EDGES = 2_048;
+
+    private final Filters filters;
+    private final Probe probe;
+    private final LongArrayList others = new LongArrayList();
+    private final LongArrayList refs = new LongArrayList();
+    private final LongArrayList found = new LongArrayList();
+    private long toMule;
+    private boolean sure = true;
+
+    Sieve(Filters filters, Probe probe) {
+        this.filters = filters;
+        this.probe = probe;
+    }
+
+    @Override
+    public boolean visit(long other, long amountMinor, long timeMicros, long ref) {
+        if (ref < probe.beforeRef()) {
+            others.add(other);
+            refs.add(ref);
+        }
+        if (refs.size() == BATCH_EDGES) {
+            siftBatch();
+        }
+        return true;
+    }
+
+    Leads leads() {
+        siftBatch();
+        return probe.leads(toMule == 0 ? LongArrayList.of() : LongArrayList.of(toMule), found, sure);
+    }
+
+    private void siftBatch() {
+        sure &= filters.at(probe.position(), this::sift);
+        others.clear();
+        refs.clear();
+        found.unstableSort(LongComparators.OPPOSITE_COMPARATOR);
+        found.size(Math.min(found.size(), probe.maxLeads()));
+    }
+
+    /** Returns whether every edge that can matter got through. */
+    private boolean sift(Filter filter) {
+        boolean covered = filter.stages.covers(Stage.toKnow(probe.goal()), probe.position());
+        // Rather than wait for a hub's neighbours to be read, let the search try each neighbour of this account.
+        boolean all = !covered
+                && filter.stages.covers(Stage.MULES, probe.position())
+                && filter.stages.isLagging(Stage.NEIGHBOURS);
+        for (int i = 0; i < refs.size(); i++) {
+            if (all || filter.nearKeys.mayReach(others.getLong(i), probe.goal())) {
+                found.add(refs.getLong(i));
+                if (filter.nearKeys.mayReach(others.getLong(i), Goal.MULE)) {
+                    toMule = Math.max(toMule, refs.getLong(i));
+                }
+            }
+        }
+        return covered || all;
+    }
+}

@@ -1,0 +1,32 @@
+package ringwatch.check.mule;
+
+import ringwatch.graph.reference.FlagState;
+
+/** Weighs what a filter holds that no longer matters, and what that has cost, in about the unit of one read. */
+final class Waste {
+    /** Exempt accounts and identifiers are the busy ones, so one that a filter cannot leave out misleads many checks. */
+    private static final int EXEMPTION_WEIGHT = 100;
+
+    private long weight;
+
+    long weight() {
+        return weight;
+    }
+
+    void addStale(long entries) {
+        weight += entries;
+    }
+
+    void onExemption(FlagState exempt, long floor) {
+        if (exempt.set() && exempt.since() > floor) {
+            weight += EXEMPTION_WEIGHT;
+        }
+    }
+
+    /** While nothing is stale, a new filter would mislead just as much. */
+    void onMisled(int questions) {
+        if (weight > 0) {
+            weight += questions;
+        }
+    }
+}

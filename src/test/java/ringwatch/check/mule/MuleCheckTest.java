@@ -1,0 +1,200 @@
+package ringwatch.check.mule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import ringwatch.check.OneProcessGraph;
+import ringwatch.model.Event;
+import ringwatch.model.Evidence;
+import ringwatch.model.Flag;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+import ringwatch.model.Reason;
+import ringwatch.model.Subject;
+import ringwatch.model.Transfer;
+
+class MuleCheckTest {
+    private static final Limits LIMITS = new Limits(100, 10_000, 200, 64, 64, 0, 10, 2);
+    private static final int CROWD = 5_000;
+
+    private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8), 1);
+    private final MuleCheck check = graph.start(new MuleCheck(graph.keys(), graph.edges(), graph.facts(), LIMITS));
+    private int transfers;
+
+    @Test
+    void aMuleIsAMuleEvenIfExempt() {
+        flag("M", Flag.MULE);
+        flag("M", Flag.EXEMPT_ACCOUNT);
+
+        assertThat(judge(pay("A", "M"))).contains(new Evidence(Reason.MULE, names(), names("M"), List.of(), 0));
+    }
+
+    @Test
+    void theTransferItselfIsAStep() {
+        flag("M", Flag.MULE);
+        var paid = pay("M", "P");
+
+        assertThat(judge(paid))
+                .contains(new Evidence(Reason.NEAR_MULE, names("T1"), names("P", "M"), List.of(), paid.position()));
+    }
+
+    @Test
+    void twoStepsAreNearAndThreeAreNot() {
+        flag("M", Flag.MULE);
+        pay("X", "M");
+        pay("X", "Y");
+        pay("Z", "Y");
+
+        assertThat(judge(pay("A", "Y")).map(Evidence::accounts)).contains(names("Y", "X", "M"));
+        assertThat(judge(pay("A", "Z"))).isEmpty();
+    }
+
+    @Test
+    void eitherStepMayBeASharedCustomer() {
+        own("P", "Ann");
+        own("X", "Ann");
+        own("M", "Max");
+        flag("M", Flag.MULE);
+        own("Y", "Max");
+        own("Q", "Quin");
+        pay("Q", "Y");
+        pay("X", "M");
+
+        assertThat(judge(pay("A", "P")).map(Evidence::links)).contains(List.of("customer:Ann"));
+        assertThat(judge(pay("B", "Q")).map(Evidence::links)).contains(List.of("customer:Max"));
+    }
+
+    @Test
+    void exemptAccountsAndIdentifiersMakeNoSteps() {
+        flag("M", Flag.MULE);
+        flag("SHOP", Flag.EXEMPT_ACCOUNT);
+        flag("address:HOSTEL", Flag.EXEMPT_IDENTIFIER);
+        share("M", "address:HOSTEL");
+        share("P", "address:HOSTEL");
+
+        assertThat(judge(pay("M", "SHOP"))).isEmpty();
+        assertThat(judge(pay("SHOP", "P"))).isEmpty();
+    }
+
+    @Test
+    void aLateCheckSeesAMuleThatTheFilterHasShed() {
+        flag("M", Flag.MULE);
+        crowdPays("M");
+        var early = pay("A", "M0");
+        graph.settle();
+        long withMule = check.filterSize();
+
+        graph.save(new Event.Flagged(Name.of("M"), Flag.MULE, true));
+        for (int i = 0; i < 5; i++) {
+            pay("A", "B");
+            graph.settle();
+        }
+
+        assertThat(check.filterSize()).isLessThan(withMule / 100);
+        assertThat(judge(pay("A", "M0"))).isEmpty();
+        assertThat(judge(early).map(Evidence::accounts)).contains(names("M0", "M"));
+    }
+
+    @Test
+    void aPayeeFarFromMulesCostsOneQuestion() {
+        flag("M", Flag.MULE);
+        flag("SHOP", Flag.EXEMPT_ACCOUNT);
+        pay("M", "SHOP");
+        pay("P", "SHOP");
+        share("P", "phone:1");
+        share("Q", "phone:1");
+        settleTwice();
+
+        assertThat(questionsToJudge(pay("A", "P"), false)).isOne();
+    }
+
+    @Test
+    void aBusyPayeeIsReadOnceAndThenFollowsNewMules() {
+        crowdPays("BUSY");
+        graph.settle();
+        assertThat(questionsToJudge(pay("A", "BUSY"), false)).isGreaterThan(1);
+        assertThat(questionsToJudge(pay("B", "BUSY"), false)).isOne();
+
+        flag("M", Flag.MULE);
+        pay("M", "BUSY77");
+        graph.settle();
+
+        assertThat(questionsToJudge(pay("C", "BUSY"), true)).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void checksDoNotWaitForAFlaggedHubToBeRead() {
+        crowdPays("HUB");
+        pay("X", "P");
+        graph.settle();
+
+        flag("HUB", Flag.MULE);
+        assertThat(judge(pay("A", "P"))).isEmpty();
+        assertThat(judge(pay("HUB0", "Q")).map(Evidence::accounts)).contains(names("Q", "HUB0", "HUB"));
+
+        assertThat(graph.reads().rounds()).isLessThan(CROWD / LIMITS.pageEdges() / 2);
+    }
+
+    @Test
+    void anIdentifierSharedByACrowdIsNotWalked() {
+        for (int i = 0; i < CROWD; i++) {
+            share("S" + i, "device:KIOSK");
+        }
+        graph.settle();
+        assertThat(questionsToJudge(pay("A", "S1"), false)).isOne();
+
+        flag("M", Flag.MULE);
+        pay("M", "S4321");
+        graph.settle();
+
+        assertThat(questionsToJudge(pay("B", "S1"), true)).isLessThanOrEqualTo(6);
+    }
+
+    private void settleTwice() {
+        graph.settle();
+        pay("Y", "Z");
+        graph.settle();
+    }
+
+    private long questionsToJudge(Subject subject, boolean near) {
+        long before = graph.reads().questions();
+        assertThat(judge(subject).isPresent()).isEqualTo(near);
+        return graph.reads().questions() - before;
+    }
+
+    private Optional<Evidence> judge(Subject subject) {
+        return graph.judge(check, subject);
+    }
+
+    private void crowdPays(String account) {
+        for (int i = 0; i < CROWD; i++) {
+            pay(account + i, account);
+        }
+    }
+
+    private Subject pay(String payer, String payee) {
+        transfers++;
+        var transfer =
+                new Transfer(Name.of("T" + transfers), Name.of(payer), Name.of(payee), 100, transfers, false, null);
+        return graph.subjectOf(graph.save(new Event.Live(transfer)));
+    }
+
+    private void own(String account, String customer) {
+        graph.save(new Event.Account(Name.of(account), Name.of(customer), null, null));
+    }
+
+    private void share(String account, String identifier) {
+        own(account, "owner of " + account);
+        graph.save(new Event.Identifier(Name.of("owner of " + account), Name.of(identifier), false));
+    }
+
+    private void flag(String subject, Flag flag) {
+        graph.save(new Event.Flagged(Name.of(subject), flag, false));
+    }
+
+    private static List<Name> names(String... texts) {
+        return List.of(texts).stream().map(Name::of).toList();
+    }
+}

@@ -1,0 +1,185 @@
+package ringwatch.check.mule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import ringwatch.check.OneProcessGraph;
+import ringwatch.model.Event;
+import ringwatch.model.Evidence;
+import ringwatch.model.Flag;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+import ringwatch.model.Reason;
+import ringwatch.model.Subject;
+import ringwatch.model.Transfer;
+import ringwatch.oracle.Oracle;
+
+/** Compares the check with brute force on small worlds in which everything changes while checks are under way. */
+class MuleOracleTest {
+    private static final int WORLDS = Integer.getInteger("worlds", 600);
+    private static final int EVENTS = 300;
+
+    @Test
+    void agreesWithBruteForceThroughChangesRestartsSlowReadsAndCollisions() {
+        long checks = 0;
+        var found = new EnumMap<Reason, Long>(Reason.class);
+        for (long seed = 0; seed < WORLDS; seed++) {
+            checks += new World(seed, found).run();
+        }
+        System.out.println(checks + " checks, found " + found);
+        assertThat(found.get(Reason.MULE)).isPositive();
+        assertThat(found.get(Reason.NEAR_MULE)).isBetween(checks / 10, checks * 9 / 10);
+    }
+
+    private static final class World {
+        private static final int MAX_ROUNDS = 100_000;
+
+        private final long seed;
+        private final Map<Reason, Long> found;
+        private final SplittableRandom random;
+        private final int accounts;
+        private final int transferPercent;
+        private final int backgroundPercent;
+        private final Limits limits;
+        private final OneProcessGraph graph;
+        private final Oracle oracle = new Oracle();
+        private final List<MuleCheck> nodes = new ArrayList<>();
+        private final List<Subject> subjects = new ArrayList<>();
+        private final List<Event> removals = new ArrayList<>();
+        private int begun;
+        private int ended;
+
+        World(long seed, Map<Reason, Long> found) {
+            this.seed = seed;
+            this.found = found;
+            random = new SplittableRandom(seed);
+            accounts = oneOf(12, 40, 120);
+            transferPercent = oneOf(10, 30, 60);
+            backgroundPercent = oneOf(10, 50, 100);
+            limits = new Limits(
+                    oneOf(1, 4, 1_000),
+                    oneOf(1, 1_000),
+                    oneOf(2, 1_000, 1_000),
+                    oneOf(1, 3, 100),
+                    oneOf(2, 100),
+                    oneOf(0, 30, 1_000),
+                    oneOf(0, 200, 100_000),
+                    oneOf(0, 10));
+            graph = new OneProcessGraph(new Keys(seed, oneOf(1, 5), oneOf(4, 7, Long.SIZE)), seed);
+        }
+
+        long run() {
+            startNode();
+            startNode();
+            for (int i = 0; i < EVENTS; i++) {
+                save(nextEvent());
+                if (chance(1)) {
+                    graph.stop(nodes.remove(random.nextInt(nodes.size())));
+                    startNode();
+                }
+                if (chance(50)) {
+                    announceAndJudge();
+                }
+                for (int rounds = random.nextInt(6); rounds > 0; rounds--) {
+                    runRound();
+                }
+            }
+            for (int rounds = 0; rounds < MAX_ROUNDS && ended < begun; rounds++) {
+                runRound();
+            }
+            assertThat(ended).as("checks ended with seed %d", seed).isEqualTo(begun);
+            return ended;
+        }
+
+        private void startNode() {
+            nodes.add(graph.start(new MuleCheck(graph.keys(), graph.edges(), graph.facts(), limits)));
+        }
+
+        private void runRound() {
+            graph.reads().runRound();
+            if (chance(backgroundPercent)) {
+                graph.background().runRound();
+            }
+        }
+
+        private void save(Event event) {
+            var saved = graph.save(event);
+            oracle.add(saved);
+            if (event instanceof Event.Live) {
+                subjects.add(graph.subjectOf(saved));
+            }
+        }
+
+        private void announceAndJudge() {
+            graph.announce();
+            if (!subjects.isEmpty()) {
+                var subject = chance(90) ? subjects.getLast() : subjects.get(random.nextInt(subjects.size()));
+                begun++;
+                nodes.get(random.nextInt(nodes.size()))
+                        .judge(subject, graph.reads(), verdict -> verify(subject, verdict));
+            }
+        }
+
+        private void verify(Subject subject, Optional<Evidence> verdict) {
+            ended++;
+            var expected = oracle.reasons(subject.position()).stream()
+                    .filter(reason -> reason == Reason.MULE || reason == Reason.NEAR_MULE)
+                    .findAny();
+            assertThat(verdict.map(Evidence::kind))
+                    .as("seed %d, %s", seed, subject)
+                    .isEqualTo(expected);
+            verdict.ifPresent(evidence -> {
+                assertThat(oracle.fault(subject.position(), evidence))
+                        .as("seed %d, %s", seed, evidence)
+                        .isEmpty();
+                found.merge(evidence.kind(), 1L, Long::sum);
+            });
+        }
+
+        private Event nextEvent() {
+            if (chance(transferPercent)) {
+                return new Event.Live(new Transfer(
+                        Name.of("T" + subjects.size()), account(), account(), 100, random.nextInt(5), false, null));
+            } else if (!removals.isEmpty() && chance(15)) {
+                return removals.remove(random.nextInt(removals.size()));
+            } else if (chance(45)) {
+                return new Event.Account(account(), chance(90) ? customer() : null, null, null);
+            } else if (chance(60)) {
+                var given = new Event.Identifier(customer(), identifier(), false);
+                removals.add(new Event.Identifier(given.customer(), given.identifier(), true));
+                return given;
+            }
+            var flag = Flag.values()[random.nextInt(Flag.values().length)];
+            var subject = flag == Flag.EXEMPT_IDENTIFIER ? identifier() : account();
+            removals.add(new Event.Flagged(subject, flag, true));
+            return new Event.Flagged(subject, flag, false);
+        }
+
+        /** Low numbers are the busy ones. */
+        private Name account() {
+            return Name.of("A" + random.nextInt(1 + random.nextInt(accounts)));
+        }
+
+        private Name customer() {
+            return Name.of("C" + random.nextInt(accounts / 2));
+        }
+
+        private Name identifier() {
+            return Name.of("phone:" + random.nextInt(1 + random.nextInt(accounts / 2)));
+        }
+
+        private boolean chance(int percent) {
+            return random.nextInt(100) < percent;
+        }
+
+        private int oneOf(int... choices) {
+            return choices[random.nextInt(choices.length)];
+        }
+    }
+}
