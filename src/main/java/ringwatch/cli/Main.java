@@ -12,7 +12,11 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.ScopeType;
+import ringwatch.audit.AuditCommand;
+import ringwatch.bench.BenchCommand;
 import ringwatch.client.CallFailed;
+import ringwatch.demo.DemoCommand;
+import ringwatch.generate.GenerateCommand;
 import ringwatch.input.BadInput;
 
 /** The {@code ringwatch} command. Exit status 0 is success, 1 a failure and 2 a mistake in the arguments. */
@@ -23,6 +27,7 @@ import ringwatch.input.BadInput;
         version = "Ringwatch ${ringwatch.version:-(development)}",
         scope = ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
             InitCommand.class,
@@ -31,6 +36,9 @@ import ringwatch.input.BadInput;
             ImportCommand.class,
             SubmitCommand.class,
             TokenCommand.class,
+            GenerateCommand.class,
+            BenchCommand.class,
+            AuditCommand.class,
             HelpCommand.class,
         })
 public final class Main {

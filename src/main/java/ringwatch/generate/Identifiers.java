@@ -65,7 +65,7 @@ final class Identifiers {
         String identifier = switch (dice.below(4)) {
             case 0 -> "phone:+49" + (15_100_000_000L + number);
             case 1 -> "email:user" + number + "@example.org";
-            case 2 -> "address:" + (1 + number % 200) + " linden street, district " + number / 200;
+            case 2 -> "address:" + (1 + number % 200) + " linden street district " + number / 200;
             default -> device(number);
         };
         return given(population.firstPerson + (start + sharer * step) % population.people, identifier);

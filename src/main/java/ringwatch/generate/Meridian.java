@@ -152,6 +152,14 @@ public final class Meridian {
         return names.account(number);
     }
 
+    public LongStream mules() {
+        return LongStream.range(0, muleCount()).map(mules::mule);
+    }
+
+    public LongStream exemptAccounts() {
+        return LongStream.range(0, population.exemptCount()).map(population::exempt);
+    }
+
     public boolean isHighRisk(long account) {
         return population.isHighRisk(account);
     }

@@ -1,0 +1,112 @@
+package ringwatch.demo;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import ringwatch.audit.Records;
+import ringwatch.bench.Report;
+import ringwatch.bench.Schedule;
+import ringwatch.bench.Trial;
+import ringwatch.client.RingwatchClient;
+import ringwatch.config.ClusterFolder;
+import ringwatch.generate.Loading;
+import ringwatch.generate.Meridian;
+import ringwatch.generate.Part;
+import ringwatch.generate.Share;
+
+/** {@code ringwatch demo}. */
+@Command(
+        name = "demo",
+        description = "Starts a cluster, loads generated data, streams transfers, and shows what was caught.")
+public final class DemoCommand implements Callable<Integer> {
+    private static final long SEED = 1;
+    private static final int APPROVALS_TO_CHECK = 100;
+    private static final Duration WARM_UP = Duration.ofSeconds(8);
+    private static final Duration STREAM_FOR = Duration.ofSeconds(12);
+
+    /** The data and the rate grow with the machine, so that the demo takes about a minute on any. */
+    private static final int MOST_CORES = 10;
+
+    private static final double SCALE_PER_CORE = 0.000_05;
+    private static final int RATE_PER_CORE = 150;
+
+    @Option(names = "--keep", description = "Keep the cluster running afterwards, until Ctrl-C.")
+    private boolean keep;
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    private final int cores = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MOST_CORES);
+    private final Meridian meridian = new Meridian(SEED, cores / Math.rint(1 / SCALE_PER_CORE));
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        out().println("Ringwatch demo. It takes about a minute, and Ctrl-C stops it and cleans up.");
+        try (var cluster = new PassingCluster(out())) {
+            heading("[1/4] Starting five nodes, each a process with its own port and disk folder");
+            var folder = cluster.start();
+            folder.urls().forEach(url -> out().println("  " + url + " is ready"));
+            boolean right;
+            try (var client = new RingwatchClient(folder)) {
+                var records = new Records(client, folder.config().currency());
+                load(client);
+                var report = stream(records);
+                show(records, report);
+                right = report.isRight();
+            }
+            if (keep) {
+                keepRunning(folder);
+            }
+            return right ? 0 : 1;
+        }
+    }
+
+    private void load(RingwatchClient client) {
+        heading("[2/4] Loading generated accounts and 90 days of their transfers");
+        for (var part : Part.values()) {
+            Loading.load(client, meridian, part, Share.WHOLE, out());
+        }
+    }
+
+    private Report stream(Records records) {
+        int rate = cores * RATE_PER_CORE;
+        heading(String.format(Locale.ROOT, "[3/4] Streaming %,d transfers a second, with fraud planted in them", rate));
+        var schedule = new Schedule(0, Share.WHOLE, rate, 1, WARM_UP, STREAM_FOR);
+        return new Trial(records, meridian, schedule)
+                .run(Duration.ZERO, APPROVALS_TO_CHECK, second -> out().println(second.line()));
+    }
+
+    private void show(Records records, Report report) {
+        heading("[4/4] What happened");
+        report.lines().forEach(line -> out().println("  " + line));
+        var showcase = new Showcase(records, meridian, out());
+        heading("Some decisions");
+        showcase.decisions();
+        heading("One ring that was caught");
+        showcase.ring();
+    }
+
+    private void keepRunning(ClusterFolder folder) throws InterruptedException {
+        heading("The cluster keeps running until you press Ctrl-C. In another terminal, try");
+        out().printf("  ./ringwatch status --dir %s%n", folder.dir());
+        out().printf("  ./ringwatch audit --dir %s%n", folder.dir());
+        out().printf(
+                        "  curl -H \"Authorization: Bearer $(cat %s)\" '%s/v1/alerts?limit=3'%n",
+                        folder.tokenFile(), folder.urls().getFirst());
+        Thread.currentThread().join();
+    }
+
+    private void heading(String text) {
+        out().printf("%n%s%n", text);
+    }
+
+    private PrintWriter out() {
+        return spec.commandLine().getOut();
+    }
+}

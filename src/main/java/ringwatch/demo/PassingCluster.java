@@ -1,0 +1,112 @@
+package ringwatch.demo;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import ringwatch.cli.Failure;
+import ringwatch.cli.LocalNodes;
+import ringwatch.config.Blueprint;
+import ringwatch.config.ClusterConfig;
+import ringwatch.config.ClusterFolder;
+
+/** Five nodes in a temporary folder. Both go when this is closed, or when the process is told to end. */
+final class PassingCluster implements AutoCloseable {
+    private static final Duration START_PATIENCE = Duration.ofMinutes(3);
+    private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final int PORTS = ClusterConfig.LOG_SEATS * Blueprint.PORTS_PER_NODE;
+
+    /** Clear of the default ports, which a cluster of the user's own may be about to take. */
+    private static final int FIRST_PORT = 17_400;
+
+    private static final int PORT_RANGES = 100;
+
+    private final ClusterFolder folder;
+    private final PrintWriter out;
+    private volatile boolean interrupted;
+
+    PassingCluster(PrintWriter out) throws IOException {
+        this.out = out;
+        folder = new ClusterFolder(Files.createTempDirectory("ringwatch-demo-"));
+        Runtime.getRuntime().addShutdownHook(new Thread(this::onInterrupt));
+    }
+
+    ClusterFolder start() throws IOException, InterruptedException {
+        folder.create(Blueprint.loopback(ClusterConfig.LOG_SEATS, freeBasePort()));
+        new LocalNodes(folder, out).up(START_PATIENCE);
+        return folder;
+    }
+
+    @Override
+    public void close() {
+        remove();
+        // After Ctrl-C, whatever failed did so because the nodes were stopped, and is not worth a word.
+        while (interrupted) {
+            LockSupport.park();
+        }
+    }
+
+    private void onInterrupt() {
+        interrupted = true;
+        remove();
+    }
+
+    /** Looks twice, since the main thread may be starting a node at this moment. */
+    private synchronized void remove() {
+        if (Files.exists(folder.dir())) {
+            do {
+                var nodes = nodes();
+                nodes.forEach(ProcessHandle::destroyForcibly);
+                nodes.forEach(node -> node.onExit().join());
+                delete(folder.dir());
+                LockSupport.parkNanos(PAUSE.toNanos());
+            } while (Files.exists(folder.dir()));
+            out.printf("%nThe nodes are stopped and their data is deleted.%n");
+        }
+    }
+
+    /** Found by their arguments, because a node that has only just started has not yet recorded its process. */
+    private List<ProcessHandle> nodes() {
+        return ProcessHandle.current()
+                .children()
+                .filter(child -> child.info()
+                        .commandLine()
+                        .orElse("")
+                        .contains(folder.dir().toString()))
+                .toList();
+    }
+
+    private static void delete(Path dir) {
+        try (var paths = Files.walk(dir)) {
+            for (var path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static int freeBasePort() {
+        return IntStream.iterate(FIRST_PORT, base -> base + PORTS)
+                .limit(PORT_RANGES)
+                .filter(base -> IntStream.range(base, base + PORTS).allMatch(PassingCluster::isFree))
+                .findFirst()
+                .orElseThrow(() -> new Failure("There are no " + PORTS + " free ports in a row from " + FIRST_PORT));
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(Blueprint.LOOPBACK))) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package ringwatch.demo;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.cli.Main;
+
+final class DemoIT {
+    @TempDir
+    Path temporary;
+
+    @TempDir
+    Path logs;
+
+    private Process demo;
+
+    @Test
+    void itShowsWhatWasCaughtAndLeavesNothingBehind() throws Exception {
+        var nodes = startAndAwaitNodes(5);
+
+        assertThat(demo.waitFor(5, MINUTES)).isTrue();
+
+        assertThat(printed())
+                .containsPattern("(\\d+) of \\1 rings caught")
+                .contains("timeouts", "p99", "wrong        0 answers", "<- closed it");
+        assertThat(demo.exitValue()).isZero();
+        assertNothingIsLeft(nodes);
+    }
+
+    @Test
+    void stoppedWhileItStartsItLeavesNothingBehind() throws Exception {
+        var nodes = startAndAwaitNodes(1);
+
+        demo.destroy();
+
+        assertThat(demo.waitFor(1, MINUTES)).isTrue();
+        assertThat(printed()).doesNotContain("Exception");
+        assertNothingIsLeft(nodes);
+    }
+
+    @AfterEach
+    void endWhatAFailedTestLeft() {
+        demo.descendants().forEach(ProcessHandle::destroyForcibly);
+        demo.destroyForcibly();
+    }
+
+    private List<ProcessHandle> startAndAwaitNodes(int nodes) throws IOException, InterruptedException {
+        demo = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-Djava.io.tmpdir=" + temporary,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        "demo")
+                .redirectErrorStream(true)
+                .redirectOutput(logs.resolve("demo.out").toFile())
+                .start();
+        while (demo.children().count() < nodes) {
+            assertThat(demo.isAlive()).as(printed()).isTrue();
+            Thread.sleep(10);
+        }
+        return demo.children().toList();
+    }
+
+    private void assertNothingIsLeft(List<ProcessHandle> nodes) {
+        assertThat(nodes).noneMatch(ProcessHandle::isAlive);
+        assertThat(temporary).isDirectoryNotContaining("glob:**/ringwatch-demo-*");
+    }
+
+    private String printed() throws IOException {
+        return Files.readString(logs.resolve("demo.out"));
+    }
+}
