@@ -19,6 +19,18 @@ final class ResultRoutes {
         routes.add("GET", "/v1/cases", Access.ANALYST, Paging.of(results::cases, Views::oneCase));
         routes.add("GET", "/v1/cases/{id}", Access.ANALYST, this::oneCase);
         routes.add("GET", "/v1/committed", Access.ANY_TOKEN, this::committed);
+        routes.add("GET", "/v1/totals", Access.ANALYST, this::totals);
+    }
+
+    private CompletionStage<Reply> totals(Call call) {
+        return call.read(
+                results.totals(),
+                totals -> Reply.ok(json -> {
+                    json.writeNumberProperty("live_transfers", totals.liveTransfers());
+                    json.writeNumberProperty("decisions", totals.decisions());
+                    json.writeNumberProperty("alerts", totals.alerts());
+                    json.writeNumberProperty("owed_checks", totals.owedChecks());
+                }));
     }
 
     private CompletionStage<Reply> oneCase(Call call) {

@@ -1,12 +1,12 @@
 package ringwatch.cli;
 
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import ringwatch.machine.NodeProcess;
 
 @Command(name = "node", description = "Runs one node in the foreground.")
 final class NodeCommand implements Callable<Integer> {
@@ -32,9 +32,7 @@ final class NodeCommand implements Callable<Integer> {
         var claim = new NodeClaim(folder, id);
         var dataFolder = data == null ? claim.data() : data.toAbsolutePath().normalize();
         try (var _ = claim.take(dataFolder)) {
-            Class.forName("ringwatch.node.NodeProcess")
-                    .getMethod("run", config.getClass(), int.class, Path.class, Optional.class, Path.class)
-                    .invoke(null, config, id, dataFolder, folder.credentials(id), folder.foundingMarker(id));
+            NodeProcess.run(config, id, dataFolder, folder.credentials(id), folder.foundingMarker(id));
         }
         return 0;
     }

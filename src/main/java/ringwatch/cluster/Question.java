@@ -15,4 +15,12 @@ public interface Question<A> {
     default Lane lane() {
         return Lane.QUICK;
     }
+
+    /** A question for a person, an exporter or a rebuild, which must not delay checks. */
+    interface Query<A> extends Question<A> {
+        @Override
+        default Lane lane() {
+            return Lane.QUERY;
+        }
+    }
 }

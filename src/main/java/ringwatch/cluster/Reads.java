@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * One job's way to the shards, as of some notice: every copy that answers has seen it. Owned by one loop, where its
@@ -35,5 +36,9 @@ public interface Reads {
         if (items.isEmpty()) {
             then.accept(answers);
         }
+    }
+
+    default <A> void askEveryShard(int shards, Question<A> question, Consumer<List<A>> then) {
+        askAll(IntStream.range(0, shards).boxed().toList(), shard -> shard, _ -> question, then);
     }
 }

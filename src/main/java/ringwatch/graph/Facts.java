@@ -17,4 +17,16 @@ public interface Facts {
 
     /** Visits in order the facts whose key starts with {@code prefix} and is not below {@code from}. */
     void scan(int shard, Table table, byte[] prefix, byte[] from, Visitor visitor);
+
+    /** Visits in order the facts whose key is a prefix and a number, for the numbers above one and through another. */
+    default void scanNumbers(int shard, Table table, byte[] prefix, long after, long through, Visitor visitor) {
+        if (after < through) {
+            scan(
+                    shard,
+                    table,
+                    prefix,
+                    FactKey.of(prefix, after + 1),
+                    (key, value) -> FactKey.number(key) <= through && visitor.visit(key, value));
+        }
+    }
 }

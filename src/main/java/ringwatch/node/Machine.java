@@ -1,5 +1,6 @@
 package ringwatch.node;
 
+import java.time.Duration;
 import ringwatch.cluster.Transport;
 import ringwatch.graph.Disk;
 import ringwatch.graph.FactStore;
@@ -27,4 +28,9 @@ public interface Machine {
 
     /** A number that no other start of any node gets. */
     long incarnation();
+
+    /** The most time between checkpoints. It bounds the log's length, and so the time that a restart takes. */
+    default Duration checkpointEvery() {
+        return Duration.ofSeconds(30);
+    }
 }

@@ -1,5 +1,7 @@
 package ringwatch.sink;
 
+import java.util.Optional;
+
 /** The result of a query. */
 public sealed interface Read<T> {
     /** The answer, as of some moment after the query began. */
@@ -10,4 +12,8 @@ public sealed interface Read<T> {
 
     /** This node cannot be sure: it is behind, cut off or too busy. */
     record Unavailable<T>(String cause) implements Read<T> {}
+
+    static <T> Read<T> of(Optional<T> value) {
+        return value.isPresent() ? new Found<>(value.get()) : new Missing<>();
+    }
 }

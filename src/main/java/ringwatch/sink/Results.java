@@ -30,6 +30,11 @@ public interface Results {
      */
     record Case(String id, Alert first, List<String> alerts, long moreAfter) {}
 
+    /** The ledger's own counts at one moment. Each live transfer has a decision or is among the owed checks. */
+    record Totals(long liveTransfers, long decisions, long alerts, long owedChecks) {}
+
+    CompletableFuture<Read<Totals>> totals();
+
     CompletableFuture<Read<Stored>> transfer(Name id);
 
     CompletableFuture<Read<Page<Row>>> decisions(long after, int limit);

@@ -1,4 +1,4 @@
-/** Applies saved events to this node's shards. Each write is keyed by position, so repeating it changes nothing. */
+/** Applies the log to this node's copies, reports what they hold, checkpoints them, and rebuilds those that it lacks. */
 @NullMarked
 package ringwatch.write;
 

@@ -135,6 +135,11 @@ class FakeService implements Service, Intake, Results {
     }
 
     @Override
+    public CompletableFuture<Read<Totals>> totals() {
+        return CompletableFuture.completedFuture(new Read.Found<>(new Totals(4, 3, 2, 1)));
+    }
+
+    @Override
     public CompletableFuture<Read<Long>> announcedThrough() {
         return found(0L);
     }

@@ -1,0 +1,55 @@
+package ringwatch.announce;
+
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.Resend;
+import ringwatch.cluster.Uplink;
+import ringwatch.ledger.Ledger;
+import ringwatch.loop.Loop;
+
+/** Takes the writer's newest report to the leader, and again until a notice covers it. Owned by the front loop. */
+public final class Reporter {
+    private final Loop loop;
+    private final Ledger ledger;
+    private final Uplink uplink;
+    private final Resend resend;
+    private final AtomicBoolean isDue = new AtomicBoolean();
+    private volatile Uplink.@Nullable Held newest;
+
+    public Reporter(Loop loop, Ledger ledger, Uplink uplink) {
+        this.loop = loop;
+        this.ledger = ledger;
+        this.uplink = uplink;
+        this.resend = new Resend(loop.nowNanos(), uplink.term());
+        uplink.addSource(this::offer);
+    }
+
+    /** From any thread. */
+    public void onHeld(Uplink.Held report) {
+        newest = report;
+        wake();
+    }
+
+    public void tick() {
+        if (unannounced().isPresent() && resend.isDue(loop.nowNanos(), uplink.term())) {
+            wake();
+        }
+    }
+
+    private void wake() {
+        isDue.set(true);
+        uplink.wake();
+    }
+
+    private void offer() {
+        if (isDue.getAndSet(false)) {
+            unannounced().ifPresent(uplink::offer);
+            resend.restart(loop.nowNanos(), uplink.term());
+        }
+    }
+
+    private Optional<Uplink.Held> unannounced() {
+        return Optional.ofNullable(newest).filter(report -> report.through() > ledger.announcedThrough());
+    }
+}

@@ -1,0 +1,153 @@
+package ringwatch.announce;
+
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import ringwatch.cluster.Mesh;
+import ringwatch.cluster.Uplink;
+import ringwatch.ledger.Envelope;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.Proposal;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.loop.Coalescer;
+import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+
+/**
+ * On the leader, folds all that has arrived into the log's next entry. Only a few entries are under way at once, so
+ * entries are small and prompt when the load is low, and grow with it. Owned by the front loop.
+ */
+public final class Sequencer {
+    private static final int MAX_UNDER_WAY = Integer.getInteger("underway", 2);
+    private static final long GAP_NANOS = Nanos.micros(Integer.getInteger("gap", 1000));
+
+    /** An entry not seen in the log after this long is taken for lost, which frees its slot. */
+    private static final long LOST_NANOS = Nanos.millis(100);
+
+    private static final int ENTRY_BYTES = 512 << 10;
+
+    /** Past this, proposals are dropped. Their senders offer them again. */
+    private static final long MAX_WAITING_BYTES = 32 << 20;
+
+    private final Loop loop;
+    private final ReplicatedLog log;
+    private final Ledger ledger;
+    private final int self;
+    private final LongSupplier wallMicros;
+    private final Announcer announcer;
+    private final Deadlines deadlines = new Deadlines();
+    private final Coalescer appending;
+    private final ArrayDeque<byte[]> waiting = new ArrayDeque<>();
+    private final LongArrayFIFOQueue underWayNanos = new LongArrayFIFOQueue();
+    private long waitingBytes;
+    private long term = -1;
+    private long noticedThrough;
+
+    public Sequencer(Loop loop, Mesh mesh, ReplicatedLog log, Ledger ledger, LongSupplier wallMicros) {
+        this.loop = loop;
+        this.log = log;
+        this.ledger = ledger;
+        this.self = mesh.self();
+        this.wallMicros = wallMicros;
+        this.announcer = new Announcer(ledger.placement().copies().size());
+        this.appending = new Coalescer(loop, GAP_NANOS, this::append);
+        mesh.listen(Uplink.Message.class, loop, this::onMessage);
+    }
+
+    public boolean leads() {
+        return log.state().leader() == self;
+    }
+
+    void propose(Proposal proposal) {
+        enqueue(Proposal.CODEC.encode(proposal));
+    }
+
+    public void onApplied(Envelope.Opened entry) {
+        if (entry.term() == term && !underWayNanos.isEmpty()) {
+            underWayNanos.dequeueLong();
+            appending.request();
+        }
+    }
+
+    /** From any thread: time has passed, or the lead may have changed. */
+    public void wake() {
+        if (leads()) {
+            appending.request();
+        }
+    }
+
+    private void onMessage(int from, Uplink.Message message) {
+        if (message.held() != null) {
+            announcer.onReport(from, message.held());
+        }
+        if (leads()) {
+            message.budgets().forEach(budget -> deadlines.start(budget, loop.nowNanos()));
+            message.proposals().forEach(this::enqueue);
+            appending.request();
+        }
+    }
+
+    private void enqueue(byte[] proposal) {
+        if (waitingBytes < MAX_WAITING_BYTES) {
+            waiting.add(proposal);
+            waitingBytes += proposal.length;
+        }
+    }
+
+    private void append() {
+        var state = log.state();
+        if (state.leader() != self) {
+            waiting.clear();
+            waitingBytes = 0;
+            return;
+        }
+        long now = loop.nowNanos();
+        // A new leader appends at once, which tells every node who leads.
+        boolean isFirst = state.term() != term;
+        if (isFirst) {
+            term = state.term();
+            underWayNanos.clear();
+        }
+        while (!underWayNanos.isEmpty() && now - underWayNanos.firstLong() > LOST_NANOS) {
+            underWayNanos.dequeueLong();
+        }
+        if (underWayNanos.size() < MAX_UNDER_WAY) {
+            var proposals = nextEntry(now);
+            if (isFirst || !proposals.isEmpty()) {
+                log.append(Envelope.seal(wallMicros.getAsLong(), proposals));
+                underWayNanos.enqueue(now);
+            }
+        }
+    }
+
+    /**
+     * Expiries come first, and stand in every entry until the ledger shows them, so that no late verdict can get ahead
+     * even if an entry is lost. Notices are repeated likewise. A repeat alone is worth an entry only when none is under way.
+     */
+    private List<byte[]> nextEntry(long now) {
+        var overdue = deadlines.overdue(ledger.owed().undecidedBatches(), now);
+        var notice = announcer.notice(ledger.announcedThrough(), ledger.lastPosition());
+        boolean hasNews = !waiting.isEmpty()
+                || notice.filter(next -> next.through() > noticedThrough).isPresent();
+        var proposals = new ArrayList<byte[]>();
+        if (!hasNews && !underWayNanos.isEmpty()) {
+            return proposals;
+        }
+        if (!overdue.isEmpty()) {
+            proposals.add(Proposal.CODEC.encode(new Proposal.Expired(overdue)));
+        }
+        notice.ifPresent(next -> {
+            noticedThrough = next.through();
+            proposals.add(Proposal.CODEC.encode(next));
+        });
+        for (int bytes = 0; bytes < ENTRY_BYTES && !waiting.isEmpty(); ) {
+            var proposal = waiting.remove();
+            waitingBytes -= proposal.length;
+            bytes += proposal.length;
+            proposals.add(proposal);
+        }
+        return proposals;
+    }
+}

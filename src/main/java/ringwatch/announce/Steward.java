@@ -1,0 +1,119 @@
+package ringwatch.announce;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.cluster.NodeStatus;
+import ringwatch.cluster.Presence;
+import ringwatch.ledger.Envelope;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.Placement;
+import ringwatch.ledger.Proposal;
+import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+
+/** On the leader, trims the log behind the checkpoints and has lost copies rebuilt. Owned by the front loop. */
+public final class Steward {
+    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+    private static final long ROUND_NANOS = Nanos.seconds(1);
+
+    /** A new leader may have been cut off itself, so it listens this many rounds before it calls anyone gone. */
+    private static final int ROUNDS_TO_SETTLE = 2;
+
+    /** A node that is away pins the log. When this much has piled up behind it, it is not waited for any longer. */
+    private static final long MAX_PINNED_BYTES = 2L << 30;
+
+    private final Loop loop;
+    private final Ledger ledger;
+    private final Presence presence;
+    private final Sequencer sequencer;
+    private final long rebuildAfterNanos;
+    private final Map<Integer, Long> logBytesWhenHeard = new HashMap<>();
+    private long logBytes;
+    private long trimmedThrough;
+    private int roundsLed;
+
+    public Steward(Loop loop, Ledger ledger, Presence presence, Sequencer sequencer, Duration rebuildAfter) {
+        this.loop = loop;
+        this.ledger = ledger;
+        this.presence = presence;
+        this.sequencer = sequencer;
+        this.rebuildAfterNanos = rebuildAfter.toNanos();
+    }
+
+    public void start() {
+        loop.every(ROUND_NANOS, this::round);
+    }
+
+    public void onApplied(Envelope.Opened entry) {
+        logBytes += entry.bytes();
+    }
+
+    public void onTrimmed(long throughIndex) {
+        trimmedThrough = Math.max(trimmedThrough, throughIndex);
+    }
+
+    private void round() {
+        presence.statuses().forEach(status -> logBytesWhenHeard.put(status.id(), logBytes));
+        roundsLed = sequencer.leads() ? roundsLed + 1 : 0;
+        if (roundsLed <= ROUNDS_TO_SETTLE) {
+            return;
+        }
+        long trimPoint = trimPoint();
+        if (trimPoint > trimmedThrough) {
+            sequencer.propose(new Proposal.Trim(trimPoint));
+        }
+        new Rebalance(ledger.placement(), this::isGone, presence::isUp, this::hasOnDisk)
+                .next()
+                .ifPresent(next -> {
+                    long moving = next.copies().stream()
+                            .filter(nodes -> nodes.size() > Placement.COPIES)
+                            .count();
+                    LOG.info(
+                            "Placement {}: {} shards are moving, and the log's seats are {}",
+                            next.version(),
+                            moving,
+                            next.seats());
+                    sequencer.propose(new Proposal.Place(next));
+                });
+    }
+
+    /** Three disks hold every shard through it, and no node that is in touch would have to start afresh. */
+    private long trimPoint() {
+        long point =
+                presence.statuses().mapToLong(NodeStatus::checkpointIndex).min().orElse(0);
+        var copies = ledger.placement().copies();
+        for (int shard = 0; shard < copies.size(); shard++) {
+            point = Math.min(point, onThreeDisksThrough(shard, copies.get(shard)));
+        }
+        return point;
+    }
+
+    private long onThreeDisksThrough(int shard, List<Integer> nodes) {
+        return nodes.stream()
+                .filter(node -> hasOnDisk(node, shard))
+                .map(node -> presence.lastStatus(node).orElseThrow().checkpointIndex())
+                .sorted(Comparator.reverseOrder())
+                .skip(Placement.COPIES - 1)
+                .findFirst()
+                .orElse(0L);
+    }
+
+    /** A status from before the placement may speak of a copy that has been dropped since. */
+    private boolean hasOnDisk(int node, int shard) {
+        return presence.lastStatus(node)
+                .filter(status -> status.writtenIndex() >= ledger.placementIndex())
+                .filter(status -> Arrays.binarySearch(status.durableShards(), shard) >= 0)
+                .isPresent();
+    }
+
+    private boolean isGone(int node) {
+        return presence.awayNanos(node) > rebuildAfterNanos
+                || logBytes - logBytesWhenHeard.getOrDefault(node, 0L) > MAX_PINNED_BYTES;
+    }
+}

@@ -1,0 +1,171 @@
+package ringwatch.check;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import ringwatch.cluster.Job;
+import ringwatch.cluster.Presence;
+import ringwatch.cluster.Resend;
+import ringwatch.cluster.Router;
+import ringwatch.cluster.Uplink;
+import ringwatch.ledger.Change;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.Proposal;
+import ringwatch.ledger.RecentPast;
+import ringwatch.ledger.Verdict;
+import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Subject;
+
+/**
+ * Decides which announced transfers this node checks, and gets their verdicts into the log. Running a check twice is
+ * always safe, so another node takes over as soon as the owner seems slow. Owned by the front loop.
+ */
+public final class Dispatcher {
+    /** A check this old has its owner asked whether it is still there. */
+    private static final long OVERDUE_NANOS = Nanos.millis(20);
+
+    /** The second in line starts after this long even if the owner is up, and the third after twice this. */
+    private static final long STUCK_NANOS = Nanos.seconds(1);
+
+    /** A sweep puts off the next by this much for each check that it looked at, so a backlog cannot eat the loop. */
+    private static final long REST_NANOS_PER_CHECK = Nanos.micros(2);
+
+    private static final int MAX_VERDICTS_PER_PROPOSAL = 500;
+
+    private record Offered(List<Verdict> verdicts, Resend resend) {}
+
+    private final Loop loop;
+    private final Ledger ledger;
+    private final Uplink uplink;
+    private final Presence presence;
+    private final List<Router> routers;
+    private final List<Check> checks;
+    private final int self;
+    private final RecentPast announced = new RecentPast();
+
+    /** The checks that were started here, until the ledger no longer owes them. */
+    private final Long2ObjectLinkedOpenHashMap<Job> started = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final Queue<Verdict> finished = new ConcurrentLinkedQueue<>();
+    private final ArrayDeque<Offered> offered = new ArrayDeque<>();
+    private long nextSweepNanos;
+    private int nextRouter;
+
+    /** The checks come in the order of their reasons. */
+    public Dispatcher(
+            Loop loop,
+            int self,
+            Ledger ledger,
+            Uplink uplink,
+            Presence presence,
+            List<Router> routers,
+            List<Check> checks) {
+        this.loop = loop;
+        this.self = self;
+        this.ledger = ledger;
+        this.uplink = uplink;
+        this.presence = presence;
+        this.routers = routers;
+        this.checks = checks;
+        this.nextSweepNanos = loop.nowNanos();
+        uplink.addSource(this::offer);
+    }
+
+    public void onAnnounced(Change.Announced notice) {
+        if (!notice.subjects().isEmpty() && presence.isUp(self)) {
+            var rota = new Rota(ledger.placement().holders(), presence);
+            start(notice.subjects().stream()
+                    .filter(subject -> rota.owner(subject.position()) == self)
+                    .toList());
+        }
+    }
+
+    public void tick() {
+        long now = loop.nowNanos();
+        announced.note(now, ledger.announcedThrough());
+        offerAgain(now);
+        if (now - nextSweepNanos >= 0) {
+            started.long2ObjectEntrySet().removeIf(check -> isSettled(check.getLongKey(), check.getValue()));
+            int looked = presence.isUp(self) ? takeOver(now) : 0;
+            nextSweepNanos = now + (looked + started.size()) * REST_NANOS_PER_CHECK;
+        }
+    }
+
+    private boolean isSettled(long position, Job job) {
+        if (ledger.owed().contains(position)) {
+            return false;
+        }
+        job.callOff();
+        return true;
+    }
+
+    private int takeOver(long now) {
+        var overdue = ledger.owed().through(announced.at(now - OVERDUE_NANOS)).toList();
+        if (overdue.isEmpty()) {
+            return 0;
+        }
+        var rota = new Rota(ledger.placement().holders(), presence);
+        long[] mineThrough = {Long.MAX_VALUE, announced.at(now - STUCK_NANOS), announced.at(now - 2 * STUCK_NANOS)};
+        var mine = new ArrayList<Subject>();
+        for (var subject : overdue) {
+            var line = rota.line(subject.position());
+            int place = line.indexOf(self);
+            if (place > 0) {
+                presence.doubt(line.getInt(0));
+            }
+            if (place >= 0 && subject.position() <= mineThrough[place] && !started.containsKey(subject.position())) {
+                mine.add(subject);
+            }
+        }
+        start(mine);
+        return overdue.size();
+    }
+
+    private void start(List<Subject> subjects) {
+        int perRouter = Math.ceilDiv(subjects.size(), routers.size());
+        for (int from = 0; from < subjects.size(); from += perRouter) {
+            var share = subjects.subList(from, Math.min(subjects.size(), from + perRouter));
+            var jobs = new ArrayList<Job>(share.size());
+            for (var subject : share) {
+                jobs.add(new Job(ledger.index()));
+                started.put(subject.position(), jobs.getLast());
+            }
+            nextRouter = (nextRouter + 1) % routers.size();
+            var router = routers.get(nextRouter);
+            router.loop().execute(() -> {
+                for (int i = 0; i < share.size(); i++) {
+                    Judgement.begin(checks, share.get(i), router.reads(jobs.get(i)), this::onVerdict);
+                }
+            });
+        }
+    }
+
+    /** From any thread. */
+    private void onVerdict(Verdict verdict) {
+        finished.add(verdict);
+        uplink.wake();
+    }
+
+    private void offer() {
+        while (!finished.isEmpty()) {
+            var verdicts = new ArrayList<Verdict>();
+            while (verdicts.size() < MAX_VERDICTS_PER_PROPOSAL && !finished.isEmpty()) {
+                verdicts.add(finished.remove());
+            }
+            uplink.offer(Proposal.CODEC.encode(new Proposal.Verdicts(verdicts)));
+            offered.add(new Offered(verdicts, new Resend(loop.nowNanos(), uplink.term())));
+        }
+    }
+
+    private void offerAgain(long now) {
+        while (!offered.isEmpty() && offered.element().resend.isDue(now, uplink.term())) {
+            offered.remove().verdicts.stream()
+                    .filter(verdict -> ledger.owed().contains(verdict.position()))
+                    .forEach(this::onVerdict);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package ringwatch.check;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import ringwatch.cluster.Presence;
+
+/**
+ * Whose turn it is to check a position, as this node sees the cluster now. Turns go by position, not by account, so a
+ * hub's checks spread over all nodes, and so do those of a node that is away.
+ */
+final class Rota {
+    private static final int IN_LINE = 3;
+
+    private final int[] nodes;
+    private final boolean[] up;
+    private final boolean[] prompt;
+
+    Rota(List<Integer> holders, Presence presence) {
+        nodes = holders.stream().mapToInt(Integer::intValue).toArray();
+        up = new boolean[nodes.length];
+        prompt = new boolean[nodes.length];
+        for (int i = 0; i < nodes.length; i++) {
+            up[i] = presence.isUp(nodes[i]);
+            prompt[i] = presence.isPrompt(nodes[i]);
+        }
+    }
+
+    /** The first in line, or -1 if no node is up. */
+    int owner(long position) {
+        int first = turn(position, 0);
+        if (prompt[first]) {
+            return nodes[first];
+        }
+        var line = line(position);
+        return line.isEmpty() ? -1 : line.getInt(0);
+    }
+
+    /** The first three nodes that are up, with those whose writers lag at the back. */
+    IntList line(long position) {
+        var line = new IntArrayList(IN_LINE);
+        int prompts = 0;
+        for (int place = 0; place < nodes.length && line.size() < IN_LINE; place++) {
+            int at = turn(position, place);
+            if (up[at]) {
+                line.add(prompt[at] ? prompts++ : line.size(), nodes[at]);
+            }
+        }
+        return line;
+    }
+
+    private int turn(long position, int place) {
+        long skip = place == 0 ? 0 : 1 + (position / nodes.length + place) % (nodes.length - 1);
+        return (int) ((position + skip) % nodes.length);
+    }
+}

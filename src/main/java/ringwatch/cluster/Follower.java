@@ -1,0 +1,198 @@
+package ringwatch.cluster;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import ringwatch.graph.Damaged;
+import ringwatch.ledger.Envelope;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.LedgerState;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.loop.Coalescer;
+import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+
+/**
+ * Brings this node every committed entry, once and in order: from its own seat in the log if it has one, and from
+ * other members whenever that is silent. Owned by one loop, which also unpacks the entries.
+ */
+public final class Follower {
+    /** Entries that the writer has not got through yet. At the bound this node stops reading, and so falls behind. */
+    private static final long MAX_BACKLOG_BYTES = 32 << 20;
+
+    private static final long SILENCE_NANOS = Nanos.millis(20);
+    private static final long COPY_RETRY_NANOS = Nanos.millis(500);
+
+    /** Called on the follower's loop. */
+    public interface Listener {
+        /** The log no longer reaches back to this empty node, which starts from another's ledger instead. Comes first, or never. */
+        void onLedgerCopy(LedgerState state);
+
+        /** Each entry must be given back to {@link #release} in the end. */
+        void onEntries(List<Envelope.Opened> entries);
+    }
+
+    /** Asks a node for its ledger. */
+    public record LedgerWanted() {}
+
+    private final Loop loop;
+    private final Mesh mesh;
+    private final ReplicatedLog log;
+    private final Ledger ledger;
+    private final Presence presence;
+    private final Leadership leadership;
+    private final Listener listener;
+    private final Coalescer reading;
+    private final AtomicLong backlogBytes = new AtomicLong();
+    private long through;
+    private long progressNanos;
+    private long localProgressNanos;
+    private long copyAskedNanos;
+    private int turn;
+
+    public Follower(
+            Loop loop,
+            Mesh mesh,
+            ReplicatedLog log,
+            Ledger ledger,
+            Presence presence,
+            Leadership leadership,
+            Listener listener) {
+        this.loop = loop;
+        this.mesh = mesh;
+        this.log = log;
+        this.ledger = ledger;
+        this.presence = presence;
+        this.leadership = leadership;
+        this.listener = listener;
+        this.reading = new Coalescer(loop, 0, this::readOwnSeat);
+        this.through = ledger.index();
+        this.turn = mesh.self();
+        this.progressNanos = loop.nowNanos();
+        this.localProgressNanos = progressNanos - 2 * SILENCE_NANOS;
+        this.copyAskedNanos = progressNanos - COPY_RETRY_NANOS;
+        mesh.listen(FeedServer.Fetched.class, loop, this::onFetched);
+        mesh.listen(LedgerState.class, loop, (_, state) -> onLedgerCopy(state));
+    }
+
+    public void start() {
+        reading.request();
+        loop.every(SILENCE_NANOS / 2, this::fetchIfSilent);
+    }
+
+    /** From any thread. */
+    public void onLogChanged() {
+        reading.request();
+    }
+
+    /** From any thread: the writer is done with an entry. */
+    public void release(Envelope.Opened entry) {
+        if (backlogBytes.getAndAdd(-entry.bytes()) >= MAX_BACKLOG_BYTES) {
+            reading.request();
+        }
+    }
+
+    /** From any thread. */
+    public boolean isBackedUp() {
+        return backlogBytes.get() >= MAX_BACKLOG_BYTES;
+    }
+
+    private void readOwnSeat() {
+        var state = log.state();
+        leadership.hear(state.term(), state.leader());
+        if (state.seated()
+                && !isBackedUp()
+                && log.read(through, FeedServer.SPAN_BYTES) instanceof ReplicatedLog.Entries span
+                && take(span)) {
+            localProgressNanos = loop.nowNanos();
+            reading.request();
+        }
+    }
+
+    private void fetchIfSilent() {
+        if (loop.nowNanos() - progressNanos >= SILENCE_NANOS) {
+            progressNanos = loop.nowNanos();
+            fetchFromNext();
+        }
+    }
+
+    private void onFetched(int from, FeedServer.Fetched fetched) {
+        leadership.hear(fetched.term(), fetched.leader());
+        if (fetched.after() > through) {
+            return; // It answers a request from before this node last started.
+        }
+        switch (fetched.span()) {
+            case ReplicatedLog.Entries span -> {
+                if (take(span) && loop.nowNanos() - localProgressNanos >= 2 * SILENCE_NANOS) {
+                    // The leader has enough to do, so only a node that nobody else serves stays with it.
+                    if (from == fetched.leader()) {
+                        fetchFromNext();
+                    } else {
+                        fetch(from);
+                    }
+                }
+            }
+            case ReplicatedLog.Trimmed _ -> {
+                if (fetched.after() == through) {
+                    onTrimmedAway(from);
+                }
+            }
+        }
+    }
+
+    private void onTrimmedAway(int from) {
+        if (through > 0) {
+            throw new Damaged("This node's data ends at log index " + through + ", and the log is trimmed past that");
+        }
+        if (loop.nowNanos() - copyAskedNanos >= COPY_RETRY_NANOS) {
+            copyAskedNanos = loop.nowNanos();
+            var newest = presence.statuses().max(Comparator.comparingLong(NodeStatus::writtenIndex));
+            mesh.send(newest.map(NodeStatus::id).orElse(from), new LedgerWanted());
+        }
+    }
+
+    private void onLedgerCopy(LedgerState state) {
+        if (through == 0 && state.index() > 0) {
+            through = state.index();
+            listener.onLedgerCopy(state);
+            reading.request();
+        }
+    }
+
+    private boolean take(ReplicatedLog.Entries span) {
+        var entries = span.entries().stream()
+                .filter(entry -> entry.index() > through)
+                .map(Envelope::open)
+                .toList();
+        // An empty node stays at 0 until its first entry, so that it can still start from a copy.
+        if (span.through() <= through || (through == 0 && entries.isEmpty())) {
+            return false;
+        }
+        through = span.through();
+        progressNanos = loop.nowNanos();
+        if (!entries.isEmpty()) {
+            backlogBytes.addAndGet(
+                    entries.stream().mapToLong(Envelope.Opened::bytes).sum());
+            listener.onEntries(entries);
+        }
+        return true;
+    }
+
+    private void fetchFromNext() {
+        // The ledger's seats may be long out of date on a node that was away, so those who claim one count too.
+        var members = Stream.concat(
+                        ledger.placement().seats().stream(),
+                        presence.statuses().filter(NodeStatus::seated).map(NodeStatus::id))
+                .filter(node -> node != mesh.self())
+                .distinct()
+                .toList();
+        fetch(members.get(Math.floorMod(turn++, members.size())));
+    }
+
+    private void fetch(int from) {
+        if (!isBackedUp()) {
+            mesh.send(from, new FeedServer.Fetch(through));
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package ringwatch.cluster;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.ledger.Ledger;
+import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+
+/**
+ * Which nodes answer, and what they say of themselves. It asks everyone a few times a second, and at once when work
+ * seems stuck at a node. It only steers work: a wrong guess costs time, never an answer.
+ *
+ * <p>Owned by the front loop. The questions about peers may be asked from any thread.
+ */
+public final class Presence {
+    private static final long ROUTINE_NANOS = Nanos.millis(250);
+    private static final long URGENT_NANOS = Nanos.millis(20);
+    private static final long PATIENCE_NANOS = Nanos.millis(30);
+    private static final long STALE_NANOS = Nanos.seconds(2);
+    private static final long LAGGING_NANOS = Nanos.millis(30);
+
+    record Ping() {}
+
+    private static final class Peer {
+        volatile @Nullable NodeStatus status;
+        volatile boolean silent = true;
+        volatile boolean doubted;
+        volatile long heardNanos;
+        long askedNanos;
+        long unansweredSinceNanos;
+        boolean unanswered;
+
+        Peer(long nowNanos) {
+            heardNanos = nowNanos;
+            askedNanos = nowNanos - ROUTINE_NANOS;
+        }
+    }
+
+    private final Loop loop;
+    private final Mesh mesh;
+    private final Ledger ledger;
+    private final Leadership leadership;
+    private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+
+    public Presence(Loop loop, Mesh mesh, Ledger ledger, Leadership leadership) {
+        this.loop = loop;
+        this.mesh = mesh;
+        this.ledger = ledger;
+        this.leadership = leadership;
+        mesh.listen(NodeStatus.class, loop, (_, status) -> hear(status));
+        mesh.listen(Ping.class, loop, (from, _) -> lastStatus(mesh.self()).ifPresent(own -> mesh.send(from, own)));
+    }
+
+    public void tick() {
+        long now = loop.nowNanos();
+        for (var member : ledger.placement().members()) {
+            if (member.id() != mesh.self()) {
+                watch(member.id(), now);
+            }
+        }
+    }
+
+    /** Something that the node should have done is overdue. */
+    public void doubt(int node) {
+        peer(node).doubted = true;
+    }
+
+    /** It answers, and says that it is ready. */
+    public boolean isUp(int node) {
+        var peer = peer(node);
+        var status = peer.status;
+        return !peer.silent && status != null && status.ready();
+    }
+
+    /** It is up, and its writer keeps pace. */
+    public boolean isPrompt(int node) {
+        var status = peer(node).status;
+        return isUp(node) && status != null && status.writerLagNanos() < LAGGING_NANOS;
+    }
+
+    /** How long it has said nothing, at most since this node started. */
+    public long awayNanos(int node) {
+        return loop.nowNanos() - peer(node).heardNanos;
+    }
+
+    /** However old. */
+    public Optional<NodeStatus> lastStatus(int node) {
+        return Optional.ofNullable(peer(node).status);
+    }
+
+    /** Of all nodes heard from lately, this one included. */
+    public Stream<NodeStatus> statuses() {
+        return ledger.placement().members().stream()
+                .filter(member -> awayNanos(member.id()) < STALE_NANOS)
+                .flatMap(member -> lastStatus(member.id()).stream());
+    }
+
+    private void watch(int node, long now) {
+        var peer = peer(node);
+        if (peer.unanswered && now - peer.unansweredSinceNanos > PATIENCE_NANOS) {
+            peer.silent = true;
+        }
+        boolean urgent = peer.doubted || (!isPrompt(node) && awayNanos(node) < ROUTINE_NANOS);
+        if (now - peer.askedNanos >= (urgent ? URGENT_NANOS : ROUTINE_NANOS)) {
+            peer.askedNanos = now;
+            peer.doubted = false;
+            if (!peer.unanswered) {
+                peer.unanswered = true;
+                peer.unansweredSinceNanos = now;
+            }
+            mesh.send(node, new Ping());
+        }
+    }
+
+    /** Also for this node's own status. */
+    public void hear(NodeStatus status) {
+        var peer = peer(status.id());
+        peer.status = status;
+        peer.heardNanos = loop.nowNanos();
+        peer.unanswered = false;
+        peer.silent = false;
+        leadership.hear(status.term(), status.leader());
+    }
+
+    private Peer peer(int node) {
+        var peer = peers.get(node);
+        return peer != null ? peer : peers.computeIfAbsent(node, _ -> new Peer(loop.nowNanos()));
+    }
+}

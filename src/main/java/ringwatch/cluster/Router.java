@@ -1,0 +1,189 @@
+package ringwatch.cluster;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import ringwatch.cluster.Question.Lane;
+import ringwatch.cluster.Questions.Ask;
+import ringwatch.cluster.Questions.Asker;
+import ringwatch.cluster.Questions.Asks;
+import ringwatch.cluster.Questions.Replies;
+import ringwatch.ledger.Placement;
+import ringwatch.loop.Coalescer;
+import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+
+/**
+ * Takes the questions of one loop's jobs to copies of their shards, one message for each node. Any copy gives the same
+ * answer, so when one falls silent it simply asks the next. Owned by its loop.
+ */
+public final class Router {
+    private static final long SWEEP_NANOS = Nanos.millis(5);
+    private static final long QUICK_PATIENCE_NANOS = Nanos.millis(15);
+    private static final long SLOW_PATIENCE_NANOS = Nanos.millis(100);
+
+    /** A node that answers others is busy, not gone, and asking twice would only add to the load. It gets this many times longer. */
+    private static final int BUSY_FACTOR = 16;
+
+    private static final int MAX_BACKOFF_DOUBLINGS = 3;
+
+    private static final class Pending {
+        final Ask ask;
+        final Lane lane;
+        final Job job;
+        final Consumer<Object> then;
+        int node = -1;
+        int tries;
+        long sentNanos;
+        boolean turnedAway;
+
+        Pending(Ask ask, Lane lane, Job job, Consumer<Object> then) {
+            this.ask = ask;
+            this.lane = lane;
+            this.job = job;
+            this.then = then;
+        }
+    }
+
+    /** What goes to one node in one lane. */
+    private static final class Line {
+        List<Ask> asks = new ArrayList<>();
+        long index;
+        long heardNanos;
+    }
+
+    private final Loop loop;
+    private final Asker asker;
+    private final Shards shards;
+    private final Long2ObjectLinkedOpenHashMap<Pending> pending = new Long2ObjectLinkedOpenHashMap<>();
+    private final List<Line> lines = new ArrayList<>();
+    private final Coalescer flushing;
+    private boolean sweeping;
+    private long nextId;
+
+    Router(Loop loop, Asker asker, Shards shards) {
+        this.loop = loop;
+        this.asker = asker;
+        this.shards = shards;
+        this.flushing = new Coalescer(loop, 0, this::flush);
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    /** A job's reads, to be used on this router's loop. */
+    public Reads reads(Job job) {
+        return new Reads() {
+            @Override
+            @SuppressWarnings("unchecked") // The question's kind makes answers of its own type.
+            public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
+                var ask = new Ask(nextId++, shard, shards.questions().kindOf(question), question);
+                var waiting = new Pending(ask, question.lane(), job, (Consumer<Object>) then);
+                pending.put(ask.id(), waiting);
+                send(waiting);
+            }
+
+            @Override
+            public void slowly(Consumer<Reads> rest) {
+                shards.slow().run(job, rest);
+            }
+        };
+    }
+
+    /** From any thread: runs a job's next step on this router's loop, unless it is called off. */
+    public void run(Job job, Consumer<Reads> step) {
+        loop.execute(() -> {
+            if (!job.isCalledOff()) {
+                step.accept(reads(job));
+            }
+        });
+    }
+
+    void onReplies(int from, Replies message) {
+        if (!message.asker().equals(asker)) {
+            return;
+        }
+        line(from, message.lane()).heardNanos = loop.nowNanos();
+        for (var reply : message.replies()) {
+            var waiting = reply.answer() == null ? pending.get(reply.id()) : pending.remove(reply.id());
+            if (waiting == null || waiting.job.isCalledOff()) {
+                continue;
+            }
+            if (reply.answer() != null) {
+                waiting.then.accept(reply.answer());
+            } else if (waiting.node == from && waiting.tries < Placement.COPIES) {
+                send(waiting);
+            } else if (waiting.node == from) {
+                waiting.turnedAway = true;
+            }
+        }
+    }
+
+    private void send(Pending waiting) {
+        waiting.node = shards.copyAfter(waiting.ask.shard(), waiting.node, waiting.tries++);
+        waiting.sentNanos = loop.nowNanos();
+        waiting.turnedAway = false;
+        var line = line(waiting.node, waiting.lane);
+        line.asks.add(waiting.ask);
+        line.index = Math.max(line.index, waiting.job.index());
+        flushing.request();
+        if (!sweeping) {
+            sweeping = true;
+            loop.after(SWEEP_NANOS, this::sweep);
+        }
+    }
+
+    private void flush() {
+        var lanes = Lane.values();
+        for (int i = 0; i < lines.size(); i++) {
+            var line = lines.get(i);
+            if (!line.asks.isEmpty()) {
+                shards.send(i / lanes.length, new Asks(asker, lanes[i % lanes.length], line.index, line.asks));
+                line.asks = new ArrayList<>();
+                line.index = 0;
+            }
+        }
+    }
+
+    private void sweep() {
+        long now = loop.nowNanos();
+        for (var all = pending.values().iterator(); all.hasNext(); ) {
+            var waiting = all.next();
+            if (waiting.job.isCalledOff()) {
+                all.remove();
+            } else if (isOverdue(waiting, now)) {
+                shards.doubt(waiting.node);
+                send(waiting);
+            } else if (waiting.tries == 1 && now - waiting.sentNanos < QUICK_PATIENCE_NANOS) {
+                break; // All the rest were asked later still.
+            }
+        }
+        sweeping = !pending.isEmpty();
+        if (sweeping) {
+            loop.after(SWEEP_NANOS, this::sweep);
+        }
+    }
+
+    private boolean isOverdue(Pending waiting, long now) {
+        long patience = waiting.lane == Lane.QUICK ? QUICK_PATIENCE_NANOS : SLOW_PATIENCE_NANOS;
+        long waited = now - waiting.sentNanos;
+        if (waited < patience << Math.min((waiting.tries - 1) / 2, MAX_BACKOFF_DOUBLINGS)) {
+            return false;
+        }
+        return waiting.turnedAway
+                || now - line(waiting.node, waiting.lane).heardNanos >= patience
+                || waited >= BUSY_FACTOR * patience;
+    }
+
+    private Line line(int node, Lane lane) {
+        int at = node * Shards.LANES + lane.ordinal();
+        while (lines.size() <= at) {
+            var line = new Line();
+            line.heardNanos = loop.nowNanos();
+            lines.add(line);
+        }
+        return lines.get(at);
+    }
+}

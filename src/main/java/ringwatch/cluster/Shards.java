@@ -1,0 +1,153 @@
+package ringwatch.cluster;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import ringwatch.cluster.Questions.Asks;
+import ringwatch.cluster.Questions.Replies;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.Placement;
+import ringwatch.loop.Loop;
+
+/** This node's end of all reads across shards: a router and a desk on each loop that reads, and the choice of copy. */
+public final class Shards {
+    static final int LANES = Question.Lane.values().length;
+
+    /** The loops that ask and answer. The front loop only asks. */
+    public record Loops(Loop front, List<Loop> quick, Loop slow, Loop query) {}
+
+    /** For each shard its copies, in the order that this node prefers them. */
+    private record Preference(long version, int[][] copies) {}
+
+    private final Mesh mesh;
+    private final Ledger ledger;
+    private final Presence presence;
+    private final Questions questions;
+    private final int quickLoops;
+
+    /** Those of the quick loops, then of the slow one, the query one and the front one. */
+    private final List<Router> routers = new ArrayList<>();
+
+    private final List<Desk> desks = new ArrayList<>();
+    private volatile Preference preference = new Preference(-1, new int[0][]);
+
+    public Shards(
+            Loops loops,
+            Mesh mesh,
+            Ledger ledger,
+            Presence presence,
+            Copies copies,
+            Questions questions,
+            long incarnation) {
+        this.mesh = mesh;
+        this.ledger = ledger;
+        this.presence = presence;
+        this.questions = questions;
+        this.quickLoops = loops.quick.size();
+        for (var loop : Stream.concat(loops.quick.stream(), Stream.of(loops.slow, loops.query, loops.front))
+                .toList()) {
+            routers.add(new Router(loop, new Questions.Asker(incarnation, routers.size()), this));
+            desks.add(new Desk(loop, mesh, copies));
+        }
+        mesh.listen(Asks.class, questions.asksCodec(), this::onAsks);
+        mesh.listen(Replies.class, questions.repliesCodec(), this::onReplies);
+    }
+
+    public List<Router> quick() {
+        return routers.subList(0, quickLoops);
+    }
+
+    public Router slow() {
+        return routers.get(quickLoops);
+    }
+
+    public Router query() {
+        return routers.get(quickLoops + 1);
+    }
+
+    public Router front() {
+        return routers.get(quickLoops + 2);
+    }
+
+    Questions questions() {
+        return questions;
+    }
+
+    void send(int node, Asks asks) {
+        mesh.send(node, asks);
+    }
+
+    void doubt(int node) {
+        presence.doubt(node);
+    }
+
+    /** The copy to ask after {@code last}, which is -1 at first. Early tries pass over nodes that seem slow; later ones go round all. */
+    int copyAfter(int shard, int last, int tries) {
+        int[] copies = preferred()[shard];
+        int start = 0;
+        for (int i = 0; i < copies.length; i++) {
+            start = copies[i] == last ? i + 1 : start;
+        }
+        if (tries < Placement.COPIES) {
+            int prompt = firstOf(copies, start, node -> node != last && presence.isPrompt(node));
+            int chosen = prompt >= 0 ? prompt : firstOf(copies, start, node -> node != last && presence.isUp(node));
+            if (chosen >= 0) {
+                return chosen;
+            }
+        }
+        return copies[start % copies.length];
+    }
+
+    private static int firstOf(int[] copies, int start, IntPredicate wanted) {
+        for (int i = 0; i < copies.length; i++) {
+            int node = copies[(start + i) % copies.length];
+            if (wanted.test(node)) {
+                return node;
+            }
+        }
+        return -1;
+    }
+
+    private int[][] preferred() {
+        var placement = ledger.placement();
+        var known = preference;
+        if (known.version != placement.version()) {
+            known = new Preference(
+                    placement.version(),
+                    placement.copies().stream().map(this::nearestFirst).toArray(int[][]::new));
+            preference = known;
+        }
+        return known.copies;
+    }
+
+    /** This node, then its zone, then the rest in an order that differs between nodes. A copy that is being built comes last. */
+    private int[] nearestFirst(List<Integer> copies) {
+        int self = mesh.self();
+        return copies.stream()
+                .sorted(Comparator.<Integer, Boolean>comparing(node -> copies.indexOf(node) >= Placement.COPIES)
+                        .thenComparing(node -> node != self)
+                        .thenComparing(node -> Placement.zone(node) != Placement.zone(self))
+                        .thenComparingInt(node -> (copies.indexOf(node) + self) % copies.size()))
+                .mapToInt(Integer::intValue)
+                .toArray();
+    }
+
+    private void onAsks(int from, Asks asks) {
+        // A quick loop answers its own questions to this node, with no change of thread.
+        int desk = switch (asks.lane()) {
+            case QUICK -> Math.floorMod(asks.asker().router() + from - mesh.self(), quickLoops);
+            case SLOW -> quickLoops;
+            case QUERY -> quickLoops + 1;
+        };
+        desks.get(desk).take(from, asks);
+    }
+
+    private void onReplies(int from, Replies replies) {
+        if (replies.asker().router() < routers.size()) {
+            var router = routers.get(replies.asker().router());
+            router.loop().execute(() -> router.onReplies(from, replies));
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package ringwatch.ingest;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.NodeStatus;
+import ringwatch.cluster.Outbox;
+import ringwatch.cluster.Presence;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.Placement;
+import ringwatch.ledger.RecentPast;
+import ringwatch.loop.Nanos;
+
+/** Says when the cluster must take nothing more, whatever this node has under way. Owned by the front loop. */
+public final class Headroom {
+    /** Alerts are due within five seconds. Work that is this old is a warning that they may not be. */
+    private static final long OVERDUE_NANOS = Nanos.seconds(1);
+
+    /** A few searches that run very long must not stop the banks. */
+    private static final int MAX_OVERDUE_CHECKS = 256;
+
+    private static final long MIN_FREE_DISK_BYTES = 256 << 20;
+    private static final long MAX_UNSAVED_BYTES = 16 << 20;
+
+    /** Imports wait for a writer that is this far behind. */
+    private static final long IMPORT_LAG_NANOS = Nanos.millis(100);
+
+    private final Ledger ledger;
+    private final Presence presence;
+    private final Outbox outbox;
+    private final int self;
+    private final RecentPast saved = new RecentPast();
+    private final RecentPast live = new RecentPast();
+    private @Nullable String refusal = "This node is starting";
+    private boolean writersLag;
+    private boolean hasLiveTraffic;
+
+    public Headroom(int self, Ledger ledger, Presence presence, Outbox outbox) {
+        this.self = self;
+        this.ledger = ledger;
+        this.presence = presence;
+        this.outbox = outbox;
+    }
+
+    /** Why nothing may be let in now, if so. */
+    Optional<String> refusal() {
+        return outbox.unsavedBytes() > MAX_UNSAVED_BYTES
+                ? Optional.of("Too much is waiting to be saved")
+                : Optional.ofNullable(refusal);
+    }
+
+    boolean writersLag() {
+        return writersLag;
+    }
+
+    boolean hasLiveTraffic() {
+        return hasLiveTraffic;
+    }
+
+    void tick(long nowNanos) {
+        saved.note(nowNanos, ledger.lastPosition());
+        live.note(nowNanos, ledger.owed().liveTransfers());
+        hasLiveTraffic = live.at(nowNanos - OVERDUE_NANOS) != ledger.owed().liveTransfers();
+        writersLag =
+                presence.statuses().anyMatch(status -> status.ready() && status.writerLagNanos() > IMPORT_LAG_NANOS);
+        refusal = findRefusal(saved.at(nowNanos - OVERDUE_NANOS));
+    }
+
+    private @Nullable String findRefusal(long overdueThrough) {
+        var own = presence.lastStatus(self).orElseThrow();
+        if (!own.ready()) {
+            return own.problem();
+        } else if (isLow(own) || presence.statuses().filter(Headroom::isLow).count() >= Placement.COPIES) {
+            return "Disks are nearly full";
+        } else if (ledger.announcedThrough() < overdueThrough) {
+            return "Every copy of some shard is behind";
+        } else if (ledger.owed()
+                .through(overdueThrough)
+                .skip(MAX_OVERDUE_CHECKS)
+                .findAny()
+                .isPresent()) {
+            return "Unfinished checks have backed up";
+        }
+        return null;
+    }
+
+    private static boolean isLow(NodeStatus status) {
+        return status.freeDiskBytes() < MIN_FREE_DISK_BYTES;
+    }
+}

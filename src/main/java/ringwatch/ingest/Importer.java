@@ -1,0 +1,165 @@
+package ringwatch.ingest;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import ringwatch.cluster.Job;
+import ringwatch.cluster.Outbox;
+import ringwatch.cluster.Question;
+import ringwatch.ledger.Change;
+import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Chunk;
+import ringwatch.model.Event;
+import ringwatch.model.Saved;
+import ringwatch.sink.TransferLookup;
+
+/** Saves the chunks of imports in the order that they came, as fast as the slowest writer takes them. Owned by the front loop. */
+final class Importer {
+    private static final int MAX_WAITING = 64;
+    private static final int MAX_UNDER_WAY = 4;
+
+    /** Beside live traffic, one chunk goes at a time, and then the writers rest this many times as long as it took. */
+    private static final int REST_FACTOR = 2;
+
+    private static final long MAX_WAIT_NANOS = Nanos.seconds(10);
+    private static final long GIVE_UP_NANOS = Nanos.seconds(20);
+
+    private static final class Load {
+        final Chunk chunk;
+        final List<Event> events;
+        final CompletableFuture<Receipt> result;
+        final long cameNanos;
+        final Job job = new Job(0);
+
+        /** The rows that may have lost their ids to other transfers. */
+        final List<Integer> doubtful = new ArrayList<>();
+
+        long sentNanos;
+        long firstPosition;
+
+        Load(Chunk chunk, List<Event> events, CompletableFuture<Receipt> result, long cameNanos) {
+            this.chunk = chunk;
+            this.events = events;
+            this.result = result;
+            this.cameNanos = cameNanos;
+        }
+
+        long lastPosition() {
+            return firstPosition + events.size() - 1;
+        }
+    }
+
+    private final Loop loop;
+    private final Outbox outbox;
+    private final Headroom headroom;
+    private final TransferLookup lookup;
+    private final ArrayDeque<Load> waiting = new ArrayDeque<>();
+    private final List<Load> underWay = new ArrayList<>();
+    private long restUntilNanos;
+
+    Importer(Loop loop, Outbox outbox, Headroom headroom, TransferLookup lookup) {
+        this.loop = loop;
+        this.outbox = outbox;
+        this.headroom = headroom;
+        this.lookup = lookup;
+        this.restUntilNanos = loop.nowNanos();
+    }
+
+    void add(Chunk chunk, List<Event> events, CompletableFuture<Receipt> result) {
+        if (waiting.size() == MAX_WAITING) {
+            result.complete(new Receipt.Refused("Too many chunks are waiting"));
+        } else {
+            waiting.add(new Load(chunk, events, result, loop.nowNanos()));
+            sendMore();
+        }
+    }
+
+    void onAnnounced(Change.Announced notice) {
+        for (var load : List.copyOf(underWay)) {
+            if (load.firstPosition > 0) {
+                Arrays.stream(notice.voids())
+                        .filter(position -> position >= load.firstPosition && position <= load.lastPosition())
+                        .forEach(position -> load.doubtful.add((int) (position - load.firstPosition)));
+                if (load.lastPosition() <= notice.through()) {
+                    load.firstPosition = 0;
+                    findConflicts(load);
+                }
+            }
+        }
+    }
+
+    void tick() {
+        long now = loop.nowNanos();
+        while (!waiting.isEmpty() && now - waiting.element().cameNanos > MAX_WAIT_NANOS) {
+            waiting.remove()
+                    .result
+                    .complete(new Receipt.Refused(headroom.refusal().orElse("The writers are behind")));
+        }
+        if (!underWay.isEmpty() && now - underWay.getFirst().sentNanos > GIVE_UP_NANOS) {
+            finish(underWay.getFirst(), new Receipt.Unknown());
+        }
+        sendMore();
+    }
+
+    private void sendMore() {
+        while (!waiting.isEmpty() && hasRoom()) {
+            var load = waiting.remove();
+            load.sentNanos = loop.nowNanos();
+            underWay.add(load);
+            outbox.send(load.chunk, load.events, Outbox.NO_DEADLINE, saved -> onSaved(load, saved));
+        }
+    }
+
+    private boolean hasRoom() {
+        boolean isTurn = headroom.hasLiveTraffic()
+                ? underWay.isEmpty() && loop.nowNanos() - restUntilNanos >= 0
+                : underWay.size() < MAX_UNDER_WAY;
+        return isTurn && !headroom.writersLag() && headroom.refusal().isEmpty();
+    }
+
+    private void onSaved(Load load, List<Saved> saved) {
+        if (!saved.isEmpty()) {
+            load.firstPosition = saved.getFirst().position();
+            return;
+        }
+        // It was saved before, and its sender may never have heard which rows were void.
+        IntStream.range(0, load.events.size())
+                .filter(row -> load.events.get(row) instanceof Event.Payment)
+                .forEach(load.doubtful::add);
+        findConflicts(load);
+    }
+
+    private void findConflicts(Load load) {
+        var conflicts = new TreeSet<Integer>();
+        int[] missing = {load.doubtful.size()};
+        for (int row : load.doubtful) {
+            var transfer = ((Event.Payment) load.events.get(row)).transfer();
+            lookup.find(transfer.id(), Question.Lane.QUERY, load.job, first -> {
+                if (first.filter(stored -> transfer.repeats(stored.payment().transfer()))
+                        .isEmpty()) {
+                    conflicts.add(row);
+                }
+                if (--missing[0] == 0) {
+                    finish(load, new Receipt.Loaded(List.copyOf(conflicts)));
+                }
+            });
+        }
+        if (load.doubtful.isEmpty()) {
+            finish(load, new Receipt.Loaded(List.of()));
+        }
+    }
+
+    private void finish(Load load, Receipt receipt) {
+        long now = loop.nowNanos();
+        restUntilNanos = now + Math.min(REST_FACTOR * (now - load.sentNanos), Nanos.seconds(1));
+        underWay.remove(load);
+        load.job.callOff();
+        load.result.complete(receipt);
+        sendMore();
+    }
+}

@@ -1,0 +1,171 @@
+package ringwatch.ingest;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import ringwatch.cluster.Outbox;
+import ringwatch.ledger.Change;
+import ringwatch.ledger.Ledger;
+import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Chunk;
+import ringwatch.model.Event;
+import ringwatch.model.Row;
+import ringwatch.model.Transfer;
+import ringwatch.sink.TransferLookup;
+
+/** Lets requests in or refuses them, and gathers what it lets in into batches. Owned by the front loop, but for {@link Intake}. */
+public final class Ingest implements Intake {
+    /** The 150 ms of the promise, less what it takes to record a decision and return it. */
+    private static final long CHECK_BUDGET_NANOS = Nanos.millis(130);
+
+    private static final long GIVE_UP_NANOS = Nanos.seconds(5);
+    private static final int MAX_TRANSFERS_PER_BATCH = 1000;
+    private static final String OVERLOADED = "More transfers are under way than can be decided in time";
+
+    private final Loop loop;
+    private final Outbox outbox;
+    private final Headroom headroom;
+    private final Admission admission;
+    private final Pacer pacer = new Pacer();
+    private final Replies replies;
+    private final Importer importer;
+
+    /** The HTTP server bounds it, by the bodies that it holds at once. */
+    private final Queue<Submission> arrived = new ConcurrentLinkedQueue<>();
+
+    private List<Ticket> batch = new ArrayList<>();
+
+    public Ingest(Loop loop, Ledger ledger, Outbox outbox, Headroom headroom, TransferLookup lookup) {
+        this.loop = loop;
+        this.outbox = outbox;
+        this.headroom = headroom;
+        this.admission = new Admission(loop.nowNanos());
+        this.replies = new Replies(loop, ledger, lookup, this::onAnswered);
+        this.importer = new Importer(loop, outbox, headroom, lookup);
+        outbox.addSource(this::gather);
+    }
+
+    @Override
+    public CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long arrivedNanos) {
+        if (transfers.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        var submission = new Submission(sender, transfers, arrivedNanos);
+        arrived.add(submission);
+        outbox.wake();
+        return submission.result;
+    }
+
+    @Override
+    public CompletableFuture<Receipt> save(List<Event> events) {
+        var result = new CompletableFuture<Receipt>();
+        loop.execute(() -> headroom.refusal()
+                .ifPresentOrElse(cause -> result.complete(new Receipt.Refused(cause)), () -> {
+                    outbox.send(
+                            null,
+                            events,
+                            Outbox.NO_DEADLINE,
+                            saved -> result.complete(new Receipt.Stored(
+                                    saved.isEmpty() ? 0 : saved.getFirst().position())));
+                    loop.after(GIVE_UP_NANOS, () -> result.complete(new Receipt.Unknown()));
+                }));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<Receipt> load(Chunk chunk, List<Event> events) {
+        var result = new CompletableFuture<Receipt>();
+        loop.execute(() -> importer.add(chunk, events, result));
+        return result;
+    }
+
+    public void onAnnounced(Change.Announced notice) {
+        replies.onAnnounced(notice);
+        importer.onAnnounced(notice);
+    }
+
+    public void onDecided(Row row) {
+        replies.onDecided(row);
+    }
+
+    public void tick() {
+        long now = loop.nowNanos();
+        headroom.tick(now);
+        admission.tick(now);
+        replies.tick();
+        importer.tick();
+    }
+
+    private void gather() {
+        long now = loop.nowNanos();
+        var refusal = headroom.refusal();
+        for (var submission = arrived.poll(); submission != null; submission = arrived.poll()) {
+            if (refusal.isPresent() || !take(submission, now)) {
+                submission.refuseRest(refusal.orElse(OVERLOADED));
+            }
+        }
+        refusal.ifPresentOrElse(
+                pacer::refuseAll, () -> pacer.letIn((submission, lines) -> letIn(submission, lines, now)));
+        send();
+    }
+
+    private boolean take(Submission submission, long now) {
+        if (submission.isPaced()) {
+            return pacer.add(submission, now);
+        }
+        // One that has used up its time just to get here would only time out. Refused, it can be sent again.
+        boolean admitted = now - submission.arrivedNanos < CHECK_BUDGET_NANOS
+                && admission.admits(submission.sender, submission.waiting());
+        if (admitted) {
+            admission.onLetIn(submission.sender, submission.waiting());
+            letIn(submission, submission.waiting(), now);
+        }
+        return admitted;
+    }
+
+    private void letIn(Submission submission, int lines, long now) {
+        for (int i = 0; i < lines; i++) {
+            batch.add(submission.letInNext(now));
+            replies.expect(batch.getLast());
+        }
+        if (batch.size() >= MAX_TRANSFERS_PER_BATCH) {
+            send();
+        }
+    }
+
+    private void send() {
+        if (batch.isEmpty()) {
+            return;
+        }
+        var tickets = batch;
+        batch = new ArrayList<>();
+        var events = new ArrayList<Event>(tickets.size());
+        long earliestNanos = tickets.getFirst().arrivedNanos;
+        for (var ticket : tickets) {
+            events.add(new Event.Live(ticket.transfer));
+            earliestNanos = ticket.arrivedNanos - earliestNanos < 0 ? ticket.arrivedNanos : earliestNanos;
+        }
+        outbox.send(null, events, earliestNanos + CHECK_BUDGET_NANOS, saved -> {
+            for (int i = 0; i < tickets.size(); i++) {
+                replies.onSaved(tickets.get(i), saved.get(i).position());
+            }
+        });
+    }
+
+    private void onAnswered(Ticket ticket, Outcome outcome) {
+        long now = loop.nowNanos();
+        long tookNanos = now - ticket.arrivedNanos;
+        if (ticket.submission.isPaced()) {
+            pacer.onAnswered(tookNanos, now);
+            if (pacer.canLetIn()) {
+                outbox.wake();
+            }
+        } else {
+            admission.onAnswered(ticket.submission.sender, tookNanos, tookNanos < CHECK_BUDGET_NANOS);
+        }
+        ticket.submission.answer(ticket.line, outcome);
+    }
+}

@@ -1,0 +1,4 @@
+package ringwatch.ledger;
+
+/** Names a batch: the start of a node that sent it, and its place among that sender's batches, from 1. */
+public record BatchId(long sender, long sequence) {}

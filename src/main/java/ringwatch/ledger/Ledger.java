@@ -1,0 +1,217 @@
+package ringwatch.ledger;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import ringwatch.model.Event;
+import ringwatch.model.Grant;
+import ringwatch.model.Invariant;
+import ringwatch.model.Policy;
+import ringwatch.model.Saved;
+import ringwatch.model.Subject;
+import ringwatch.model.Transfer;
+
+/** A pure function of the log's entries. Owned by the front loop; the placement and the tokens may be read anywhere. */
+public final class Ledger {
+    private final ArrayDeque<Saved> unannounced = new ArrayDeque<>();
+    private long index;
+    private long term;
+    private long lastPosition;
+    private long lastStampMicros;
+    private long announcedThrough;
+    private long placementIndex;
+    private OwedChecks owed;
+    private Repeats repeats;
+    private Policy policy;
+    private volatile Map<String, Grant> grants;
+    private volatile Placement placement;
+
+    public Ledger(LedgerState state) {
+        load(state);
+    }
+
+    /** Becomes another node's ledger. */
+    public void load(LedgerState state) {
+        index = state.index();
+        term = state.term();
+        lastPosition = state.lastPosition();
+        lastStampMicros = state.lastStampMicros();
+        announcedThrough = state.announcedThrough();
+        placementIndex = state.placementIndex();
+        unannounced.clear();
+        unannounced.addAll(state.unannounced());
+        owed = new OwedChecks(state.decisions());
+        repeats = new Repeats(state.seen());
+        policy = state.policy();
+        grants = byHash(state.grants().stream());
+        placement = state.placement();
+    }
+
+    public LedgerState state() {
+        return new LedgerState(
+                index,
+                term,
+                lastPosition,
+                lastStampMicros,
+                announcedThrough,
+                List.copyOf(unannounced),
+                owed.state(),
+                repeats.state(),
+                policy,
+                grants(),
+                placement,
+                placementIndex);
+    }
+
+    public List<Change> apply(Envelope.Opened entry) {
+        Invariant.check(entry.index() > index, "entries come in order", entry.index());
+        index = entry.index();
+        var changes = new ArrayList<Change>();
+        if (entry.term() > term) {
+            // The countdowns ended with the last leader, and no other clock can say that a verdict is in time.
+            term = entry.term();
+            expire(List.copyOf(owed.undecidedBatches()), entry.wallMicros(), changes);
+        }
+        for (var proposal : entry.proposals()) {
+            switch (proposal) {
+                case Proposal.Batch batch -> save(batch, entry.wallMicros(), changes);
+                case Proposal.Notice notice -> announce(notice, changes);
+                case Proposal.Verdicts(var verdicts) ->
+                    verdicts.forEach(verdict -> owed.onVerdict(verdict, announcedThrough, entry.wallMicros(), changes));
+                case Proposal.Expired(var batches) -> expire(batches, entry.wallMicros(), changes);
+                case Proposal.Place(var next) -> place(next, changes);
+                case Proposal.Trim(long throughIndex) -> changes.add(new Change.Trimmed(throughIndex));
+            }
+        }
+        return changes;
+    }
+
+    public long index() {
+        return index;
+    }
+
+    public long lastPosition() {
+        return lastPosition;
+    }
+
+    public long announcedThrough() {
+        return announcedThrough;
+    }
+
+    public OwedChecks owed() {
+        return owed;
+    }
+
+    public Policy policy() {
+        return policy;
+    }
+
+    public Placement placement() {
+        return placement;
+    }
+
+    /** The index of the entry that set the placement. */
+    public long placementIndex() {
+        return placementIndex;
+    }
+
+    public List<Grant> grants() {
+        return List.copyOf(grants.values());
+    }
+
+    public Optional<Grant> grant(String tokenHash) {
+        return Optional.ofNullable(grants.get(tokenHash));
+    }
+
+    public List<Integer> chunksOf(String fileDigest) {
+        return repeats.chunksOf(fileDigest);
+    }
+
+    private void save(Proposal.Batch batch, long wallMicros, List<Change> changes) {
+        if (!repeats.take(batch.id())) {
+            return;
+        }
+        var events = new ArrayList<Saved>(batch.events().size());
+        if (batch.chunk() == null || repeats.take(batch.chunk())) {
+            for (var event : batch.events()) {
+                var saved = new Saved(++lastPosition, stamp(event, wallMicros));
+                takeEffect(saved, batch.id());
+                unannounced.add(saved);
+                events.add(saved);
+            }
+        }
+        changes.add(new Change.Accepted(batch.id(), events));
+    }
+
+    private Event stamp(Event event, long wallMicros) {
+        if (event instanceof Event.Live(var transfer) && transfer.stamped()) {
+            // Half the range is kept free, so that not even a clock set centuries ahead can use up the stamps.
+            lastStampMicros = Math.max(lastStampMicros + 1, Math.min(wallMicros, Transfer.MAX_TIME_MICROS / 2));
+            return new Event.Live(transfer.stampedAt(lastStampMicros));
+        }
+        return event;
+    }
+
+    private void takeEffect(Saved saved, BatchId batch) {
+        switch (saved.event()) {
+            case Event.Live(var transfer) ->
+                owed.add(new LedgerState.Debt(new Subject(saved.position(), transfer, policy), batch, null));
+            case Event.TokenGranted(var grant) -> grants = byHash(Stream.concat(grants().stream(), Stream.of(grant)));
+            case Event.TokenRevoked(var hash) ->
+                grants = byHash(
+                        grants().stream().filter(grant -> !grant.tokenHash().equals(hash)));
+            default -> policy = policy.after(saved);
+        }
+    }
+
+    /** Counts only without a gap, so that a lost notice cannot turn a resend into a leg. */
+    private void announce(Proposal.Notice notice, List<Change> changes) {
+        if (notice.from() > announcedThrough || notice.through() <= announcedThrough) {
+            return;
+        }
+        Invariant.check(notice.through() <= lastPosition, "only what is saved is announced", notice.through());
+        long[] voids = Arrays.stream(notice.voids())
+                .filter(position -> position > announcedThrough)
+                .toArray();
+        var events = new ArrayList<Saved>();
+        var subjects = new ArrayList<Subject>();
+        var timeouts = new ArrayList<Change>();
+        while (announcedThrough < notice.through()) {
+            var saved = unannounced.remove();
+            announcedThrough = saved.position();
+            if (Arrays.binarySearch(voids, saved.position()) >= 0) {
+                owed.onVoid(saved.position());
+                continue;
+            }
+            events.add(saved);
+            if (saved.event() instanceof Event.Live) {
+                subjects.add(owed.onAnnounced(saved.position(), timeouts));
+            }
+        }
+        changes.add(new Change.Announced(announcedThrough, voids, events, subjects));
+        changes.addAll(timeouts);
+    }
+
+    private void expire(List<BatchId> batches, long wallMicros, List<Change> changes) {
+        batches.forEach(batch -> owed.onExpired(batch, announcedThrough, wallMicros, changes));
+    }
+
+    private void place(Placement next, List<Change> changes) {
+        if (next.version() == placement.version() + 1) {
+            placement = next;
+            placementIndex = index;
+            changes.add(new Change.Placed(next, lastPosition));
+        }
+    }
+
+    private static Map<String, Grant> byHash(Stream<Grant> grants) {
+        return grants.collect(
+                Collectors.toMap(Grant::tokenHash, grant -> grant, (first, _) -> first, LinkedHashMap::new));
+    }
+}

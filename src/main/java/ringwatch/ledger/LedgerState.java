@@ -1,0 +1,55 @@
+package ringwatch.ledger;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.config.ClusterConfig;
+import ringwatch.model.Grant;
+import ringwatch.model.Policy;
+import ringwatch.model.Row;
+import ringwatch.model.Saved;
+import ringwatch.model.Subject;
+
+/** The whole ledger after the entry at an index: what a checkpoint stores, and what an empty node starts from. */
+public record LedgerState(
+        long index,
+        long term,
+        long lastPosition,
+        long lastStampMicros,
+        long announcedThrough,
+        List<Saved> unannounced,
+        Decisions decisions,
+        Seen seen,
+        Policy policy,
+        List<Grant> grants,
+        Placement placement,
+        long placementIndex) {
+
+    /** The counts of results, and the checks still owed. */
+    public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {}
+
+    /** A check still owed. It has a row already if it timed out. */
+    public record Debt(
+            Subject subject, BatchId batch, @Nullable Row timeout) {}
+
+    /** The last batch of each sender, and the saved chunks of each imported file. */
+    public record Seen(List<BatchId> batches, List<SeenFile> files) {}
+
+    /** The chunks are the bits of a {@link java.util.BitSet}. */
+    public record SeenFile(String digest, long[] chunks) {}
+
+    public static LedgerState first(ClusterConfig config) {
+        return new LedgerState(
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                new Decisions(0, 0, 0, List.of()),
+                new Seen(List.of(), List.of()),
+                Policy.DEFAULT,
+                List.of(),
+                Placement.first(config),
+                0);
+    }
+}

@@ -1,0 +1,169 @@
+package ringwatch.ledger;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.ledger.LedgerState.Debt;
+import ringwatch.model.Alert;
+import ringwatch.model.Evidence;
+import ringwatch.model.Reason;
+import ringwatch.model.Row;
+import ringwatch.model.Subject;
+
+/**
+ * The live transfers whose verdict is not in the log yet, and the rule that gives each exactly one row: a verdict or an
+ * expiry, whichever the log has first. A transfer that timed out stays owed, so its alerts still come.
+ */
+public final class OwedChecks {
+    private static final List<Reason> TIMEOUT = List.of(Reason.TIMEOUT);
+
+    /** In the order of positions. */
+    private final Long2ObjectLinkedOpenHashMap<Debt> owed = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** The batches that have transfers with no row. */
+    private final Map<BatchId, Undecided> undecided = new LinkedHashMap<>();
+
+    private long liveTransfers;
+    private long rows;
+    private long alerts;
+
+    private static final class Undecided {
+        final LongArrayList positions = new LongArrayList(4);
+        int count;
+    }
+
+    OwedChecks(LedgerState.Decisions state) {
+        liveTransfers = state.liveTransfers();
+        rows = state.rows();
+        alerts = state.alerts();
+        state.owed().forEach(this::add);
+    }
+
+    public boolean contains(long position) {
+        return owed.containsKey(position);
+    }
+
+    /** The row of a transfer that timed out and is still owed its check. */
+    public Optional<Row> timeoutRow(long position) {
+        return Optional.ofNullable(owed.get(position)).map(Debt::timeout);
+    }
+
+    /** The owed checks at or below a position, oldest first. */
+    public Stream<Subject> through(long position) {
+        return owed.values().stream().map(Debt::subject).takeWhile(subject -> subject.position() <= position);
+    }
+
+    public Collection<BatchId> undecidedBatches() {
+        return Collections.unmodifiableSet(undecided.keySet());
+    }
+
+    public int size() {
+        return owed.size();
+    }
+
+    /** How many live transfers are announced and are the first with their id. */
+    public long liveTransfers() {
+        return liveTransfers;
+    }
+
+    public long rows() {
+        return rows;
+    }
+
+    public long alerts() {
+        return alerts;
+    }
+
+    void add(Debt debt) {
+        owed.put(debt.subject().position(), debt);
+        if (debt.timeout() == null) {
+            var batch = undecided.computeIfAbsent(debt.batch(), _ -> new Undecided());
+            batch.positions.add(debt.subject().position());
+            batch.count++;
+        }
+    }
+
+    /** A transfer that timed out before its notice gets its place in the feed only now that it is known to be no resend. */
+    Subject onAnnounced(long position, List<Change> changes) {
+        var debt = Objects.requireNonNull(owed.get(position));
+        liveTransfers++;
+        if (debt.timeout() != null) {
+            changes.add(new Change.Decided(++rows, debt.timeout()));
+        }
+        return debt.subject();
+    }
+
+    void onVoid(long position) {
+        settle(position);
+    }
+
+    void onVerdict(Verdict verdict, long announcedThrough, long wallMicros, List<Change> changes) {
+        var debt = settle(verdict.position());
+        if (debt == null) {
+            return;
+        }
+        var transfer = debt.subject().transfer();
+        if (debt.timeout() == null) {
+            var reasons = verdict.findings().isEmpty()
+                    ? List.<Reason>of()
+                    : verdict.findings().stream().map(Evidence::kind).toList();
+            changes.add(new Change.Decided(++rows, row(debt.subject(), reasons, wallMicros)));
+        }
+        for (var evidence : verdict.findings()) {
+            changes.add(new Change.Alerted(new Alert(
+                    ++alerts,
+                    transfer.id(),
+                    verdict.position(),
+                    transfer.amountMinor(),
+                    evidence,
+                    announcedThrough,
+                    wallMicros)));
+        }
+    }
+
+    void onExpired(BatchId id, long announcedThrough, long wallMicros, List<Change> changes) {
+        var batch = undecided.remove(id);
+        for (int i = 0; batch != null && i < batch.positions.size(); i++) {
+            long position = batch.positions.getLong(i);
+            var debt = owed.get(position);
+            if (debt != null) {
+                var row = row(debt.subject(), TIMEOUT, wallMicros);
+                owed.put(position, new Debt(debt.subject(), id, row));
+                if (position <= announcedThrough) {
+                    changes.add(new Change.Decided(++rows, row));
+                }
+            }
+        }
+    }
+
+    LedgerState.Decisions state() {
+        return new LedgerState.Decisions(liveTransfers, rows, alerts, List.copyOf(owed.values()));
+    }
+
+    private @Nullable Debt settle(long position) {
+        var debt = owed.remove(position);
+        if (debt != null
+                && debt.timeout() == null
+                && --Objects.requireNonNull(undecided.get(debt.batch())).count == 0) {
+            undecided.remove(debt.batch());
+        }
+        return debt;
+    }
+
+    private static Row row(Subject subject, List<Reason> reasons, long wallMicros) {
+        return new Row(
+                subject.transfer().id(),
+                subject.position(),
+                reasons,
+                wallMicros,
+                subject.policy().rules().version());
+    }
+}

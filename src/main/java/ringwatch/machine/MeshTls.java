@@ -1,0 +1,30 @@
+package ringwatch.machine;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.UncheckedIOException;
+import javax.net.ssl.SSLException;
+import ringwatch.config.Credentials;
+
+/** Mutual TLS between nodes: each side shows a certificate from the cluster's authority, and trusts no other. */
+record MeshTls(SslContext accepting, SslContext connecting) {
+    static MeshTls of(Credentials credentials) {
+        var certificate = credentials.certificate().toFile();
+        var key = credentials.key().toFile();
+        var authority = credentials.authority().toFile();
+        try {
+            return new MeshTls(
+                    SslContextBuilder.forServer(certificate, key)
+                            .trustManager(authority)
+                            .clientAuth(ClientAuth.REQUIRE)
+                            .build(),
+                    SslContextBuilder.forClient()
+                            .keyManager(certificate, key)
+                            .trustManager(authority)
+                            .build());
+        } catch (SSLException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

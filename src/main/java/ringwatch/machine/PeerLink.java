@@ -1,0 +1,79 @@
+package ringwatch.machine;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import ringwatch.loop.Nanos;
+
+/** The connection that carries this node's frames to one other. It is made when needed, and again when it breaks. */
+final class PeerLink {
+    private static final long RECONNECT_NANOS = Nanos.millis(20);
+
+    private final Bootstrap bootstrap;
+    private final EventLoop loop;
+    private final byte[] hello;
+    private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean writing = new AtomicBoolean();
+
+    // Owned by the event loop.
+    private @Nullable Channel channel;
+    private long attemptNanos = System.nanoTime() - RECONNECT_NANOS;
+
+    PeerLink(Bootstrap bootstrap, EventLoop loop, byte[] hello) {
+        this.bootstrap = bootstrap.group(loop);
+        this.loop = loop;
+        this.hello = hello;
+    }
+
+    /** Frames that gather while the event loop is busy leave in one packet. */
+    void send(byte[] frame) {
+        frames.add(frame);
+        if (!writing.getAndSet(true) && !loop.isShuttingDown()) {
+            loop.execute(this::write);
+        }
+    }
+
+    private void write() {
+        writing.set(false);
+        if ((channel == null || !channel.isOpen()) && System.nanoTime() - attemptNanos >= RECONNECT_NANOS) {
+            connect();
+        }
+        var out = channel;
+        for (var frame = frames.poll(); frame != null; frame = frames.poll()) {
+            if (out != null && out.isOpen() && out.isWritable()) {
+                put(out, frame);
+            }
+        }
+        if (out != null && out.isActive()) {
+            out.flush();
+        }
+    }
+
+    /** Frames written while it connects wait in the channel, behind the hello. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, and the next frame tries again.
+    private void connect() {
+        attemptNanos = System.nanoTime();
+        ChannelFuture connecting = bootstrap.connect();
+        var made = connecting.channel();
+        channel = made;
+        put(made, hello);
+        connecting.addListener(result -> {
+            if (result.isSuccess()) {
+                made.flush();
+            } else {
+                made.close();
+            }
+        });
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Any frame may be lost.
+    private static void put(Channel out, byte[] frame) {
+        out.write(Unpooled.wrappedBuffer(frame));
+    }
+}

@@ -1,0 +1,104 @@
+package ringwatch.machine;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import ringwatch.cluster.Transport;
+import ringwatch.config.ClusterConfig;
+import ringwatch.config.Credentials;
+import ringwatch.graph.Damaged;
+import ringwatch.graph.Disk;
+import ringwatch.graph.FactStore;
+import ringwatch.graph.disk.FolderDisk;
+import ringwatch.graph.disk.RocksFactStore;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.loop.Loop;
+import ringwatch.model.Member;
+import ringwatch.node.Machine;
+import ringwatch.write.Checkpoint;
+
+/** Threads, a port and a folder for one start of a node. The log is lent to it, and outlives it. */
+final class RealMachine implements Machine, AutoCloseable {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    private final long incarnation = new SecureRandom().nextLong();
+    private final List<ThreadLoop> loops = new ArrayList<>();
+    private final Consumer<Throwable> onFailure;
+    private final ReplicatedLog log;
+    private final FolderDisk disk;
+    private final RocksFactStore facts;
+    private final TcpTransport transport;
+
+    RealMachine(
+            ClusterConfig config,
+            Member self,
+            Path graph,
+            Optional<Credentials> tls,
+            ReplicatedLog log,
+            Consumer<Throwable> onFailure) {
+        this.onFailure = onFailure;
+        this.log = log;
+        var factsFolder = graph.resolve("facts");
+        disk = new FolderDisk(graph.resolve("edges"));
+        if (disk.read(Checkpoint.FILE).isPresent() && !Files.exists(factsFolder.resolve("CURRENT"))) {
+            throw new Damaged("There is a checkpoint, but its facts are missing from " + factsFolder);
+        }
+        facts = RocksFactStore.open(factsFolder, Runtime.getRuntime().maxMemory() / 4);
+        transport = new TcpTransport(config.id(), self, tls, Math.clamp(CORES / 4, 1, 4));
+    }
+
+    @Override
+    public Loop loop(String name) {
+        loops.add(new ThreadLoop(name, onFailure));
+        return loops.getLast();
+    }
+
+    @Override
+    public int checkLoops() {
+        return Math.clamp(CORES / 2, 1, 16);
+    }
+
+    @Override
+    public Transport transport() {
+        return transport;
+    }
+
+    @Override
+    public ReplicatedLog log() {
+        return log;
+    }
+
+    @Override
+    public Disk disk() {
+        return disk;
+    }
+
+    @Override
+    public FactStore facts() {
+        return facts;
+    }
+
+    @Override
+    public long wallMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+
+    @Override
+    public long incarnation() {
+        return incarnation;
+    }
+
+    @Override
+    public void close() {
+        loops.forEach(ThreadLoop::stop);
+        transport.close();
+        loops.forEach(ThreadLoop::awaitStopped);
+        facts.close();
+    }
+}

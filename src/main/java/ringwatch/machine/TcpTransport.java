@@ -1,0 +1,167 @@
+package ringwatch.machine;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.LengthFieldPrepender;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.cluster.Transport;
+import ringwatch.config.Credentials;
+import ringwatch.model.Member;
+import ringwatch.wire.Codec;
+
+/** Frames over TCP, with one connection in each direction between two nodes. */
+final class TcpTransport implements Transport, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
+    private static final Codec<Hello> HELLO = Codec.of(Hello.class);
+
+    /** Past the high mark, frames to that node are dropped. */
+    private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(4 << 20, 8 << 20);
+
+    private static final int CONNECT_MILLIS = 500;
+
+    /** After a partition, TCP would wait out a long back-off. A new connection is quicker. */
+    private static final int UNACKNOWLEDGED_MILLIS = 1500;
+
+    /** The first frame on a connection. */
+    private record Hello(String cluster, int from, int to) {}
+
+    private final String cluster;
+    private final Member self;
+    private final Optional<MeshTls> tls;
+    private final EventLoopGroup group;
+    private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
+    private final Map<Integer, Channel> inbound = new ConcurrentHashMap<>();
+    private volatile Receiver receiver = (_, _) -> {};
+
+    TcpTransport(UUID cluster, Member self, Optional<Credentials> credentials, int threads) {
+        this.cluster = cluster.toString();
+        this.self = self;
+        this.tls = credentials.map(MeshTls::of);
+        this.group = new MultiThreadIoEventLoopGroup(
+                threads, new DefaultThreadFactory("mesh", true), EpollIoHandler.newFactory());
+        new ServerBootstrap()
+                .group(group)
+                .channel(EpollServerSocketChannel.class)
+                .childHandler(initializer(this::setUpInbound))
+                .bind(self.host(), self.meshPort())
+                .syncUninterruptibly();
+    }
+
+    @Override
+    public void listen(Receiver newReceiver) {
+        receiver = newReceiver;
+    }
+
+    @Override
+    public void meet(List<Member> members) {
+        members.forEach(member -> links.computeIfAbsent(member.id(), _ -> linkTo(member)));
+    }
+
+    @Override
+    public void send(int to, byte[] frame) {
+        var link = links.get(to);
+        if (link != null) {
+            link.send(frame);
+        }
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    private PeerLink linkTo(Member peer) {
+        var bootstrap = new Bootstrap()
+                .channel(EpollSocketChannel.class)
+                .remoteAddress(peer.host(), peer.meshPort())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
+                .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
+                .handler(initializer(channel -> {
+                    tls.ifPresent(contexts -> channel.pipeline()
+                            .addLast(contexts.connecting().newHandler(channel.alloc(), peer.host(), peer.meshPort())));
+                    channel.pipeline().addLast(new LengthFieldPrepender(Integer.BYTES), new CloseOnError());
+                }));
+        return new PeerLink(bootstrap, group.next(), HELLO.encode(new Hello(cluster, self.id(), peer.id())));
+    }
+
+    private void setUpInbound(Channel channel) {
+        tls.ifPresent(
+                contexts -> channel.pipeline().addLast(contexts.accepting().newHandler(channel.alloc())));
+        channel.pipeline()
+                .addLast(
+                        new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+                        new Inbound(),
+                        new CloseOnError());
+    }
+
+    private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                setUp.accept(channel);
+            }
+        };
+    }
+
+    private final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
+        private int from = -1;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) throws IOException {
+            var frame = ByteBufUtil.getBytes(buffer);
+            if (from >= 0) {
+                receiver.receive(from, frame);
+            } else {
+                greet(HELLO.decode(frame), context.channel());
+            }
+        }
+
+        @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the old connection to close.
+        private void greet(Hello hello, Channel channel) throws IOException {
+            if (!hello.cluster.equals(cluster) || hello.to != self.id()) {
+                throw new IOException("The caller wants node " + hello.to + " of cluster " + hello.cluster);
+            }
+            from = hello.from;
+            var replaced = inbound.put(from, channel);
+            if (replaced != null) {
+                replaced.close();
+            }
+        }
+    }
+
+    private static final class CloseOnError extends ChannelInboundHandlerAdapter {
+        @Override
+        @SuppressWarnings("FutureReturnValueIgnored") // The next frame makes a new connection.
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            LOG.info("Closing the connection with {}: {}", context.channel().remoteAddress(), cause.toString());
+            context.close();
+        }
+    }
+}

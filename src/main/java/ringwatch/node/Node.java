@@ -1,0 +1,315 @@
+package ringwatch.node;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import ringwatch.announce.Reporter;
+import ringwatch.announce.Sequencer;
+import ringwatch.announce.Steward;
+import ringwatch.check.Check;
+import ringwatch.check.Dispatcher;
+import ringwatch.check.mule.MuleCheck;
+import ringwatch.check.trail.FlowCheck;
+import ringwatch.check.trail.RingCheck;
+import ringwatch.cluster.FeedServer;
+import ringwatch.cluster.Follower;
+import ringwatch.cluster.Job;
+import ringwatch.cluster.Leadership;
+import ringwatch.cluster.Mesh;
+import ringwatch.cluster.NodeStatus;
+import ringwatch.cluster.Outbox;
+import ringwatch.cluster.Presence;
+import ringwatch.cluster.Questions;
+import ringwatch.cluster.Shards;
+import ringwatch.cluster.Uplink;
+import ringwatch.config.ClusterConfig;
+import ringwatch.graph.reference.AccountLookup;
+import ringwatch.ingest.Headroom;
+import ringwatch.ingest.Ingest;
+import ringwatch.ingest.Intake;
+import ringwatch.ledger.Change;
+import ringwatch.ledger.Envelope;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.LedgerState;
+import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Grant;
+import ringwatch.model.Saved;
+import ringwatch.sink.AlertSink;
+import ringwatch.sink.Inquiries;
+import ringwatch.sink.Queries;
+import ringwatch.sink.Results;
+import ringwatch.sink.RowSink;
+import ringwatch.sink.TransferLookup;
+import ringwatch.write.Checkpointer;
+import ringwatch.write.GraphWriter;
+import ringwatch.write.Rebuilder;
+import ringwatch.write.ShardPages;
+
+/**
+ * One node: all the parts, wired together. The front loop applies each committed entry to the ledger, and passes what it
+ * meant to the parts that care.
+ */
+public final class Node implements Service {
+    private static final long TICK_NANOS = Nanos.millis(10);
+
+    private final int id;
+    private final Machine machine;
+    private final Grant firstAdmin;
+    private final Storage storage;
+    private final Loop front;
+    private final Ledger ledger;
+    private final Mesh mesh;
+    private final Leadership leadership = new Leadership();
+    private final Presence presence;
+    private final Shards shards;
+    private final Outbox outbox;
+    private final Reporter reporter;
+    private final List<Check> checks;
+    private final GraphWriter writer;
+    private final Checkpointer checkpointer;
+    private final Sequencer sequencer;
+    private final Steward steward;
+    private final Dispatcher dispatcher;
+    private final Ingest ingest;
+    private final Queries queries;
+    private final Follower follower;
+    private final FeedServer feedServer;
+    private final Readiness readiness;
+    private boolean begun;
+    private boolean caughtUp;
+
+    /** Throws {@link ringwatch.graph.Damaged} if what is stored cannot be read. */
+    public Node(ClusterConfig config, int id, Machine machine) {
+        this.id = id;
+        this.machine = machine;
+        firstAdmin = new Grant(config.adminTokenHash(), "admin", Grant.Role.ADMIN);
+        storage = new Storage(config, id, machine);
+        front = machine.loop("front");
+        ledger = new Ledger(storage.restoredFrom.ledger());
+        mesh = new Mesh(id, machine.transport());
+        presence = new Presence(front, mesh, ledger, leadership);
+
+        var stores = storage.stores;
+        var keys = stores.keys();
+        var accounts = new AccountLookup(keys, stores.facts());
+        checks = List.of(
+                new RingCheck(keys, stores.edges(), stores.facts()),
+                new MuleCheck(keys, stores.edges(), stores.facts()),
+                new FlowCheck(keys, stores.edges(), stores.facts()));
+        var quickLoops = IntStream.range(0, machine.checkLoops())
+                .mapToObj(i -> machine.loop("check-" + i))
+                .toList();
+        var readLoops = new Shards.Loops(front, quickLoops, machine.loop("slow"), machine.loop("query"));
+        shards = new Shards(
+                readLoops,
+                mesh,
+                ledger,
+                presence,
+                storage.copies,
+                questions(stores, checks, accounts),
+                machine.incarnation());
+
+        var uplink = new Uplink(front, mesh, leadership, config.members().size());
+        outbox = new Outbox(front, uplink, machine.incarnation());
+        reporter = new Reporter(front, ledger, uplink);
+        dispatcher = new Dispatcher(front, id, ledger, uplink, presence, shards.quick(), checks);
+        sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros);
+        steward = new Steward(front, ledger, presence, sequencer, config.rebuildAfter());
+
+        var writeLoops = new Rebuilder.Loops(storage.writeLoop, storage.upkeepLoop, shards.query());
+        writer = new GraphWriter(id, stores, storage.copies, writeLoops, new WriterEvents());
+        checkpointer = new Checkpointer(
+                storage.restoredFrom,
+                stores,
+                machine.disk(),
+                writeLoops,
+                storage.queue,
+                writer,
+                machine.checkpointEvery());
+
+        var lookup = new TransferLookup(keys, ledger, shards.front());
+        ingest = new Ingest(front, ledger, outbox, new Headroom(id, ledger, presence, outbox), lookup);
+        queries = new Queries(keys, new Inquiries(front, ledger, outbox, shards.query()), lookup, accounts);
+        readiness = new Readiness(id, machine.log(), ledger, outbox, writer, checks);
+
+        var serveLoop = machine.loop("serve");
+        storage.watchDisk(serveLoop);
+        feedServer = new FeedServer(serveLoop, mesh, machine.log());
+        follower = new Follower(
+                machine.loop("follow"), mesh, machine.log(), ledger, presence, leadership, new FeedEvents());
+        mesh.listen(Follower.LedgerWanted.class, front, (from, _) -> mesh.send(from, ledger.state()));
+        presence.hear(ownStatus());
+    }
+
+    public void start() {
+        machine.transport().meet(ledger.placement().members());
+        mesh.open();
+        machine.log().onChange(() -> {
+            follower.onLogChanged();
+            feedServer.onLogChanged();
+            sequencer.wake();
+        });
+        front.execute(() -> {
+            if (ledger.index() > 0) {
+                begin(storage.restoredFrom.whole());
+            }
+            follower.start();
+            steward.start();
+            front.every(TICK_NANOS, this::tick);
+        });
+    }
+
+    @Override
+    public Intake intake() {
+        return ingest;
+    }
+
+    @Override
+    public Results results() {
+        return queries;
+    }
+
+    @Override
+    public NodeStatus status() {
+        return presence.lastStatus(id).orElseThrow();
+    }
+
+    @Override
+    public List<NodeStatus> peers() {
+        return presence.statuses().filter(status -> status.id() != id).toList();
+    }
+
+    @Override
+    public Optional<Grant> grant(String tokenHash) {
+        return tokenHash.equals(firstAdmin.tokenHash()) ? Optional.of(firstAdmin) : ledger.grant(tokenHash);
+    }
+
+    private static Questions questions(GraphWriter.Stores stores, List<Check> checks, AccountLookup accounts) {
+        var questions = new Questions();
+        checks.forEach(check -> check.serve(questions));
+        accounts.serve(questions);
+        new RowSink(stores.facts()).serve(questions);
+        new AlertSink(stores.facts()).serve(questions);
+        new ShardPages(stores.edges(), stores.facts()).serve(questions);
+        return questions;
+    }
+
+    /** An empty node begins only when it knows whether it starts from the log's first entry or from a copy of the ledger. */
+    private void begin(BitSet wholeShards) {
+        begun = true;
+        var state = ledger.state();
+        storage.queue.add(() -> writer.begin(state, wholeShards));
+        outbox.barrier(() -> {
+            caughtUp = true;
+            storage.queue.add(writer::open);
+            machine.log().seat(ledger.placement().seatedMembers());
+        });
+    }
+
+    private void apply(Envelope.Opened entry) {
+        if (!begun) {
+            begin(storage.restoredFrom.whole());
+        }
+        var changes = ledger.apply(entry);
+        storage.queue.add(() -> {
+            writer.write(entry.index(), changes);
+            follower.release(entry);
+        });
+        sequencer.onApplied(entry);
+        steward.onApplied(entry);
+        changes.forEach(this::pass);
+    }
+
+    private void pass(Change change) {
+        switch (change) {
+            case Change.Accepted accepted -> outbox.onAccepted(accepted);
+            case Change.Announced notice -> {
+                dispatcher.onAnnounced(notice);
+                ingest.onAnnounced(notice);
+            }
+            case Change.Decided decided -> ingest.onDecided(decided.row());
+            case Change.Alerted _ -> {}
+            case Change.Placed placed -> {
+                machine.transport().meet(placed.placement().members());
+                if (caughtUp) {
+                    machine.log().seat(placed.placement().seatedMembers());
+                }
+            }
+            case Change.Trimmed(long throughIndex) -> {
+                machine.log().trim(throughIndex);
+                steward.onTrimmed(throughIndex);
+            }
+        }
+    }
+
+    private void tick() {
+        presence.hear(ownStatus());
+        presence.tick();
+        sequencer.wake();
+        ingest.tick();
+        if (begun) {
+            outbox.tick();
+            reporter.tick();
+            dispatcher.tick();
+            checkpointer.tick(ledger);
+        }
+    }
+
+    private NodeStatus ownStatus() {
+        var log = machine.log().state();
+        var leader = leadership.current();
+        // Read first: the shards that follow are then no older than this index.
+        long writtenIndex = storage.copies.writtenIndex();
+        var durable = checkpointer.durable();
+        return new NodeStatus(
+                id,
+                readiness.problem(),
+                Math.max(0, leader.term()),
+                leader.node(),
+                log.seated(),
+                storage.stores.edges().size(),
+                ledger.announcedThrough(),
+                writtenIndex,
+                storage.queue.lagNanos(),
+                durable.index(),
+                storage.copies.whole().stream().toArray(),
+                durable.shards(),
+                storage.freeDiskBytes());
+    }
+
+    private final class FeedEvents implements Follower.Listener {
+        @Override
+        public void onLedgerCopy(LedgerState state) {
+            front.execute(() -> {
+                ledger.load(state);
+                machine.transport().meet(state.placement().members());
+                begin(new BitSet());
+            });
+        }
+
+        @Override
+        public void onEntries(List<Envelope.Opened> entries) {
+            front.execute(() -> entries.forEach(Node.this::apply));
+        }
+    }
+
+    private final class WriterEvents implements GraphWriter.Listener {
+        @Override
+        public void onHeld(Uplink.Held report) {
+            reporter.onHeld(report);
+        }
+
+        @Override
+        public void onAnnounced(long index, long through, List<Saved> events) {
+            checks.forEach(check ->
+                    check.onAnnounced(through, events, work -> shards.slow().run(new Job(index), work)));
+        }
+
+        @Override
+        public void onHoldingsChanged() {
+            checkpointer.onHoldingsChanged();
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package ringwatch.node;
+
+import ringwatch.cluster.Copies;
+import ringwatch.config.ClusterConfig;
+import ringwatch.graph.Disk;
+import ringwatch.graph.runs.RunEdgeStore;
+import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Keys;
+import ringwatch.write.Checkpoint;
+import ringwatch.write.GraphWriter;
+import ringwatch.write.WriteQueue;
+
+/** The writing side of a node, wired together: its stores, its writer and its checkpoints. */
+final class Storage {
+    private static final long DISK_LOOK_NANOS = Nanos.millis(250);
+
+    final Checkpoint restoredFrom;
+    final GraphWriter.Stores stores;
+    final Copies copies = new Copies();
+    final Loop writeLoop;
+    final Loop upkeepLoop;
+    final WriteQueue queue;
+
+    private final Disk disk;
+    private volatile long freeDiskBytes;
+
+    Storage(ClusterConfig config, int id, Machine machine) {
+        disk = machine.disk();
+        restoredFrom = Checkpoint.readOrFirst(disk, config, id);
+        var keys = new Keys(config.keySeed(), config.shards());
+        stores = new GraphWriter.Stores(keys, RunEdgeStore.open(disk, keys, restoredFrom.manifest()), machine.facts());
+        writeLoop = machine.loop("write");
+        upkeepLoop = machine.loop("upkeep");
+        queue = new WriteQueue(writeLoop);
+        freeDiskBytes = disk.freeBytes();
+    }
+
+    /** On a loop that may wait for the disk, but not for long. */
+    void watchDisk(Loop loop) {
+        loop.every(DISK_LOOK_NANOS, () -> freeDiskBytes = disk.freeBytes());
+    }
+
+    long freeDiskBytes() {
+        return freeDiskBytes;
+    }
+}

@@ -1,0 +1,134 @@
+package ringwatch.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.Answers;
+import ringwatch.cluster.Question;
+import ringwatch.graph.FactKey;
+import ringwatch.graph.FactStore;
+import ringwatch.graph.Facts;
+import ringwatch.graph.Table;
+import ringwatch.model.Alert;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+import ringwatch.wire.Codec;
+
+/** Alerts and the cases that gather them, on the case's shard. */
+public final class AlertSink {
+    private static final Codec<Alert> ALERT = Codec.of(Alert.class);
+
+    /** Asks for a shard's part of the feed of alerts, above one number and through another. */
+    record Stretch(long after, long through) implements Question.Query<Alerts> {}
+
+    record Alerts(List<Alert> alerts) {}
+
+    /** Asks for the first cases that a shard's alerts in a range opened. */
+    record Opened(long after, long through, int limit) implements Question.Query<Openings> {}
+
+    record Opening(long number, String caseId) {}
+
+    /** All that the shard has in the range, as far as {@code completeThrough}. */
+    record Openings(List<Opening> cases, long completeThrough) {}
+
+    /** Asks for a case, with its alerts in a range. */
+    record Contents(String caseId, long after, long through) implements Question.Query<Found> {}
+
+    record Found(Results.@Nullable Case found) {}
+
+    private final Facts facts;
+
+    public AlertSink(Facts facts) {
+        this.facts = facts;
+    }
+
+    public static int shardOf(Keys keys, String caseId) {
+        return keys.shard(Name.of(caseId));
+    }
+
+    /**
+     * A copy that is being rebuilt may lack a case's earlier alerts, and so take a later one for its first. That is
+     * harmless, as the reader of the feed of cases confirms each.
+     */
+    public List<FactStore.Fact> factsOf(int shard, String caseId, Alert alert) {
+        var number = FactKey.of(alert.number());
+        var stored = new FactStore.Fact(shard, Table.ALERTS, number, ALERT.encode(alert));
+        var listed = new FactStore.Fact(
+                shard,
+                Table.CASE_ALERTS,
+                FactKey.of(prefix(caseId), alert.number()),
+                alert.id().getBytes(UTF_8));
+        return firstAlert(shard, caseId) < alert.number()
+                ? List.of(stored, listed)
+                : List.of(stored, listed, new FactStore.Fact(shard, Table.CASE_FEED, number, caseId.getBytes(UTF_8)));
+    }
+
+    public void serve(Answers answers) {
+        answers.serve(Stretch.class, Alerts.class, this::stretch);
+        answers.serve(Opened.class, Openings.class, this::opened);
+        answers.serve(Contents.class, Found.class, this::contents);
+    }
+
+    private Alerts stretch(int shard, Stretch stretch) {
+        var alerts = new ArrayList<Alert>();
+        facts.scanNumbers(
+                shard,
+                Table.ALERTS,
+                FactKey.NONE,
+                stretch.after,
+                stretch.through,
+                (_, value) -> alerts.add(ALERT.decode(value)));
+        return new Alerts(alerts);
+    }
+
+    private Openings opened(int shard, Opened opened) {
+        var cases = new ArrayList<Opening>();
+        facts.scanNumbers(shard, Table.CASE_FEED, FactKey.NONE, opened.after, opened.through, (key, value) -> {
+            var opening = new Opening(FactKey.number(key), new String(value, UTF_8));
+            if (firstAlert(shard, opening.caseId) == opening.number) {
+                cases.add(opening);
+            }
+            return cases.size() < opened.limit;
+        });
+        return new Openings(cases, cases.size() < opened.limit ? opened.through : cases.getLast().number);
+    }
+
+    private Found contents(int shard, Contents contents) {
+        long first = firstAlert(shard, contents.caseId);
+        if (first > contents.through) {
+            return new Found(null);
+        }
+        var ids = new ArrayList<String>();
+        long[] moreAfter = {0};
+        facts.scanNumbers(
+                shard, Table.CASE_ALERTS, prefix(contents.caseId), contents.after, contents.through, (key, value) -> {
+                    if (ids.size() == Results.MAX_PAGE) {
+                        moreAfter[0] = FactKey.number(key) - 1;
+                        return false;
+                    }
+                    return ids.add(new String(value, UTF_8));
+                });
+        var opener = ALERT.decode(Objects.requireNonNull(facts.get(shard, Table.ALERTS, FactKey.of(first))));
+        return new Found(new Results.Case(contents.caseId, opener, ids, moreAfter[0]));
+    }
+
+    /** The number of a case's first alert, or the highest long if it has none. */
+    private long firstAlert(int shard, String caseId) {
+        long[] first = {Long.MAX_VALUE};
+        facts.scanNumbers(shard, Table.CASE_ALERTS, prefix(caseId), 0, Long.MAX_VALUE, (key, _) -> {
+            first[0] = FactKey.number(key);
+            return false;
+        });
+        return first[0];
+    }
+
+    /** Ends in a byte that UTF-8 never has, so that no id is taken for the start of another. */
+    private static byte[] prefix(String caseId) {
+        var text = caseId.getBytes(UTF_8);
+        return ByteBuffer.allocate(text.length + 1).put(text).put((byte) -1).array();
+    }
+}

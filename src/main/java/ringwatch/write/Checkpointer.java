@@ -1,0 +1,110 @@
+package ringwatch.write;
+
+import java.time.Duration;
+import ringwatch.graph.Disk;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.LedgerState;
+import ringwatch.loop.Coalescer;
+import ringwatch.loop.Nanos;
+
+/**
+ * Takes checkpoints while the writer goes on. The front loop notes the ledger, the writer sets its edges aside when it
+ * reaches that same entry, and the upkeep loop forces it all to disk, then merges runs until the next one.
+ */
+public final class Checkpointer {
+    private static final long RECENT_BYTES_TO_SEAL = 96 << 20;
+
+    /** If sealing cannot keep up, the writer waits for it rather than run out of memory. */
+    private static final long MAX_RECENT_BYTES = 3 * RECENT_BYTES_TO_SEAL;
+
+    private static final long SOON_NANOS = Nanos.seconds(2);
+
+    /** What the last checkpoint holds. */
+    public record Durable(long index, int[] shards) {}
+
+    private final String cluster;
+    private final GraphWriter.Stores stores;
+    private final Disk disk;
+    private final Rebuilder.Loops loops;
+    private final WriteQueue queue;
+    private final Holdings holdings;
+    private final long everyNanos;
+    private final Coalescer merging;
+    private volatile Durable durable;
+    private volatile boolean busy;
+    private volatile boolean wantedSoon;
+    private long startedNanos;
+
+    public Checkpointer(
+            Checkpoint last,
+            GraphWriter.Stores stores,
+            Disk disk,
+            Rebuilder.Loops loops,
+            WriteQueue queue,
+            GraphWriter writer,
+            Duration every) {
+        this.cluster = last.cluster();
+        this.stores = stores;
+        this.disk = disk;
+        this.loops = loops;
+        this.queue = queue;
+        this.holdings = writer.holdings();
+        this.everyNanos = every.toNanos();
+        this.merging = new Coalescer(loops.upkeep(), 0, this::merge);
+        this.durable = new Durable(last.ledger().index(), new int[0]);
+        this.startedNanos = loops.write().nowNanos();
+    }
+
+    /** From any thread. */
+    public Durable durable() {
+        return durable;
+    }
+
+    /** On the write loop. A shard's move waits for its first checkpoint, so that is taken early. */
+    public void onHoldingsChanged() {
+        wantedSoon = holdings.durable().length < holdings.whole().cardinality();
+        durable = new Durable(durable.index, holdings.durable());
+    }
+
+    /** On the front loop, between entries. */
+    public void tick(Ledger ledger) {
+        long since = loops.write().nowNanos() - startedNanos;
+        boolean isDue = since >= everyNanos
+                || (wantedSoon && since >= SOON_NANOS)
+                || stores.edges().recentBytes() >= RECENT_BYTES_TO_SEAL;
+        if (isDue && !busy) {
+            busy = true;
+            wantedSoon = false;
+            startedNanos += since;
+            var state = ledger.state();
+            queue.add(() -> freeze(state));
+        }
+    }
+
+    private void freeze(LedgerState state) {
+        var sealing = stores.edges().freeze();
+        int[] whole = holdings.onFreeze();
+        queue.waitWhile(() -> stores.edges().recentBytes() >= MAX_RECENT_BYTES);
+        loops.upkeep().execute(() -> {
+            var checkpoint = new Checkpoint(cluster, state, sealing.get(), whole);
+            stores.facts().flush();
+            checkpoint.writeTo(disk);
+            stores.edges().onCheckpointed();
+            loops.write().execute(() -> onDurable(state.index()));
+            merging.request();
+        });
+    }
+
+    private void onDurable(long index) {
+        holdings.onCheckpointed();
+        durable = new Durable(index, holdings.durable());
+        queue.waitWhile(() -> false);
+        busy = false;
+    }
+
+    private void merge() {
+        if (stores.edges().compact()) {
+            merging.request();
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package ringwatch.write;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import ringwatch.cluster.Copies;
+import ringwatch.cluster.Uplink;
+import ringwatch.graph.EdgeStore;
+import ringwatch.graph.FactStore;
+import ringwatch.graph.Transfers;
+import ringwatch.graph.reference.ReferenceData;
+import ringwatch.ledger.Change;
+import ringwatch.ledger.LedgerState;
+import ringwatch.model.Alert;
+import ringwatch.model.Event;
+import ringwatch.model.Invariant;
+import ringwatch.model.Keys;
+import ringwatch.model.Saved;
+import ringwatch.sink.AlertSink;
+import ringwatch.sink.RowSink;
+
+/**
+ * Applies each entry's changes to this node's copies, and only then says that it holds them. A crash at any line is
+ * safe: a restart goes back to the checkpoint, and writing a fact again changes nothing. Owned by the write loop.
+ */
+public final class GraphWriter {
+    /** The node's stores. */
+    public record Stores(Keys keys, EdgeStore edges, FactStore facts) {}
+
+    /** Called on the write loop. */
+    public interface Listener {
+        void onHeld(Uplink.Held report);
+
+        /** Comes before the notice's questions can be answered here. */
+        void onAnnounced(long index, long through, List<Saved> events);
+
+        /** Comes before the entry that gave or took a shard is known to be written, and when a shard has become whole. */
+        void onHoldingsChanged();
+    }
+
+    private final int self;
+    private final Keys keys;
+    private final EdgeStore edges;
+    private final FactStore facts;
+    private final Copies copies;
+    private final Listener listener;
+    private final Rebuilder rebuilder;
+    private final Holdings holdings;
+    private final IdRulings rulings;
+    private final AlertSink alerts;
+    private final ArrayDeque<Saved> unannounced = new ArrayDeque<>();
+    private final List<FactStore.Fact> batch = new ArrayList<>();
+    private long heldThrough;
+    private long announcedThrough;
+    private boolean open;
+    private volatile boolean caughtUp;
+
+    public GraphWriter(int self, Stores stores, Copies copies, Rebuilder.Loops loops, Listener listener) {
+        this.self = self;
+        this.keys = stores.keys;
+        this.edges = stores.edges;
+        this.facts = stores.facts;
+        this.copies = copies;
+        this.listener = listener;
+        this.rebuilder = new Rebuilder(stores, loops, this::onRebuilt);
+        this.holdings = new Holdings(edges, facts, rebuilder);
+        this.rulings = new IdRulings(facts);
+        this.alerts = new AlertSink(facts);
+    }
+
+    /** The stores hold the given shards whole, through the ledger's announced position. */
+    public void begin(LedgerState state, BitSet whole) {
+        holdings.begin(whole, state.index() > 0, keys.shards());
+        announcedThrough = state.announcedThrough();
+        heldThrough = announcedThrough;
+        edges.announce(announcedThrough, new long[0]);
+        state.unannounced().forEach(this::save);
+        holdings.assign(state.placement().shardsOf(self), heldThrough, this::publish);
+        listener.onAnnounced(state.index(), announcedThrough, List.of());
+        finish(state.index());
+    }
+
+    /**
+     * This start has caught up with the log. Until now it has neither answered nor reported, because it may have been
+     * replaying onto a shard that it went on to drop before the crash.
+     */
+    public void open() {
+        open = true;
+        publish();
+        report();
+    }
+
+    public void write(long index, List<Change> changes) {
+        long before = heldThrough;
+        for (var change : changes) {
+            switch (change) {
+                case Change.Accepted accepted -> accepted.events().forEach(this::save);
+                case Change.Announced notice -> announce(index, notice);
+                case Change.Decided decided -> record(decided);
+                case Change.Alerted(var alert) -> record(alert);
+                case Change.Placed(var placement, long lastPosition) -> {
+                    writeFacts();
+                    holdings.assign(placement.shardsOf(self), lastPosition, this::publish);
+                }
+                case Change.Trimmed _ -> {}
+            }
+        }
+        finish(index);
+        if (heldThrough > before) {
+            report();
+        }
+    }
+
+    /** From any thread: since this start, it has once been up to date with all its shards whole. */
+    public boolean hasCaughtUp() {
+        return caughtUp;
+    }
+
+    Holdings holdings() {
+        return holdings;
+    }
+
+    private void save(Saved saved) {
+        Invariant.check(saved.position() == heldThrough + 1, "no gap in the log", saved.position());
+        heldThrough = saved.position();
+        unannounced.add(saved);
+        if (saved.event() instanceof Event.Payment payment) {
+            // Whether it is void is known only on its id's shard, so its edges go in now and the notice annuls them.
+            Writes.addEdges(keys, edges, saved.position(), payment.transfer(), holdings::holds);
+            rule(saved, holdings::isWhole);
+        } else {
+            ReferenceData.factsOf(keys, saved).stream()
+                    .filter(fact -> holdings.holds(fact.shard()))
+                    .forEach(batch::add);
+        }
+    }
+
+    private void rule(Saved saved, IntPredicate onShard) {
+        if (saved.event() instanceof Event.Payment payment) {
+            int shard = keys.shard(payment.transfer().id());
+            if (onShard.test(shard)
+                    && rulings.isFirst(
+                            shard, saved.position(), payment.transfer().id())) {
+                batch.addAll(Transfers.factsOf(shard, saved.position(), payment));
+            }
+        }
+    }
+
+    private void announce(long index, Change.Announced notice) {
+        announcedThrough = notice.through();
+        edges.announce(announcedThrough, notice.voids());
+        rulings.onAnnounced(announcedThrough);
+        while (!unannounced.isEmpty() && unannounced.element().position() <= announcedThrough) {
+            unannounced.remove();
+        }
+        if (!holdings.isAllWhole()) {
+            notice.events().forEach(this::takeRulingFromNotice);
+        }
+        listener.onAnnounced(index, announcedThrough, notice.events());
+    }
+
+    /** A copy that is being rebuilt lacks the earlier ids, and so cannot rule for itself. */
+    private void takeRulingFromNotice(Saved saved) {
+        if (saved.event() instanceof Event.Payment payment) {
+            int shard = keys.shard(payment.transfer().id());
+            if (holdings.holds(shard) && !holdings.isWhole(shard)) {
+                batch.addAll(Transfers.factsOf(shard, saved.position(), payment));
+            }
+        }
+    }
+
+    private void record(Change.Decided decided) {
+        int shard = keys.shard(decided.row().id());
+        if (holdings.holds(shard)) {
+            batch.addAll(RowSink.factsOf(shard, decided));
+        }
+    }
+
+    private void record(Alert alert) {
+        var caseId = alert.caseId();
+        int shard = AlertSink.shardOf(keys, caseId);
+        if (holdings.holds(shard)) {
+            batch.addAll(alerts.factsOf(shard, caseId, alert));
+        }
+    }
+
+    private void finish(long index) {
+        writeFacts();
+        copies.setWrittenIndex(index);
+        rebuilder.onWritten(index, announcedThrough);
+    }
+
+    private void writeFacts() {
+        if (!batch.isEmpty()) {
+            facts.write(List.copyOf(batch));
+            batch.clear();
+        }
+        rulings.onWritten();
+    }
+
+    private void onRebuilt(int shard) {
+        unannounced.forEach(saved -> rule(saved, other -> other == shard));
+        writeFacts();
+        holdings.onRebuilt(shard);
+        publish();
+        report();
+    }
+
+    private void publish() {
+        listener.onHoldingsChanged();
+        if (open) {
+            copies.setWhole(holdings.whole());
+            caughtUp = caughtUp || holdings.isAllWhole();
+        }
+    }
+
+    /** The only place that reports progress, so no notice can run ahead of the graph. */
+    private void report() {
+        if (open && !holdings.whole().isEmpty()) {
+            listener.onHeld(
+                    new Uplink.Held(holdings.whole().toLongArray(), announcedThrough, heldThrough, rulings.voids()));
+        }
+    }
+}

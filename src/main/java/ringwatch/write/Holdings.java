@@ -1,0 +1,90 @@
+package ringwatch.write;
+
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import ringwatch.graph.EdgeStore;
+import ringwatch.graph.FactStore;
+
+/** Which shards this node writes, and which of them it holds whole. Owned by the writer. */
+final class Holdings {
+    private final EdgeStore edges;
+    private final FactStore facts;
+    private final Rebuilder rebuilder;
+    private final BitSet held = new BitSet();
+    private final BitSet whole = new BitSet();
+
+    /** Whole in the last checkpoint, and not dropped since. */
+    private final BitSet durable = new BitSet();
+
+    /** Whole in the checkpoint that is being written, and not dropped since. */
+    private final BitSet sealing = new BitSet();
+
+    Holdings(EdgeStore edges, FactStore facts, Rebuilder rebuilder) {
+        this.edges = edges;
+        this.facts = facts;
+        this.rebuilder = rebuilder;
+    }
+
+    /** Starts with these shards whole. Of any other, whatever an earlier start left behind is of unknown extent, and goes. */
+    void begin(BitSet wholeAtStart, boolean fromCheckpoint, int shards) {
+        held.or(wholeAtStart);
+        whole.or(wholeAtStart);
+        if (fromCheckpoint) {
+            durable.or(wholeAtStart);
+        }
+        IntStream.range(0, shards).filter(shard -> !whole.get(shard)).forEach(edges::drop);
+    }
+
+    /** A new shard is written from the next position on, while all up to there is fetched from another copy. */
+    void assign(BitSet shards, long lastPosition, Runnable beforeDropping) {
+        var leaving = (BitSet) held.clone();
+        leaving.andNot(shards);
+        whole.andNot(leaving);
+        durable.andNot(leaving);
+        sealing.andNot(leaving);
+        shards.stream().filter(shard -> !held.get(shard)).forEach(shard -> rebuilder.add(shard, lastPosition));
+        held.clear();
+        held.or(shards);
+        beforeDropping.run();
+        leaving.stream().forEach(shard -> {
+            rebuilder.cancel(shard);
+            edges.drop(shard);
+            facts.drop(shard);
+        });
+    }
+
+    void onRebuilt(int shard) {
+        whole.set(shard);
+    }
+
+    int[] onFreeze() {
+        sealing.clear();
+        sealing.or(whole);
+        return whole.stream().toArray();
+    }
+
+    void onCheckpointed() {
+        durable.or(sealing);
+    }
+
+    boolean holds(int shard) {
+        return held.get(shard);
+    }
+
+    boolean isWhole(int shard) {
+        return whole.get(shard);
+    }
+
+    boolean isAllWhole() {
+        return held.equals(whole);
+    }
+
+    /** Not to be altered or kept. */
+    BitSet whole() {
+        return whole;
+    }
+
+    int[] durable() {
+        return durable.stream().toArray();
+    }
+}

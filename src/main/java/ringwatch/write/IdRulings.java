@@ -1,0 +1,51 @@
+package ringwatch.write;
+
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.HashSet;
+import java.util.Set;
+import ringwatch.graph.Facts;
+import ringwatch.graph.Transfers;
+import ringwatch.model.Name;
+
+/**
+ * Rules, for the ids of this node's whole shards, which transfer is the first with its id. Any later one is void. The
+ * ruling follows from the log alone, so it is the same on every copy and in every replay. Owned by the writer.
+ */
+final class IdRulings {
+    private final Facts facts;
+
+    /** Ids whose facts are not in the store yet. */
+    private final Set<Name> unwritten = new HashSet<>();
+
+    /** Above the announced position. */
+    private final LongSortedSet voids = new LongAVLTreeSet();
+
+    IdRulings(Facts facts) {
+        this.facts = facts;
+    }
+
+    /** A store that is ahead of a replay already has the id, at this very position. */
+    boolean isFirst(int shard, long position, Name id) {
+        boolean isFirst =
+                unwritten.add(id) && Transfers.positionOf(facts, shard, id).orElse(position) == position;
+        if (!isFirst) {
+            voids.add(position);
+        }
+        return isFirst;
+    }
+
+    void onWritten() {
+        unwritten.clear();
+    }
+
+    void onAnnounced(long through) {
+        while (!voids.isEmpty() && voids.firstLong() <= through) {
+            voids.remove(voids.firstLong());
+        }
+    }
+
+    long[] voids() {
+        return voids.toLongArray();
+    }
+}

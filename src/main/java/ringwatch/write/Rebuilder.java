@@ -1,0 +1,80 @@
+package ringwatch.write;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.cluster.Job;
+import ringwatch.cluster.Router;
+import ringwatch.loop.Loop;
+
+/** Fetches the shards that this node was given and lacks, a few at a time. Owned by the writer. */
+public final class Rebuilder {
+    private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
+    private static final int AT_ONCE = 2;
+
+    /** Pages are asked for through the router, and stored on the upkeep loop. */
+    public record Loops(Loop write, Loop upkeep, Router query) {}
+
+    private final GraphWriter.Stores stores;
+    private final Loops loops;
+    private final IntConsumer onRebuilt;
+
+    /** For each shard that waits its turn, the last position that the writer has not written. */
+    private final Map<Integer, Long> waiting = new TreeMap<>();
+
+    private final Map<Integer, ShardFetch> fetching = new TreeMap<>();
+    private long index;
+    private long announcedThrough;
+
+    Rebuilder(GraphWriter.Stores stores, Loops loops, IntConsumer onRebuilt) {
+        this.stores = stores;
+        this.loops = loops;
+        this.onRebuilt = onRebuilt;
+    }
+
+    void add(int shard, long throughPosition) {
+        waiting.put(shard, throughPosition);
+    }
+
+    void cancel(int shard) {
+        waiting.remove(shard);
+        var fetch = fetching.remove(shard);
+        if (fetch != null) {
+            fetch.cancel();
+        }
+    }
+
+    void onWritten(long writtenIndex, long announced) {
+        index = writtenIndex;
+        announcedThrough = announced;
+        startMore();
+    }
+
+    /** Another copy can give the edges through a position only once that is announced. */
+    private void startMore() {
+        for (var all = waiting.entrySet().iterator(); fetching.size() < AT_ONCE && all.hasNext(); ) {
+            var next = all.next();
+            int shard = next.getKey();
+            long position = next.getValue();
+            if (position <= announcedThrough) {
+                all.remove();
+                var job = new Job(index);
+                var fetch = new ShardFetch(
+                        stores, loops, shard, position, job, () -> loops.write.execute(() -> onFetched(shard, job)));
+                fetching.put(shard, fetch);
+                fetch.start();
+            }
+        }
+    }
+
+    private void onFetched(int shard, Job job) {
+        if (!job.isCalledOff()) {
+            fetching.remove(shard);
+            LOG.info("Rebuilt shard {} from other copies; {} to go", shard, waiting.size() + fetching.size());
+            onRebuilt.accept(shard);
+            startMore();
+        }
+    }
+}

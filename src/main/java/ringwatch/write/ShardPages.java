@@ -1,0 +1,52 @@
+package ringwatch.write;
+
+import java.util.ArrayList;
+import java.util.List;
+import ringwatch.cluster.Answers;
+import ringwatch.cluster.Question;
+import ringwatch.graph.EdgeStore;
+import ringwatch.graph.FactKey;
+import ringwatch.graph.FactStore;
+import ringwatch.graph.Facts;
+import ringwatch.graph.Table;
+
+/** Hands out a shard in pages. It keeps no state, so whoever is copying can go on at any other copy. */
+public final class ShardPages {
+    private static final int EDGES_PER_PAGE = 32_768;
+    private static final int FACT_BYTES_PER_PAGE = 512 << 10;
+
+    /** Asks for the next of a shard's edges at or below a position. */
+    record EdgesFrom(long position, byte[] from) implements Question.Query<EdgeStore.Page> {}
+
+    /** Asks for the next facts of a table. */
+    record FactsFrom(Table table, byte[] from) implements Question.Query<FactPage> {}
+
+    record FactPage(List<FactStore.Fact> facts, boolean isLast) {}
+
+    private final EdgeStore edges;
+    private final Facts facts;
+
+    public ShardPages(EdgeStore edges, Facts facts) {
+        this.edges = edges;
+        this.facts = facts;
+    }
+
+    public void serve(Answers answers) {
+        answers.serve(
+                EdgesFrom.class,
+                EdgeStore.Page.class,
+                (shard, ask) -> edges.page(shard, ask.position, ask.from, EDGES_PER_PAGE));
+        answers.serve(FactsFrom.class, FactPage.class, this::factPage);
+    }
+
+    private FactPage factPage(int shard, FactsFrom ask) {
+        var page = new ArrayList<FactStore.Fact>();
+        int[] bytes = {0};
+        facts.scan(shard, ask.table, FactKey.NONE, ask.from, (key, value) -> {
+            page.add(new FactStore.Fact(shard, ask.table, key, value));
+            bytes[0] += key.length + value.length;
+            return bytes[0] < FACT_BYTES_PER_PAGE;
+        });
+        return new FactPage(page, bytes[0] < FACT_BYTES_PER_PAGE);
+    }
+}
