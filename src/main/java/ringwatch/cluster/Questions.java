@@ -43,8 +43,10 @@ public final class Questions implements Answers {
     public <A, Q extends Question<A>> void serve(Class<Q> type, Class<A> answerType, Handler<Q, A> handler) {
         var kind = (Kind<Object, Object>)
                 (Kind<?, ?>) new Kind<>(Mesh.tagOf(type), Codec.of(type), Codec.of(answerType), handler);
-        Invariant.check(byTag.put(kind.tag, kind) == null, "each kind of question has its own tag and one handler");
-        byType.put(type, kind);
+        // Checks that share a search each serve its questions, in the same way.
+        if (byType.putIfAbsent(type, kind) == null) {
+            Invariant.check(byTag.put(kind.tag, kind) == null, "each kind of question has its own tag");
+        }
     }
 
     Kind<Object, Object> kindOf(Question<?> question) {
