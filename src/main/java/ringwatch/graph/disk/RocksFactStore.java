@@ -5,7 +5,6 @@ import static ringwatch.graph.disk.RocksSettings.HEADER_BYTES;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +15,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -41,6 +41,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
 
     private final Path folder;
     private final RocksSettings settings;
+    private final FlushMark mark;
     private final RocksDB db;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final WriteOptions unlogged;
@@ -49,27 +50,34 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     /** Every call shares it and closing takes it alone, since a call into a closed RocksDB ends the process. */
     private final ReadWriteLock open = new ReentrantReadWriteLock();
 
-    private RocksFactStore(Path folder, RocksSettings settings, boolean mayCreate) throws RocksDBException {
+    private RocksFactStore(Path folder, RocksSettings settings, FlushMark mark) throws RocksDBException {
         this.folder = folder;
         this.settings = settings;
-        db = RocksDB.open(settings.database(mayCreate), folder.toString(), settings.families(), families);
+        this.mark = mark;
+        db = RocksDB.open(settings.database(mark.sequence() == 0), folder.toString(), settings.families(), families);
         unlogged = settings.own(new WriteOptions()).setDisableWAL(true);
     }
 
     /**
-     * Opens the store in a folder, or makes a new one if the folder is missing or holds no facts.
+     * Opens the store in a folder, or makes a new one if the folder is missing or nothing was ever flushed to it.
      *
      * @param memoryBytes for unflushed facts and cached blocks. Filters and indexes take about 2 bytes a transfer more
      */
     public static RocksFactStore open(Path folder, long memoryBytes) {
-        boolean mayCreate = holdsNoFacts(folder);
+        var mark = new FlushMark(new FolderDisk(folder));
         var settings = new RocksSettings(memoryBytes);
+        RocksFactStore facts;
         try {
-            return new RocksFactStore(folder, settings, mayCreate);
+            facts = new RocksFactStore(folder, settings, mark);
         } catch (RocksDBException e) {
             settings.close();
             throw failure(folder, e);
         }
+        if (facts.db.getLatestSequenceNumber() < mark.sequence()) {
+            facts.close();
+            throw new Damaged("The facts in " + folder + " lack writes that were flushed");
+        }
+        return facts;
     }
 
     @Override
@@ -114,14 +122,15 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     @Override
     public void flush() {
         step(() -> {
+            var dropped = List.copyOf(droppedSinceFlush);
+            droppedSinceFlush.removeAll(dropped);
+            long sequence = db.getLatestSequenceNumber();
             try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
                 db.flush(options, families);
             }
-            for (int shard : List.copyOf(droppedSinceFlush)) {
-                droppedSinceFlush.remove(shard);
-                for (var family : Family.values()) {
-                    db.compactRange(families.get(family.ordinal()), firstOf(shard), lastOf(shard));
-                }
+            mark.raise(sequence);
+            for (int shard : dropped) {
+                compact(shard);
             }
         });
     }
@@ -152,6 +161,16 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
             settings.close();
         } finally {
             open.writeLock().unlock();
+        }
+    }
+
+    private void compact(int shard) throws RocksDBException {
+        try (var options = new CompactRangeOptions()
+                .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)
+                .setAllowWriteStall(true)) {
+            for (var family : Family.values()) {
+                db.compactRange(families.get(family.ordinal()), firstOf(shard), lastOf(shard), options);
+            }
         }
     }
 
@@ -195,14 +214,6 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
             return new Damaged("The facts in " + folder + " are damaged: " + cause, e);
         }
         return new UncheckedIOException(new IOException("Cannot use the facts in " + folder + ": " + cause, e));
-    }
-
-    private static boolean holdsNoFacts(Path folder) {
-        try (var files = Files.list(Files.createDirectories(folder))) {
-            return files.noneMatch(file -> file.toString().endsWith(".sst"));
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot use the folder " + folder, e);
-        }
     }
 
     private static byte[] stored(int shard, Table table, byte[] key) {

@@ -7,12 +7,12 @@ import ringwatch.graph.Damaged;
 import ringwatch.wire.Codec;
 
 /** A record between the format's version and a checksum of both. */
-final class Envelope {
+public final class Envelope {
     private static final int VERSION = 1;
 
     private Envelope() {}
 
-    static <T> byte[] seal(Codec<T> codec, T value) {
+    public static <T> byte[] seal(Codec<T> codec, T value) {
         var content = codec.encode(value);
         var sealed = ByteBuffer.allocate(content.length + 2 * Integer.BYTES)
                 .putInt(VERSION)
@@ -21,7 +21,8 @@ final class Envelope {
                 .array();
     }
 
-    static <T> T open(Codec<T> codec, byte[] sealed, String what) {
+    /** Throws {@link Damaged}, naming {@code what}, unless the bytes are as they were sealed. */
+    public static <T> T open(Codec<T> codec, byte[] sealed, String what) {
         int end = sealed.length - Integer.BYTES;
         var fields = ByteBuffer.wrap(sealed);
         if (end < Integer.BYTES || fields.getInt(end) != checksum(ByteBuffer.wrap(sealed, 0, end))) {

@@ -1,0 +1,176 @@
+package ringwatch.graph.runs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.graph.Damaged;
+import ringwatch.graph.Direction;
+import ringwatch.graph.Disk;
+import ringwatch.graph.EdgeStore;
+import ringwatch.graph.MemoryDisk;
+import ringwatch.graph.Ref;
+import ringwatch.graph.disk.FolderDisk;
+import ringwatch.graph.runs.EdgeModel.Edge;
+import ringwatch.model.Keys;
+
+class DamagedRunsTest {
+    private static final Keys KEYS = new Keys(1, 1);
+    private static final int ACCOUNTS = 50;
+
+    private final MemoryDisk disk = new MemoryDisk();
+    private final EdgeModel model = new EdgeModel(new ArrayList<>());
+    private final SplittableRandom random = new SplittableRandom(1);
+    private byte[] manifest = new byte[0];
+    private long position;
+
+    @Test
+    void anyChangedByteOfASmallRunIsFound() {
+        addRun(disk, 20);
+        var name = disk.list().getFirst();
+        var sound = disk.read(name).orElseThrow();
+
+        for (int at = 0; at < sound.length; at++) {
+            disk.replace(name, flipped(sound, at));
+            assertThatThrownBy(() -> readAll(disk)).as("byte %d", at).isInstanceOf(Damaged.class);
+        }
+    }
+
+    @Test
+    void aChangedByteBesideTheEndOfABlockNeverGivesAWrongEdge() {
+        addRun(disk, 5_000);
+        var name = disk.list().getFirst();
+        var sound = disk.read(name).orElseThrow();
+
+        for (int at = CheckedBytes.BLOCK_BYTES - 10; at < CheckedBytes.BLOCK_BYTES + 10; at++) {
+            disk.replace(name, flipped(sound, at));
+            var opened = RunEdgeStore.open(disk, KEYS, manifest);
+            assertThatThrownBy(() -> check(opened)).as("byte %d", at).isInstanceOf(Damaged.class);
+        }
+    }
+
+    @Test
+    void aRunThatIsCutShortMissingOrSwappedIsFoundOnOpening() {
+        addRun(disk, 20);
+        addRun(disk, 20);
+        var name = disk.list().getFirst();
+        var sound = disk.read(name).orElseThrow();
+
+        for (int length = 0; length < sound.length; length++) {
+            disk.replace(name, Arrays.copyOf(sound, length));
+            assertOpeningFails(manifest);
+        }
+        disk.replace(name, disk.read(disk.list().getLast()).orElseThrow());
+        assertOpeningFails(manifest);
+        disk.delete(name);
+        assertOpeningFails(manifest);
+    }
+
+    @Test
+    void aDamagedManifestIsFoundBeforeAnythingIsDeleted() {
+        addRun(disk, 20);
+
+        for (int at = 0; at < manifest.length; at++) {
+            assertOpeningFails(flipped(manifest, at));
+        }
+
+        readAll(disk);
+    }
+
+    @Test
+    void anotherFormatIsRefusedButNotCalledDamage() {
+        addRun(disk, 20);
+        int end = manifest.length - Integer.BYTES;
+        ByteBuffer.wrap(manifest).putInt(0, 2).putInt(end, Envelope.checksum(ByteBuffer.wrap(manifest, 0, end)));
+
+        assertThatThrownBy(() -> readAll(disk))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContaining("format 2");
+    }
+
+    @Test
+    void mergesAndPagesVerifyEvenBlocksThatReadersAlreadyDid(@TempDir Path folder) throws Exception {
+        var real = new FolderDisk(folder);
+        for (int run = 0; run < 4; run++) {
+            addRun(real, 20);
+        }
+        var store = readAll(real);
+
+        var name = real.list().getLast();
+        Files.write(folder.resolve(name), flipped(real.read(name).orElseThrow(), 0), StandardOpenOption.WRITE);
+
+        assertThatThrownBy(() -> store.page(0, position, new byte[0], 1_000)).isInstanceOf(Damaged.class);
+        assertThatThrownBy(store::compact).isInstanceOf(Damaged.class);
+    }
+
+    @Test
+    void aDamagedPageIsRefused() {
+        addRun(disk, 20);
+        var page = readAll(disk).page(0, position, new byte[0], 1_000);
+        var loader = RunEdgeStore.open(new MemoryDisk(), KEYS, new byte[0]).load(0);
+
+        assertThatThrownBy(() -> loader.append(new EdgeStore.Page(flipped(page.edges(), 3), page.next())))
+                .isInstanceOf(Damaged.class);
+    }
+
+    @Test
+    void aRunTornByACrashIsDeleted() {
+        addRun(disk, 20);
+        var sound = disk.list();
+        for (int crash = 0; crash < 10; crash++) {
+            disk.create("edges-0-1.run").append(MemorySegment.ofArray(new byte[100]));
+            disk.crash(random);
+
+            readAll(disk);
+
+            assertThat(disk.list()).isEqualTo(sound);
+        }
+    }
+
+    private void addRun(Disk target, int edges) {
+        var store = RunEdgeStore.open(target, KEYS, manifest);
+        for (int i = 0; i < edges; i++) {
+            var edge = new Edge(
+                    random.nextInt(ACCOUNTS),
+                    Direction.OUT,
+                    random.nextLong(),
+                    random.nextLong(1, 1 << 30),
+                    random.nextLong(1L << 40),
+                    Ref.of(++position, 0));
+            edge.addTo(store);
+            model.edges().add(edge);
+        }
+        store.announce(position, new long[0]);
+        manifest = store.freeze().get();
+    }
+
+    private EdgeStore readAll(Disk source) {
+        return check(RunEdgeStore.open(source, KEYS, manifest));
+    }
+
+    private EdgeStore check(EdgeStore store) {
+        for (long account = 0; account < ACCOUNTS; account++) {
+            model.checkList(store, account, Direction.OUT, position);
+        }
+        return store;
+    }
+
+    private void assertOpeningFails(byte[] withManifest) {
+        assertThatThrownBy(() -> RunEdgeStore.open(disk, KEYS, withManifest)).isInstanceOf(Damaged.class);
+    }
+
+    private byte[] flipped(byte[] bytes, int at) {
+        var changed = bytes.clone();
+        changed[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        return changed;
+    }
+}
