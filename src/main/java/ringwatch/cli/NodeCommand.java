@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import ringwatch.machine.NodeProcess;
+import ringwatch.rehearsal.Rehearsal;
 
 @Command(name = "node", description = "Runs one node in the foreground.")
 final class NodeCommand implements Callable<Integer> {
@@ -32,7 +33,10 @@ final class NodeCommand implements Callable<Integer> {
         var claim = new NodeClaim(folder, id);
         var dataFolder = data == null ? claim.data() : data.toAbsolutePath().normalize();
         try (var _ = claim.take(dataFolder)) {
-            NodeProcess.run(config, id, dataFolder, folder.credentials(id), folder.foundingMarker(id));
+            var self = config.members().get(id);
+            var tls = folder.credentials(id);
+            new NodeProcess(config, self, dataFolder, tls)
+                    .run(folder.foundingMarker(id), () -> Rehearsal.run(self, tls, dataFolder.resolve("warm-up")));
         }
         return 0;
     }

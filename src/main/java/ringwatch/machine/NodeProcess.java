@@ -2,7 +2,6 @@ package ringwatch.machine;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -10,7 +9,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,9 +19,9 @@ import ringwatch.api.ApiServer;
 import ringwatch.config.ClusterConfig;
 import ringwatch.config.Credentials;
 import ringwatch.graph.Damaged;
-import ringwatch.log.ReplicatedLog;
 import ringwatch.log.ratis.Founding;
 import ringwatch.log.ratis.RatisLog;
+import ringwatch.loop.Nanos;
 import ringwatch.model.Member;
 import ringwatch.node.Node;
 import ringwatch.write.Checkpoint;
@@ -31,14 +32,22 @@ import ringwatch.write.Checkpoint;
  */
 public final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+    private static final long WATCH_NANOS = Nanos.millis(50);
 
-    private NodeProcess() {}
+    private final ClusterConfig config;
+    private final Member self;
+    private final Path data;
+    private final Optional<Credentials> tls;
 
-    public static void run(ClusterConfig config, int id, Path data, Optional<Credentials> tls, Path foundingMarker) {
-        var self = config.members().stream()
-                .filter(member -> member.id() == id)
-                .findFirst()
-                .orElseThrow();
+    public NodeProcess(ClusterConfig config, Member self, Path data, Optional<Credentials> tls) {
+        this.config = config;
+        this.self = self;
+        this.data = data;
+        this.tls = tls;
+    }
+
+    /** Never returns. The node is not ready until {@code warmUp}, which runs beside its start, has ended. */
+    public void run(Path foundingMarker, Runnable warmUp) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
         try (var lock = FileChannel.open(
                 Files.createDirectories(data).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -49,28 +58,28 @@ public final class NodeProcess {
                 throw new IOException(
                         "A node listens on " + self.host() + " only with the credentials that `ringwatch init` makes");
             }
+            var transport = new TcpTransport(config.id(), self, tls);
+            var warming = Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
             var log = RatisLog.open(
                     config,
-                    id,
+                    self.id(),
                     data.resolve("log").toAbsolutePath(),
                     tls,
                     Founding.marker(foundingMarker),
                     NodeProcess::halt);
             var graph = data.resolve("graph");
             while (true) {
-                var damage = serve(config, self, graph, tls, log);
+                var damage =
+                        serve(onFailure -> new RealMachine(graph, transport, log, () -> !warming.isAlive(), onFailure));
                 LOG.warn("Dropping this node's copies, to fetch them from the other nodes: {}", damage.getMessage());
                 // Without its checkpoint the rest is never read, so a crash in between is safe.
                 Files.deleteIfExists(graph.resolve("edges").resolve(Checkpoint.FILE));
                 FileUtils.deleteFully(graph);
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 
-    private static Damaged serve(
-            ClusterConfig config, Member self, Path graph, Optional<Credentials> tls, ReplicatedLog log) {
+    private Damaged serve(Function<Consumer<Throwable>, RealMachine> newMachine) {
         var damage = new CompletableFuture<Damaged>();
         Consumer<Throwable> onFailure = failure -> {
             if (failure instanceof Damaged damaged) {
@@ -79,14 +88,27 @@ public final class NodeProcess {
                 halt(failure);
             }
         };
-        try (var machine = new RealMachine(config, self, graph, tls, log, onFailure)) {
+        try (var machine = newMachine.apply(onFailure)) {
             var node = new Node(config, self.id(), machine);
             try (var _ = ApiServer.start(config, self, tls, node, new PrometheusRegistry())) {
                 node.start();
+                logReadiness(node, damage);
                 return damage.join();
             }
         } catch (Damaged damaged) {
             return damaged;
+        }
+    }
+
+    private void logReadiness(Node node, CompletableFuture<?> until) {
+        String logged = null;
+        while (!until.isDone()) {
+            var problem = node.status().problem();
+            if (!problem.equals(logged)) {
+                LOG.info("Node {} is {}", self.id(), problem.isEmpty() ? "ready" : "not ready: " + problem);
+                logged = problem;
+            }
+            LockSupport.parkNanos(WATCH_NANOS);
         }
     }
 

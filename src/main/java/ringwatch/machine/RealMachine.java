@@ -7,11 +7,9 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import ringwatch.cluster.Transport;
-import ringwatch.config.ClusterConfig;
-import ringwatch.config.Credentials;
 import ringwatch.graph.Damaged;
 import ringwatch.graph.Disk;
 import ringwatch.graph.FactStore;
@@ -19,12 +17,11 @@ import ringwatch.graph.disk.FolderDisk;
 import ringwatch.graph.disk.RocksFactStore;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Loop;
-import ringwatch.model.Member;
 import ringwatch.node.Machine;
 import ringwatch.write.Checkpoint;
 
-/** Threads, a port and a folder for one start of a node. The log is lent to it, and outlives it. */
-final class RealMachine implements Machine, AutoCloseable {
+/** Threads and a folder for one start of a node. The log and the transport are lent to it, and outlive it. */
+public final class RealMachine implements Machine, AutoCloseable {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     private final long incarnation = new SecureRandom().nextLong();
@@ -33,15 +30,13 @@ final class RealMachine implements Machine, AutoCloseable {
     private final ReplicatedLog log;
     private final FolderDisk disk;
     private final RocksFactStore facts;
-    private final TcpTransport transport;
+    private final Transport transport;
+    private final BooleanSupplier isWarm;
 
-    RealMachine(
-            ClusterConfig config,
-            Member self,
-            Path graph,
-            Optional<Credentials> tls,
-            ReplicatedLog log,
-            Consumer<Throwable> onFailure) {
+    public RealMachine(
+            Path graph, Transport transport, ReplicatedLog log, BooleanSupplier isWarm, Consumer<Throwable> onFailure) {
+        this.transport = transport;
+        this.isWarm = isWarm;
         this.onFailure = onFailure;
         this.log = log;
         var factsFolder = graph.resolve("facts");
@@ -50,7 +45,6 @@ final class RealMachine implements Machine, AutoCloseable {
             throw new Damaged("There is a checkpoint, but its facts are missing from " + factsFolder);
         }
         facts = RocksFactStore.open(factsFolder, Runtime.getRuntime().maxMemory() / 4);
-        transport = new TcpTransport(config.id(), self, tls, Math.clamp(CORES / 4, 1, 4));
     }
 
     @Override
@@ -95,9 +89,14 @@ final class RealMachine implements Machine, AutoCloseable {
     }
 
     @Override
+    public boolean isWarm() {
+        return isWarm.getAsBoolean();
+    }
+
+    @Override
     public void close() {
         loops.forEach(ThreadLoop::stop);
-        transport.close();
+
         loops.forEach(ThreadLoop::awaitStopped);
         facts.close();
     }

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +35,7 @@ import ringwatch.model.Member;
 import ringwatch.wire.Codec;
 
 /** Frames over TCP, with one connection in each direction between two nodes. */
-final class TcpTransport implements Transport, AutoCloseable {
+final class TcpTransport implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
     private static final Codec<Hello> HELLO = Codec.of(Hello.class);
 
@@ -59,10 +58,11 @@ final class TcpTransport implements Transport, AutoCloseable {
     private final Map<Integer, Channel> inbound = new ConcurrentHashMap<>();
     private volatile Receiver receiver = (_, _) -> {};
 
-    TcpTransport(UUID cluster, Member self, Optional<Credentials> credentials, int threads) {
+    TcpTransport(UUID cluster, Member self, Optional<Credentials> credentials) {
         this.cluster = cluster.toString();
         this.self = self;
         this.tls = credentials.map(MeshTls::of);
+        int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
         this.group = new MultiThreadIoEventLoopGroup(
                 threads, new DefaultThreadFactory("mesh", true), EpollIoHandler.newFactory());
         new ServerBootstrap()
@@ -89,11 +89,6 @@ final class TcpTransport implements Transport, AutoCloseable {
         if (link != null) {
             link.send(frame);
         }
-    }
-
-    @Override
-    public void close() {
-        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
     private PeerLink linkTo(Member peer) {

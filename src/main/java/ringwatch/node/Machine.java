@@ -29,6 +29,11 @@ public interface Machine {
     /** A number that no other start of any node gets. */
     long incarnation();
 
+    /** False while the JVM is still so cold that checks would time out. */
+    default boolean isWarm() {
+        return true;
+    }
+
     /** The most time between checkpoints. It bounds the log's length, and so the time that a restart takes. */
     default Duration checkpointEvery() {
         return Duration.ofSeconds(30);

@@ -132,7 +132,7 @@ public final class Node implements Service {
         var lookup = new TransferLookup(keys, ledger, shards.front());
         ingest = new Ingest(front, ledger, outbox, new Headroom(id, ledger, presence, outbox), lookup);
         queries = new Queries(keys, new Inquiries(front, ledger, outbox, shards.query()), lookup, accounts);
-        readiness = new Readiness(id, machine.log(), ledger, outbox, writer, checks);
+        readiness = new Readiness(id, machine, ledger, outbox, writer, checks);
 
         var serveLoop = machine.loop("serve");
         storage.watchDisk(serveLoop);
@@ -251,6 +251,9 @@ public final class Node implements Service {
         ingest.tick();
         if (begun) {
             outbox.tick();
+            if (!machine.isWarm() && outbox.unsavedBytes() == 0) {
+                outbox.barrier(() -> {}); // The log's own code needs warming too.
+            }
             reporter.tick();
             dispatcher.tick();
             checkpointer.tick(ledger);

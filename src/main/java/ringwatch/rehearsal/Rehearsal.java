@@ -1,0 +1,157 @@
+package ringwatch.rehearsal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.Currency;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.api.ApiServer;
+import ringwatch.client.ClientSettings;
+import ringwatch.client.RingwatchClient;
+import ringwatch.cluster.Transport;
+import ringwatch.config.ClusterConfig;
+import ringwatch.config.Credentials;
+import ringwatch.generate.Meridian;
+import ringwatch.generate.Rows;
+import ringwatch.ingest.Receipt;
+import ringwatch.loop.Nanos;
+import ringwatch.machine.RealMachine;
+import ringwatch.model.Chunk;
+import ringwatch.model.Digests;
+import ringwatch.model.Invariant;
+import ringwatch.model.Member;
+import ringwatch.node.Node;
+
+/**
+ * Runs a private cluster inside this process, with real stores in a scratch folder, and sends it transfers over HTTP.
+ * It has four holders, of which two run: between them they hold every shard, and must ask each other for some.
+ */
+public final class Rehearsal {
+    private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+    private static final int PORT_OFFSET = 3;
+    private static final int SHARDS = 4;
+    private static final int HOLDERS = 4;
+    private static final double SCALE = 0.000_002;
+    private static final int LINES = 20;
+    private static final int REQUESTS_AT_ONCE = 16;
+
+    /** It ends after the most rounds, or once it has had both the fewest and its time. */
+    private static final int MOST_ROUNDS = 400;
+
+    private static final int FEWEST_ROUNDS = 60;
+    private static final long TIME_NANOS = Nanos.seconds(3);
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private final String token = UUID.randomUUID().toString();
+    private final Meridian data = new Meridian(1, SCALE);
+    private final StageLog log = new StageLog();
+    private final Map<Integer, Transport.Receiver> receivers = new ConcurrentHashMap<>();
+    private final ClusterConfig config;
+    private final Optional<Credentials> tls;
+    private final Path folder;
+
+    private Rehearsal(Member real, Optional<Credentials> tls, Path folder) {
+        this.tls = tls;
+        this.folder = folder;
+        var members = IntStream.range(0, ClusterConfig.LOG_SEATS)
+                .mapToObj(id -> new Member(id, real.host(), real.port() + PORT_OFFSET, id < HOLDERS))
+                .toList();
+        var tokenHash = HexFormat.of().formatHex(Digests.sha256().digest(token.getBytes(UTF_8)));
+        config = new ClusterConfig(
+                UUID.randomUUID(),
+                1,
+                SHARDS,
+                Currency.getInstance("EUR"),
+                ZoneId.of("UTC"),
+                members,
+                tokenHash,
+                Duration.ofDays(1));
+    }
+
+    /** Returns when it is over. If it fails, as on a full disk, the node is merely slower at first. */
+    public static void run(Member real, Optional<Credentials> tls, Path scratchFolder) {
+        long startNanos = System.nanoTime();
+        try {
+            FileUtils.deleteFully(scratchFolder);
+            int rounds = new Rehearsal(real, tls, scratchFolder).play();
+            FileUtils.deleteFully(scratchFolder);
+            LOG.info(
+                    "Warmed up on {} made-up transfers in {}",
+                    rounds * 2 * LINES,
+                    Duration.ofNanos(System.nanoTime() - startNanos));
+        } catch (IOException | URISyntaxException | RuntimeException e) {
+            LOG.warn("The warm-up failed, so this node's first transfers may time out", e);
+        }
+    }
+
+    private int play() throws URISyntaxException {
+        var self = config.members().getFirst();
+        var url = new URI(tls.isPresent() ? "https" : "http", null, self.host(), self.port(), null, null, null);
+        try (var first = machine(0);
+                var second = machine(1)) {
+            var node = new Node(config, 0, first);
+            node.start();
+            new Node(config, 1, second).start();
+            try (var _ = ApiServer.start(config, self, tls, node, new PrometheusRegistry());
+                    var client =
+                            new RingwatchClient(new ClientSettings(List.of(url), token, tls.map(Credentials::authority))
+                                    .withRetryFor(PATIENCE))) {
+                var loaded = node.intake()
+                        .load(new Chunk("", 0), data.events().toList())
+                        .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                        .join();
+                Invariant.check(loaded instanceof Receipt.Loaded, "the made-up data is loaded: " + loaded);
+                return submit(client);
+            }
+        }
+    }
+
+    private int submit(RingwatchClient client) {
+        long startNanos = System.nanoTime();
+        var slots = new Semaphore(REQUESTS_AT_ONCE);
+        int round = 0;
+        for (; round < MOST_ROUNDS && (round < FEWEST_ROUNDS || System.nanoTime() - startNanos < TIME_NANOS); round++) {
+            var transfers = LongStream.range(2L * LINES * round, 2L * LINES * (round + 1))
+                    .mapToObj(index -> Rows.json(data.live(index), config.currency()))
+                    .toList();
+            var requests = transfers.subList(0, LINES).stream()
+                    .<Supplier<CompletableFuture<?>>>map(one -> () -> client.submit(one));
+            for (var request : Stream.concat(
+                            requests, Stream.of(() -> client.submitLines(transfers.subList(LINES, 2 * LINES))))
+                    .toList()) {
+                slots.acquireUninterruptibly();
+                var _ = request.get().whenComplete((_, _) -> slots.release());
+            }
+        }
+        client.page("alerts", null, LINES).join();
+        slots.acquireUninterruptibly(REQUESTS_AT_ONCE);
+        return round;
+    }
+
+    private RealMachine machine(int id) {
+        Consumer<Throwable> onFailure = failure -> LOG.warn("The warm-up failed", failure);
+        return new RealMachine(folder.resolve("node-" + id), new StageWire(id, receivers), log, () -> true, onFailure);
+    }
+}
