@@ -1,5 +1,8 @@
 package ringwatch.api;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
@@ -22,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class Listener extends VerticleBase implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
     private static final int SWEEPS_PER_PATIENCE = 10;
+    private static final int MAX_GATHERED_WRITES = 256;
 
     /** What all listeners of a server have in common. */
     record Shared(
@@ -82,8 +86,17 @@ final class Listener extends VerticleBase implements Executor {
         connection.exceptionHandler(Listener::onBrokenConnection);
         if (shared.connections().tryAcquire()) {
             connection.closeHandler(_ -> shared.connections().release());
+            gatherHttp2Writes(((ConnectionBase) connection).channelHandlerContext());
         } else {
             drop(connection);
+        }
+    }
+
+    /** Decisions come in batches, so those for one connection can share a system call and a TLS record. */
+    private static void gatherHttp2Writes(ChannelHandlerContext codec) {
+        if (codec.handler() instanceof Http2ConnectionHandler) {
+            codec.pipeline()
+                    .addBefore(codec.name(), "gather", new FlushConsolidationHandler(MAX_GATHERED_WRITES, true));
         }
     }
 

@@ -1,5 +1,7 @@
 package ringwatch.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.vertx.core.http.HttpHeaders;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -21,11 +23,20 @@ import ringwatch.iso.Pacs008Reader;
 import ringwatch.iso.Transaction;
 import ringwatch.model.Event;
 import ringwatch.model.Name;
+import ringwatch.model.Row;
 import ringwatch.model.Transfer;
 import ringwatch.node.Service;
 
 /** The main job: a bank submits transfers and is told their decisions. It never sees an id outside its own space. */
 final class TransferRoutes {
+    private static final int WARM_UP_ROUNDS = 200;
+    private static final String SAMPLE_JSON = """
+            {"id":"8a562c67-ca16-48ba-b074-65581be6f011","payer":"de89 3704 0044","payee":"B","amount":1.0}""";
+    private static final String SAMPLE_XML = """
+            <FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId><CreDtTm>2027-01-05T10:00:00</CreDtTm></GrpHdr><CdtTrfTxInf>
+            <IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt><DbtrAcct><Id><IBAN>A</IBAN></Id></DbtrAcct>
+            <CdtrAcct><Id><IBAN>B</IBAN></Id></CdtrAcct></CdtTrfTxInf></FIToFICstmrCdtTrf>""";
+
     private final Service service;
     private final EventParser parser;
     private final Currency currency;
@@ -37,30 +48,32 @@ final class TransferRoutes {
     }
 
     void addTo(Routes routes) {
+        warmUp();
         routes.add("POST", "/v1/transfers", Access.BANK, this::submit);
         routes.add("GET", "/v1/transfers/{id}", Access.ANY_TOKEN, this::show);
+    }
+
+    /** Reads and answers sample transfers and saves nothing, so that no real one spends its deadline on loading classes. */
+    private void warmUp() {
+        var json = SAMPLE_JSON.getBytes(UTF_8);
+        var xml = SAMPLE_XML.replace("EUR", currency.getCurrencyCode()).getBytes(UTF_8);
+        List<Outcome> outcomes = List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0)));
+        for (int round = 0; round < WARM_UP_ROUNDS; round++) {
+            inJson(Batch.read(BodyType.JSON, json, parser::transfer), outcomes);
+            var _ = readXml(xml, Batch.of(parser::transfer)).apply(outcomes);
+        }
     }
 
     private CompletionStage<Reply> submit(Call call) {
         var prefix = call.idPrefix();
         Function<Fields, Transfer> parse = row -> parser.transfer(row, prefix);
         if (call.body().type() == BodyType.XML) {
-            return submitXml(call, Batch.of(parse));
+            var batch = Batch.of(parse);
+            var inXml = readXml(call.body().take(), batch);
+            return decide(call, batch, wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes));
         }
         var batch = Batch.read(call.body().type(), call.body().take(), parse);
         return decide(call, batch, outcomes -> inJson(batch, outcomes));
-    }
-
-    private CompletionStage<Reply> submitXml(Call call, Batch<Transfer> batch) {
-        var transactions = new ArrayList<Transaction>();
-        int version = Pacs008Reader.read(new ByteArrayInputStream(call.body().take()), transaction -> {
-            batch.add(transaction);
-            transactions.add(transaction);
-        });
-        return decide(
-                call,
-                batch,
-                outcomes -> wantsXml(call) ? inXml(batch, outcomes, version, transactions) : inJson(batch, outcomes));
     }
 
     private CompletionStage<Reply> decide(Call call, Batch<Transfer> batch, Function<List<Outcome>, Reply> reply) {
@@ -96,17 +109,21 @@ final class TransferRoutes {
         return batch.reply(answers);
     }
 
-    private static Reply inXml(
-            Batch<Transfer> batch, List<Outcome> outcomes, int version, List<Transaction> transactions) {
-        var report = new Pacs002Writer.Report(
-                UUID.randomUUID().toString().replace("-", ""),
-                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-                version,
-                transactions);
-        var statuses = batch.results(outcomes.stream().map(Outcomes::status).toList(), Outcomes::invalid);
-        var out = new ByteArrayOutputStream();
-        Pacs002Writer.write(report, statuses, out);
-        return Reply.ok(Reply.XML, out.toByteArray());
+    /** Adds the message's transactions to the batch, and returns the way to answer them with a pacs.002. */
+    private static Function<List<Outcome>, Reply> readXml(byte[] message, Batch<Transfer> batch) {
+        var transactions = new ArrayList<Transaction>();
+        int version = Pacs008Reader.read(new ByteArrayInputStream(message), transaction -> {
+            batch.add(transaction);
+            transactions.add(transaction);
+        });
+        return outcomes -> {
+            var id = UUID.randomUUID().toString().replace("-", "");
+            long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+            var statuses = batch.results(outcomes.stream().map(Outcomes::status).toList(), Outcomes::invalid);
+            var out = new ByteArrayOutputStream();
+            Pacs002Writer.write(new Pacs002Writer.Report(id, nowMicros, version, transactions), statuses, out);
+            return Reply.ok(Reply.XML, out.toByteArray());
+        };
     }
 
     private static boolean wantsXml(Call call) {
