@@ -57,7 +57,10 @@ final class Ask {
         }
     }
 
-    record Probed(boolean mule, boolean exempt, @Nullable Name customer, Leads leads) {}
+    record Probed(boolean mule, @Nullable Name customer, Leads leads) {
+        /** The account is no mule, and is exempt or has no step that could lead to one. */
+        static final Probed DEAD_END = new Probed(false, null, Leads.NONE);
+    }
 
     /**
      * Transfers worth reading.
@@ -66,6 +69,10 @@ final class Ask {
      */
     record Leads(long[] refs, long beforeRef) {
         static final Leads NONE = new Leads(new long[0], 0);
+
+        boolean isNone() {
+            return refs.length == 0 && beforeRef == 0;
+        }
     }
 
     record TransferAt(long position, Lane lane) implements Question<Leg> {}

@@ -1,16 +1,12 @@
 package ringwatch.check.mule;
 
-import static ringwatch.cluster.Question.Lane.SLOW;
-
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import ringwatch.check.mule.Stages.Read;
 import ringwatch.check.mule.Stages.Stage;
-import ringwatch.check.mule.Stages.Topic;
+import ringwatch.check.mule.Survey.Purpose;
 import ringwatch.graph.reference.FlagState;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
@@ -21,15 +17,9 @@ import ringwatch.model.Name;
  * holders of the identifiers. It has every link that held at some position since the floor, and loses none.
  */
 final class Circle {
-    private enum Purpose {
-        IDENTIFIERS,
-        HOLDERS,
-        HOLDERS_ONCE_NOT_EXEMPT
-    }
-
     private final Keys keys;
     private final long floor;
-    private final Stages stages;
+    private final Survey survey;
     private final Waste waste;
     private final Stage customerStage;
     private final Stage holderStage;
@@ -40,10 +30,10 @@ final class Circle {
     private final LongOpenHashSet linkedCustomers = new LongOpenHashSet();
 
     /** {@code onLinked} hears of each customer whose accounts are a step from a member, perhaps more than once. */
-    Circle(Keys keys, long floor, Stages stages, Waste waste, Stage customerStage, Consumer<Name> onLinked) {
+    Circle(Keys keys, long floor, Survey survey, Waste waste, Stage customerStage, Consumer<Name> onLinked) {
         this.keys = keys;
         this.floor = floor;
-        this.stages = stages;
+        this.survey = survey;
         this.waste = waste;
         this.customerStage = customerStage;
         this.holderStage = customerStage == Stage.MULES ? Stage.NEIGHBOURS : customerStage;
@@ -63,14 +53,10 @@ final class Circle {
         return isAlwaysExempt(identifier) ? List.of() : customersByIdentifier.get(identifier);
     }
 
-    int linkedCustomers() {
-        return linkedCustomers.size();
-    }
-
     void addMember(Name account, Name customer) {
         membersByCustomer.add(customer, account);
         link(customer);
-        readIdentifiers(new Topic(Purpose.IDENTIFIERS, customer), customer, null);
+        survey.identifiersOf(customerStage, customer, identifier -> addIdentifier(customer, identifier));
     }
 
     void onIdentifier(Event.Identifier event) {
@@ -89,13 +75,13 @@ final class Circle {
         if (customersByIdentifier.has(identifier)) {
             noteExemption(identifier, exempt);
             // Said again after the floor, even "exempt" leaves the identifier in use here, so its holders are needed.
-            readHolders(new Topic(Purpose.HOLDERS_ONCE_NOT_EXEMPT, identifier), identifier, null);
+            readHolders(Purpose.AFTER_EXEMPTION, identifier);
         }
     }
 
     private void addIdentifier(Name customer, Name identifier) {
         customersByIdentifier.add(identifier, customer);
-        readHolders(new Topic(Purpose.HOLDERS, identifier), identifier, null);
+        readHolders(Purpose.FIRST, identifier);
     }
 
     private void link(Name customer) {
@@ -114,34 +100,10 @@ final class Circle {
         }
     }
 
-    private void readIdentifiers(@Nullable Topic topic, Name customer, @Nullable Name from) {
-        stages.add(
-                customerStage,
-                new Read<>(
-                        topic,
-                        keys.shard(customer),
-                        span -> new Ask.IdentifiersOf(customer, from, span, SLOW),
-                        page -> {
-                            page.names().forEach(identifier -> addIdentifier(customer, identifier));
-                            if (page.next() != null) {
-                                readIdentifiers(null, customer, page.next());
-                            }
-                        }));
-    }
-
-    private void readHolders(@Nullable Topic topic, Name identifier, @Nullable Name from) {
-        stages.add(
-                holderStage,
-                new Read<>(
-                        topic,
-                        keys.shard(identifier),
-                        span -> new Ask.HoldersOf(identifier, from, span, SLOW),
-                        holders -> {
-                            noteExemption(identifier, holders.exempt());
-                            holders.page().names().forEach(this::link);
-                            if (holders.page().next() != null) {
-                                readHolders(null, identifier, holders.page().next());
-                            }
-                        }));
+    private void readHolders(Purpose purpose, Name identifier) {
+        survey.holdersOf(holderStage, purpose, identifier, holders -> {
+            noteExemption(identifier, holders.exempt());
+            holders.page().names().forEach(this::link);
+        });
     }
 }

@@ -1,17 +1,12 @@
 package ringwatch.check.mule;
 
-import static ringwatch.cluster.Question.Lane.SLOW;
-
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.check.mule.Ask.Leg;
-import ringwatch.check.mule.Stages.Read;
 import ringwatch.check.mule.Stages.Stage;
-import ringwatch.check.mule.Stages.Topic;
-import ringwatch.graph.Ref;
-import ringwatch.graph.reference.AccountState;
+import ringwatch.check.mule.Survey.Purpose;
 import ringwatch.graph.reference.FlagState;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
@@ -24,13 +19,6 @@ import ringwatch.model.Name;
  * entry on. So no event falls between the two.
  */
 final class Filter {
-    private enum Purpose {
-        STATE,
-        STATE_ONCE_NOT_EXEMPT,
-        EDGES,
-        ACCOUNTS
-    }
-
     static final class Mule {
         FlagState flag = FlagState.NEVER_SET;
         long edges;
@@ -58,6 +46,11 @@ final class Filter {
 
     private final Keys keys;
     private final Limits limits;
+    private final Survey survey;
+
+    /** The keys of the accounts that share a customer or an identifier with a neighbour. */
+    private final KeyMap linkedAccounts = new KeyMap();
+
     private boolean hasUnnamed;
 
     Filter(Object lock, Keys keys, Limits limits, long floor) {
@@ -65,11 +58,10 @@ final class Filter {
         this.limits = limits;
         this.floor = floor;
         this.stages = new Stages(lock, floor, limits.waveReads());
-        this.muleCircle = new Circle(keys, floor, stages, waste, Stage.MULES, this::onLinkedToMule);
-        this.neighbourCircle = new Circle(keys, floor, stages, waste, Stage.LINKS, _ -> {});
-        for (int shard = 0; shard < keys.shards(); shard++) {
-            readMules(shard, null);
-        }
+        this.survey = new Survey(keys, stages);
+        this.muleCircle = new Circle(keys, floor, survey, waste, Stage.MULES, this::onLinkedToMule);
+        this.neighbourCircle = new Circle(keys, floor, survey, waste, Stage.LINKS, this::onLinkedToNeighbour);
+        survey.mules(this::addMule);
     }
 
     boolean isWarm() {
@@ -81,9 +73,17 @@ final class Filter {
         return hasUnnamed;
     }
 
+    /** Whether the account is certainly no mule, and neither its customer nor an identifier leads towards one. */
+    boolean isUnlinked(long key, long position) {
+        return stages.covers(Stage.LINKS, position)
+                && !hasUnnamed
+                && !nearKeys.mayReach(key, Goal.NEAR)
+                && linkedAccounts.get(key) == 0;
+    }
+
     /** About how many reads it would take to build it again. */
     long size() {
-        return stages.topicsRead() + nearKeys.arrivals().size() + neighbourCircle.linkedCustomers();
+        return stages.topicsRead() + nearKeys.arrivals().size();
     }
 
     /** Whether a transfer of this account could matter. */
@@ -132,6 +132,9 @@ final class Filter {
         if (muleCircle.mayBeLinked(customer)) {
             addNeighbour(account);
         }
+        if (neighbourCircle.mayBeLinked(customer)) {
+            addLinked(account);
+        }
     }
 
     private void onFlag(Event.Flagged event, FlagState state) {
@@ -147,7 +150,7 @@ final class Filter {
                 var neighbour = neighbours.get(subject);
                 if (neighbour != null) {
                     noteExemption(subject, neighbour, state);
-                    readNeighbour(Purpose.STATE_ONCE_NOT_EXEMPT, subject, neighbour);
+                    readNeighbour(Purpose.AFTER_EXEMPTION, subject, neighbour);
                 }
             }
             case EXEMPT_IDENTIFIER -> {
@@ -160,11 +163,11 @@ final class Filter {
     private Mule addMule(Name account) {
         var mule = mules.computeIfAbsent(account, _ -> new Mule());
         nearKeys.addMule(keys.key(account));
-        readState(Stage.MULES, Purpose.STATE, account, state -> {
+        survey.stateOf(Stage.MULES, Purpose.FIRST, account, state -> {
             noteFlag(mule, state.mule());
             state.customers().forEach(customer -> muleCircle.addMember(account, customer));
         });
-        readEdges(new Topic(Purpose.EDGES, account), account, mule, EdgePage.Cursor.START);
+        survey.edgesOf(account, page -> onEdges(account, mule, page));
         return mule;
     }
 
@@ -192,7 +195,7 @@ final class Filter {
             neighbour = new Neighbour();
             neighbours.put(account, neighbour);
             nearKeys.addName(keys.key(account));
-            readNeighbour(Purpose.STATE, account, neighbour);
+            readNeighbour(Purpose.FIRST, account, neighbour);
         }
         return neighbour;
     }
@@ -213,20 +216,19 @@ final class Filter {
     }
 
     private void onLinkedToMule(Name customer) {
-        readAccounts(new Topic(Purpose.ACCOUNTS, customer), customer, null);
+        survey.accountsOf(Stage.NEIGHBOURS, customer, this::addNeighbour);
     }
 
-    private void readMules(int shard, @Nullable Name from) {
-        stages.add(Stage.MULES, new Read<>(null, shard, span -> new Ask.MulesOf(from, span), page -> {
-            page.names().forEach(this::addMule);
-            if (page.next() != null) {
-                readMules(shard, page.next());
-            }
-        }));
+    private void onLinkedToNeighbour(Name customer) {
+        survey.accountsOf(Stage.LINKS, customer, this::addLinked);
+    }
+
+    private void addLinked(Name account) {
+        linkedAccounts.put(keys.key(account), 1);
     }
 
     private void readNeighbour(Purpose purpose, Name account, Neighbour neighbour) {
-        readState(Stage.LINKS, purpose, account, state -> {
+        survey.stateOf(Stage.LINKS, purpose, account, state -> {
             noteExemption(account, neighbour, state.exempt());
             if (!isAlwaysExempt(neighbour)) {
                 state.customers().forEach(customer -> neighbourCircle.addMember(account, customer));
@@ -234,59 +236,19 @@ final class Filter {
         });
     }
 
-    private void readState(Stage stage, Purpose purpose, Name account, Consumer<AccountState> then) {
-        stages.add(
-                stage,
-                new Read<>(
-                        new Topic(purpose, account),
-                        keys.shard(account),
-                        span -> new Ask.StateOf(account, span),
-                        then));
-    }
-
-    private void readAccounts(@Nullable Topic topic, Name customer, @Nullable Name from) {
-        stages.add(
-                Stage.NEIGHBOURS,
-                new Read<>(
-                        topic,
-                        keys.shard(customer),
-                        span -> new Ask.AccountsOf(customer, from, span.through(), SLOW),
-                        page -> {
-                            page.names().forEach(this::addNeighbour);
-                            if (page.next() != null) {
-                                readAccounts(null, customer, page.next());
-                            }
-                        }));
-    }
-
-    private void readEdges(@Nullable Topic topic, Name account, Mule mule, EdgePage.Cursor from) {
-        long key = keys.key(account);
-        stages.add(
-                Stage.NEIGHBOURS,
-                new Read<>(topic, keys.shard(key), span -> new Ask.EdgesOf(key, from, span.through()), page -> {
-                    mule.edges += page.others().length;
-                    waste.addStale(!mule.flag.set() && mule.flag.since() > 0 ? page.others().length : 0);
-                    for (int i = 0; i < page.others().length; i++) {
-                        if (page.refs().length == 0) {
-                            addUnnamed(page.others()[i]);
-                        } else {
-                            readLeg(account, page.refs()[i]);
-                        }
-                    }
-                    if (page.next() != null) {
-                        readEdges(null, account, mule, page.next());
-                    }
-                }));
-    }
-
-    private void readLeg(Name mule, long ref) {
-        stages.add(
-                Stage.NEIGHBOURS,
-                new Read<>(null, Ref.idShard(ref), _ -> new Ask.TransferAt(Ref.position(ref), SLOW), leg -> {
-                    var other = leg.otherThan(mule);
-                    if (other != null) {
-                        addWitness(other, leg);
-                    }
-                }));
+    private void onEdges(Name account, Mule mule, EdgePage page) {
+        mule.edges += page.others().length;
+        waste.addStale(!mule.flag.set() && mule.flag.since() > 0 ? page.others().length : 0);
+        if (page.refs().length == 0) {
+            Arrays.stream(page.others()).forEach(this::addUnnamed);
+        }
+        for (long ref : page.refs()) {
+            survey.legAt(ref, leg -> {
+                var other = leg.otherThan(account);
+                if (other != null) {
+                    addWitness(other, leg);
+                }
+            });
+        }
     }
 }

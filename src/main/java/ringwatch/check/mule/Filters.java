@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import ringwatch.check.mule.Stages.Stage;
 import ringwatch.cluster.Reads;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
+import ringwatch.model.Name;
 import ringwatch.model.Saved;
 
 /**
@@ -34,6 +36,7 @@ final class Filters {
     private final Keys keys;
     private final Limits limits;
     private final BusyAccounts busy;
+    private final ExemptAccounts exempt = new ExemptAccounts();
     private final List<Held> held = new ArrayList<>();
     private Consumer<Consumer<Reads>> background = _ -> {};
     private long announced;
@@ -66,6 +69,15 @@ final class Filters {
         return use.apply(best.filter);
     }
 
+    /** The highest floor of a filter that serves the position, or will once it is built. */
+    synchronized long highestFloor(long position) {
+        return held.stream()
+                .mapToLong(one -> one.filter.floor)
+                .filter(floor -> floor <= position)
+                .max()
+                .orElse(0);
+    }
+
     /** Counts the questions of a search that the filter led astray. */
     synchronized void onMisled(long position, int questions) {
         var newest = held.getLast().filter;
@@ -76,6 +88,16 @@ final class Filters {
 
     synchronized void onPage(long key, BusyAccount.Unread asked, EdgePage page) {
         busy.onPage(key, asked, page);
+    }
+
+    /** False also if that is not known. */
+    synchronized boolean isExemptAndNoMule(Name account, long key, long position) {
+        return exempt.isKnownExempt(account, position)
+                && at(position, filter -> filter.stages.covers(Stage.MULES, position) && !filter.watches(key));
+    }
+
+    synchronized void onExemptRead(Name account, long since, long readAt) {
+        exempt.onRead(account, since, readAt);
     }
 
     synchronized boolean isWarm() {
@@ -94,8 +116,12 @@ final class Filters {
             follow(saved);
         }
         busy.onAnnounced(through);
-        held.forEach(one -> one.filter.stages.onAnnounced(through, background));
+        for (var one : held) {
+            one.filter.waste.onAnnounced(through);
+            one.filter.stages.onAnnounced(through, background);
+        }
         if (held.isEmpty()) {
+            exempt.onStart(through);
             held.add(build(Math.max(0, through - limits.lateness())));
         } else if (held.getLast().filter.isWarm()) {
             renew();
@@ -104,6 +130,7 @@ final class Filters {
 
     private void follow(Saved saved) {
         if (!(saved.event() instanceof Event.Payment payment)) {
+            exempt.onReference(saved.position(), saved.event());
             held.forEach(one -> one.filter.onReference(saved.position(), saved.event()));
         } else if (payment.transfer().isLeg()) {
             var transfer = payment.transfer();
@@ -126,7 +153,7 @@ final class Filters {
         long waste = newest.waste.weight() - limits.staleSlack();
         if (waste > 0 && waste > newest.size() / WASTE_DIVISOR) {
             makeRoom(1);
-            held.add(build(announced));
+            held.add(build(newest.waste.staleThrough()));
         }
     }
 

@@ -73,6 +73,15 @@ final class Guide {
         return filters.at(position, filter -> coverage(filter, goal));
     }
 
+    /** Tells the filter now in use from one that replaces it. */
+    long floor() {
+        return filters.at(position, filter -> filter.floor);
+    }
+
+    long highestFloor() {
+        return filters.highestFloor(position);
+    }
+
     void onMisled(int questions) {
         filters.onMisled(position, questions);
     }

@@ -11,6 +11,7 @@ package ringwatch.check.mule;
  * @param lateness how many positions a filter reaches back before the first that it is needed for
  * @param staleSlack so much waste is never worth building a new filter
  * @param idleNotices a replaced filter or a kept account may go once no check has needed it for this many notices
+ * @param misledQuestions a search that has asked more starts again if a fresher filter is to be had
  */
 record Limits(
         int busyEdges,
@@ -20,6 +21,7 @@ record Limits(
         int waveReads,
         long lateness,
         long staleSlack,
-        int idleNotices) {
-    static final Limits DEFAULT = new Limits(2_048, 6_000_000, 20_000, 16_384, 512, 1_000_000, 2_000, 2_000);
+        int idleNotices,
+        int misledQuestions) {
+    static final Limits DEFAULT = new Limits(2_048, 6_000_000, 20_000, 16_384, 512, 1_000_000, 2_000, 2_000, 256);
 }

@@ -45,6 +45,10 @@ final class Links {
         this.visit = visit;
     }
 
+    void forgetTried() {
+        tried.clear();
+    }
+
     void follow(Path path, Name customer) {
         if (guide.mayBeLinked(customer, path.goal())) {
             toAccounts(new Way(path, customer, "customer:" + customer), customer);

@@ -27,6 +27,7 @@ final class Moves {
     private final Deque<Runnable> stack = new ArrayDeque<>();
     private final List<Runnable> added = new ArrayList<>();
     private final List<Asked<?>> round = new ArrayList<>();
+    private final Runnable afterRound;
     private final Consumer<Optional<Path>> done;
     private @Nullable Path found;
     private int width = 1;
@@ -34,7 +35,9 @@ final class Moves {
     private int questions;
     private int unanswered;
 
-    Moves(Consumer<Optional<Path>> done) {
+    /** {@code afterRound} runs after the answers of each round that found nothing. */
+    Moves(Runnable afterRound, Consumer<Optional<Path>> done) {
+        this.afterRound = afterRound;
         this.done = done;
     }
 
@@ -49,6 +52,12 @@ final class Moves {
 
     <A> void ask(int shard, Question<A> question, Consumer<A> then) {
         add(() -> round.add(new Asked<>(shard, question, then)));
+    }
+
+    /** Forgets all moves that are still to run. */
+    void clear() {
+        stack.clear();
+        added.clear();
     }
 
     void finish(Path path) {
@@ -81,6 +90,9 @@ final class Moves {
         }
         round.forEach(Asked::useAnswer);
         round.clear();
+        if (found == null) {
+            afterRound.run();
+        }
         if (found == null && (rounds > QUICK_ROUNDS || questions > QUICK_QUESTIONS)) {
             reads.slowly(this::run);
         } else {

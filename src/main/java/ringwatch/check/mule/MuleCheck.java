@@ -66,7 +66,8 @@ public final class MuleCheck implements Check {
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
-        new MuleSearch(keys, new Guide(keys, filters, subject.position()), subject, done).start(reads);
+        new MuleSearch(keys, new Guide(keys, filters, subject.position()), limits.misledQuestions(), subject, done)
+                .start(reads);
     }
 
     @Override

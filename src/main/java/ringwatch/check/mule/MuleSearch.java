@@ -28,30 +28,67 @@ final class MuleSearch {
 
     private final Keys keys;
     private final Guide guide;
+    private final int misledQuestions;
     private final Subject subject;
     private final Consumer<Optional<Evidence>> done;
-    private final Moves moves = new Moves(this::finish);
+    private final Moves moves = new Moves(this::afterRound, this::finish);
     private final Links links;
     private final Set<Record> tried = new HashSet<>();
 
-    MuleSearch(Keys keys, Guide guide, Subject subject, Consumer<Optional<Evidence>> done) {
+    /** That of the filter with which the search began, or above all while it waits for a better one. */
+    private long floor;
+
+    private int reported;
+
+    MuleSearch(Keys keys, Guide guide, int misledQuestions, Subject subject, Consumer<Optional<Evidence>> done) {
         this.keys = keys;
         this.guide = guide;
+        this.misledQuestions = misledQuestions;
         this.subject = subject;
         this.done = done;
         this.links = new Links(keys, guide, moves, subject.position(), this::visit);
     }
 
     void start(Reads reads) {
-        var path = Path.from(subject.transfer().payee());
-        probe(path, null, Probe.first(path.end(), path.goal(), subject.position()), true);
+        begin();
         moves.run(reads);
     }
 
+    private void begin() {
+        floor = guide.floor();
+        var path = Path.from(subject.transfer().payee());
+        probe(path, null, Probe.first(path.end(), path.goal(), subject.position()), true);
+    }
+
+    /** A crowd that is no longer near a mule is dear to refute one by one. A filter without it does that at once. */
+    private void afterRound() {
+        if (moves.questions() > misledQuestions && guide.highestFloor() > floor) {
+            floor = Long.MAX_VALUE;
+            moves.clear();
+            tried.clear();
+            links.forgetTried();
+            beginOnBestFilter();
+        } else if (moves.questions() > misledQuestions && floor != Long.MAX_VALUE) {
+            reportWaste();
+        }
+    }
+
+    private void beginOnBestFilter() {
+        if (guide.floor() == guide.highestFloor()) {
+            begin();
+        } else {
+            moves.ask(keys.shard(subject.transfer().id()), new Ask.Pause(), _ -> beginOnBestFilter());
+        }
+    }
+
+    private void reportWaste() {
+        guide.onMisled(moves.questions() - reported);
+        reported = moves.questions();
+    }
+
     private void finish(Optional<Path> found) {
-        int wasted = moves.questions() - (found.isPresent() ? FAIR_QUESTIONS : 1);
-        if (wasted > 0) {
-            guide.onMisled(wasted);
+        if (moves.questions() > (found.isPresent() ? FAIR_QUESTIONS : 1)) {
+            reportWaste();
         }
         done.accept(found.map(Path::evidence));
     }
@@ -75,7 +112,7 @@ final class MuleSearch {
             }
             if (answer.mule()) {
                 moves.finish(path);
-            } else if (!answer.exempt() && path.goal() != Goal.NOTHING) {
+            } else if (path.goal() != Goal.NOTHING) {
                 goOn(path, probe, answer, first);
             }
         });

@@ -1,5 +1,6 @@
 package ringwatch.check.mule;
 
+import java.util.function.Supplier;
 import ringwatch.check.mule.Ask.Leads;
 import ringwatch.check.mule.Ask.Probe;
 import ringwatch.check.mule.Ask.Probed;
@@ -7,6 +8,7 @@ import ringwatch.check.mule.Stages.Stage;
 import ringwatch.cluster.Question.Lane;
 import ringwatch.graph.Direction;
 import ringwatch.graph.Edges;
+import ringwatch.graph.reference.AccountState;
 import ringwatch.graph.reference.ReferenceData;
 import ringwatch.graph.reference.Span;
 import ringwatch.model.Keys;
@@ -31,15 +33,38 @@ final class Prober {
     }
 
     Probed answer(Probe probe) {
-        var state = reference.account(probe.account(), Span.at(probe.position()));
-        boolean mule = state.mule().set();
-        boolean exempt = state.exempt().set();
-        if (mule || exempt || probe.goal() == Goal.NOTHING) {
-            return new Probed(mule, exempt, state.customer(), Leads.NONE);
-        }
         long key = keys.key(probe.account());
-        var leads = EdgePage.degree(edges, key) > limits.busyEdges() ? ofBusy(key, probe) : byScanning(key, probe);
-        return new Probed(false, false, state.customer(), leads);
+        if (probe.goal() == Goal.NOTHING) {
+            return withLeads(stateOf(probe), () -> Leads.NONE);
+        } else if (EdgePage.degree(edges, key) > limits.busyEdges()) {
+            return answerBusy(key, probe);
+        }
+        var leads = byScanning(key, probe);
+        return leads.isNone() && filters.at(probe.position(), filter -> filter.isUnlinked(key, probe.position()))
+                ? Probed.DEAD_END
+                : withLeads(stateOf(probe), () -> leads);
+    }
+
+    private Probed answerBusy(long key, Probe probe) {
+        if (filters.isExemptAndNoMule(probe.account(), key, probe.position())) {
+            return Probed.DEAD_END;
+        }
+        var state = stateOf(probe);
+        if (state.exempt().set()) {
+            filters.onExemptRead(probe.account(), state.exempt().since(), probe.position());
+        }
+        return withLeads(state, () -> fromKept(key, probe));
+    }
+
+    private AccountState stateOf(Probe probe) {
+        return reference.account(probe.account(), Span.at(probe.position()));
+    }
+
+    private static Probed withLeads(AccountState state, Supplier<Leads> leads) {
+        if (state.mule().set()) {
+            return new Probed(true, state.customer(), Leads.NONE);
+        }
+        return state.exempt().set() ? Probed.DEAD_END : new Probed(false, state.customer(), leads.get());
     }
 
     private Leads byScanning(long key, Probe probe) {
@@ -49,7 +74,7 @@ final class Prober {
         return sieve.leads();
     }
 
-    private Leads ofBusy(long key, Probe probe) {
+    private Leads fromKept(long key, Probe probe) {
         boolean slow = probe.lane() == Lane.SLOW;
         if (slow && filters.withBusy(busy -> busy.hasNoRoomFor(key))) {
             return byScanning(key, probe);

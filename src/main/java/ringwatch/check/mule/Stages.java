@@ -3,7 +3,7 @@ package ringwatch.check.mule;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -30,7 +30,7 @@ final class Stages {
         MULES,
         /** The accounts one step from a mule. */
         NEIGHBOURS,
-        /** The customers and identifiers of those accounts, and who else holds the identifiers. */
+        /** The customers and identifiers of those accounts, and every other account that shares one. */
         LINKS;
 
         /** The stage that finds the accounts that meet a goal. */
@@ -39,8 +39,8 @@ final class Stages {
         }
     }
 
-    /** A purpose and whom it concerns. It is read once in a filter's life: from then on, events keep it current. */
-    record Topic(Enum<?> purpose, Name name) {}
+    /** What a read is about. It is read once in a filter's life: from then on, events keep it current. */
+    record Topic(Class<?> question, Survey.Purpose purpose, Name name) {}
 
     /** A question, over the span that the filter needs when it is sent. {@code then} runs under the lock. */
     record Read<A>(@Nullable Topic topic, int shard, Function<Span, Question<A>> question, Consumer<A> then) {}
@@ -106,7 +106,7 @@ final class Stages {
     /** The reads of one stage. */
     private final class Worker {
         private final Set<Topic> started = new ObjectOpenHashSet<>();
-        private final Set<Topic> queuedTopics = new LinkedHashSet<>();
+        private final Set<Topic> queuedTopics = new HashSet<>();
         private Queue<Read<?>> queued = new ArrayDeque<>();
         private Queue<Read<?>> pass = new ArrayDeque<>();
         private long covered = -1;
@@ -139,10 +139,6 @@ final class Stages {
 
         /** Reads as of the newest notice, so that each event is either in the answer or still to come. */
         private void sendWaveOrFinish() {
-            if (pass.isEmpty()) {
-                finish();
-                return;
-            }
             var wave = takeWave();
             if (wave.isEmpty()) {
                 finish();

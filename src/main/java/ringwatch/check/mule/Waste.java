@@ -8,9 +8,24 @@ final class Waste {
     private static final int EXEMPTION_WEIGHT = 100;
 
     private long weight;
+    private long weightAtNotice;
+    private long misled;
+    private long staleThrough;
 
     long weight() {
-        return weight;
+        return weight + misled;
+    }
+
+    /** A filter with this floor would hold none of it. */
+    long staleThrough() {
+        return staleThrough;
+    }
+
+    void onAnnounced(long through) {
+        if (weight > weightAtNotice) {
+            weightAtNotice = weight;
+            staleThrough = through;
+        }
     }
 
     void addStale(long entries) {
@@ -26,7 +41,7 @@ final class Waste {
     /** While nothing is stale, a new filter would mislead just as much. */
     void onMisled(int questions) {
         if (weight > 0) {
-            weight += questions;
+            misled += questions;
         }
     }
 }

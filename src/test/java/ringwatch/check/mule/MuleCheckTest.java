@@ -16,7 +16,7 @@ import ringwatch.model.Subject;
 import ringwatch.model.Transfer;
 
 class MuleCheckTest {
-    private static final Limits LIMITS = new Limits(100, 10_000, 200, 64, 64, 0, 10, 2);
+    private static final Limits LIMITS = new Limits(100, 10_000, 200, 64, 64, 0, 10, 2, 64);
     private static final int CROWD = 5_000;
 
     private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8), 1);

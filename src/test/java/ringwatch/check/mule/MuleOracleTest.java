@@ -70,7 +70,8 @@ class MuleOracleTest {
                     oneOf(2, 100),
                     oneOf(0, 30, 1_000),
                     oneOf(0, 200, 100_000),
-                    oneOf(0, 10));
+                    oneOf(0, 10),
+                    oneOf(2, 1_000));
             graph = new OneProcessGraph(new Keys(seed, oneOf(1, 5), oneOf(4, 7, Long.SIZE)), seed);
         }
 

@@ -1,0 +1,289 @@
+package ringwatch.check.mule;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import org.HdrHistogram.Histogram;
+import ringwatch.check.OneProcessGraph;
+import ringwatch.generate.Meridian;
+import ringwatch.generate.Part;
+import ringwatch.graph.disk.FolderDisk;
+import ringwatch.graph.disk.RocksFactStore;
+import ringwatch.graph.runs.RunEdgeStore;
+import ringwatch.model.Event;
+import ringwatch.model.Flag;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+import ringwatch.model.Reason;
+import ringwatch.model.Subject;
+import ringwatch.model.Transfer;
+import ringwatch.oracle.Oracle;
+
+/**
+ * Runs the check on generated traffic in one thread, on real stores. A tick stands for a millisecond at 30,000 transfers
+ * a second: one notice, one round of questions and one of background reads.
+ *
+ * <p>Arguments: an empty folder, a seed, a scale, and {@code verify} to compare a sample of verdicts with brute force.
+ */
+public final class MuleBenchmark {
+    private static final int PER_TICK = 30;
+    private static final int TICKS = 1_500;
+    private static final int IMPORT_NOTICE = 10_000;
+    private static final int IMPORT_CHECKPOINT = 5_000_000;
+    private static final int SAMPLE_ONE_IN = 101;
+    private static final double FULL_HUB_SCALE = 0.05;
+    private static final Name BUSY = Name.of("BUSY");
+
+    private record Verdict(long position, List<Reason> reasons) {}
+
+    private final Meridian meridian;
+    private final OneProcessGraph graph;
+    private final Oracle oracle;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<Subject> fresh = new ArrayList<>();
+    private final List<Verdict> sample = new ArrayList<>();
+    private final int sharers;
+    private MuleCheck check;
+    private long live;
+    private long made;
+    private int tick;
+    private int open;
+    private int found;
+
+    private MuleBenchmark(Meridian meridian, OneProcessGraph graph, Oracle oracle) {
+        this.meridian = meridian;
+        this.graph = graph;
+        this.oracle = oracle;
+        this.sharers = scaled(100_000);
+    }
+
+    public static void main(String[] args) {
+        var folder = Path.of(args[0]);
+        var meridian = new Meridian(Long.parseLong(args[1]), Double.parseDouble(args[2]));
+        var keys = new Keys(meridian.seed(), 24);
+        try (var facts = RocksFactStore.open(folder.resolve("facts"), 1L << 30)) {
+            var edges = RunEdgeStore.open(new FolderDisk(folder.resolve("edges")), keys, new byte[0]);
+            var graph = new OneProcessGraph(keys, edges, new ImportedFacts(facts, meridian), 1);
+            new MuleBenchmark(meridian, graph, args.length > 3 ? new Oracle() : null).run();
+        }
+    }
+
+    private void run() {
+        start(Limits.DEFAULT);
+        load();
+        measure("right after import", _ -> {});
+        measure("steady", _ -> {});
+        restart(Limits.DEFAULT);
+        measure("right after restart", _ -> {});
+        everyday();
+        hardCases();
+        var limits = Limits.DEFAULT;
+        System.out.println("With every mule's neighbours known by key alone:");
+        restart(limits(limits.busyEdges(), 0));
+        measure("right after restart", _ -> {});
+        everyday();
+        System.out.println("With no kept answers:");
+        restart(limits(Integer.MAX_VALUE, limits.hubEdges()));
+        measure("steady", _ -> {});
+        measure("busy payee, 1 in 3,000", t -> pay(t % 100 == 0, BUSY));
+        verify();
+    }
+
+    private void everyday() {
+        measure("steady", _ -> {});
+        var flagged = new ArrayList<Name>();
+        measure("100 flags a second", t -> {
+            if (t % 20 == 0) {
+                flagged.add(meridian.account(meridian.size(Part.ACCOUNTS) / 2 + random.nextInt(scaled(1_000_000))));
+                flag(flagged.getLast(), Flag.MULE, true);
+            } else if (t % 20 == 10 && flagged.size() > 5) {
+                flag(flagged.removeFirst(), Flag.MULE, false);
+            }
+        });
+    }
+
+    private void hardCases() {
+        measure("busy payee, first read", _ -> pay(true, BUSY));
+        measure("busy payee, kept", _ -> pay(true, BUSY));
+        IntConsumer paySharer = _ -> pay(true, Name.of("S" + random.nextInt(sharers)));
+        measure("wide identifier", paySharer);
+        flag(Name.of("S0"), Flag.MULE, true);
+        measure("a sharer flagged", paySharer);
+        flag(Name.of("S0"), Flag.MULE, false);
+        measure("that flag removed", paySharer);
+        var hub = meridian.account(1);
+        flag(hub, Flag.MULE, true);
+        measure("a hub flagged", _ -> {});
+        measure("hub stays flagged", _ -> {});
+        flag(hub, Flag.MULE, false);
+        measure("that flag removed", _ -> {});
+        flag(hub, Flag.EXEMPT_ACCOUNT, false);
+        measure("a hub not exempt", _ -> {});
+        flag(hub, Flag.EXEMPT_ACCOUNT, true);
+        measure("exempt again", _ -> {});
+    }
+
+    private void load() {
+        meridian.events().forEach(this::importEvent);
+        for (int i = 0; i < scaled(2_000_000); i++) {
+            importEvent(new Event.History(transfer(Name.of("B" + i), BUSY)));
+        }
+        for (int i = 0; i < sharers; i++) {
+            importEvent(new Event.Account(Name.of("S" + i), Name.of("SC" + i), null, null));
+            importEvent(new Event.Identifier(Name.of("SC" + i), Name.of("device:kiosk"), false));
+        }
+        graph.checkpoint();
+        graph.facts().flush();
+    }
+
+    private void importEvent(Event event) {
+        long position = save(event);
+        if (position % IMPORT_NOTICE == 0) {
+            graph.announce();
+            graph.background().runRound();
+        }
+        if (position % IMPORT_CHECKPOINT == 0) {
+            graph.checkpoint();
+        }
+    }
+
+    private void measure(String phase, IntConsumer eachTick) {
+        var rounds = new Histogram(3);
+        long questions = graph.reads().questions();
+        long[] nanos = new long[3];
+        found = 0;
+        for (tick = 0; tick < TICKS || open > 0; tick++) {
+            if (tick < TICKS) {
+                eachTick.accept(tick);
+                saveLive();
+                ((ImportedFacts) graph.facts()).writeOut();
+            }
+            nanos[0] += time(graph::announce);
+            nanos[1] += time(() -> judgeFresh(rounds));
+            nanos[2] += time(graph.background()::runRound);
+        }
+        double checks = rounds.getTotalCount();
+        System.out.printf(
+                "%-24s found %4.1f%%, questions %6.2f, rounds %.2f / p99 %d / p99.9 %d / max %d, over 100 %.3f%%,"
+                        + " us: check %.1f, notice %.1f, background %.1f; filter %d%n",
+                phase,
+                100 * found / checks,
+                (graph.reads().questions() - questions) / checks,
+                rounds.getMean(),
+                rounds.getValueAtPercentile(99),
+                rounds.getValueAtPercentile(99.9),
+                rounds.getMaxValue(),
+                100 - rounds.getPercentileAtOrBelowValue(100),
+                nanos[1] / checks / 1e3,
+                nanos[0] / checks / 1e3,
+                nanos[2] / checks / 1e3,
+                check.filterSize());
+    }
+
+    private void judgeFresh(Histogram rounds) {
+        int began = tick;
+        for (var subject : fresh) {
+            open++;
+            check.judge(subject, graph.reads(), verdict -> {
+                open--;
+                found += verdict.isPresent() ? 1 : 0;
+                rounds.recordValue(tick - began + 1);
+                if (subject.position() % SAMPLE_ONE_IN == 0) {
+                    sample.add(new Verdict(
+                            subject.position(),
+                            verdict.stream().map(one -> one.kind()).toList()));
+                }
+            });
+        }
+        fresh.clear();
+        graph.reads().runRound();
+    }
+
+    private void verify() {
+        if (oracle != null) {
+            long wrong = sample.stream()
+                    .filter(verdict -> !oracle.reasons(verdict.position()).stream()
+                            .filter(reason -> reason == Reason.MULE || reason == Reason.NEAR_MULE)
+                            .toList()
+                            .equals(verdict.reasons()))
+                    .count();
+            System.out.printf("%d of %d sampled verdicts differ from brute force%n", wrong, sample.size());
+        }
+    }
+
+    private void saveLive() {
+        for (int i = 0; i < PER_TICK; i++, live++) {
+            if (meridian.firstSending(live) == live) {
+                save(new Event.Live(meridian.live(live)));
+            }
+        }
+    }
+
+    private void restart(Limits limits) {
+        graph.settle();
+        graph.stop(check);
+        graph.checkpoint();
+        long questions = graph.background().questions();
+        long rounds = graph.background().rounds();
+        long nanos = time(() -> start(limits)) + time(graph::settle);
+        System.out.printf(
+                "Warm after %d questions, %d rounds and %d ms%n",
+                graph.background().questions() - questions, graph.background().rounds() - rounds, nanos / 1_000_000);
+    }
+
+    private void start(Limits limits) {
+        check = graph.start(new MuleCheck(graph.keys(), graph.edges(), graph.facts(), limits));
+    }
+
+    private void pay(boolean now, Name payee) {
+        if (now) {
+            save(new Event.Live(transfer(Name.of("P" + made), payee)));
+        }
+    }
+
+    private void flag(Name account, Flag flag, boolean set) {
+        save(new Event.Flagged(account, flag, !set));
+    }
+
+    private long save(Event event) {
+        var saved = graph.save(event);
+        if (oracle != null) {
+            oracle.add(saved);
+        }
+        if (event instanceof Event.Live) {
+            fresh.add(graph.subjectOf(saved));
+        }
+        return saved.position();
+    }
+
+    private Transfer transfer(Name payer, Name payee) {
+        made++;
+        return new Transfer(Name.of("X" + made), payer, payee, 1 + random.nextInt(100_000), made, false, null);
+    }
+
+    private int scaled(int full) {
+        return (int) (full * Math.min(1, meridian.scale() / FULL_HUB_SCALE));
+    }
+
+    private static Limits limits(int busyEdges, int hubEdges) {
+        var usual = Limits.DEFAULT;
+        return new Limits(
+                busyEdges,
+                usual.keptEdges(),
+                hubEdges,
+                usual.pageEdges(),
+                usual.waveReads(),
+                usual.lateness(),
+                usual.staleSlack(),
+                usual.idleNotices(),
+                usual.misledQuestions());
+    }
+
+    private static long time(Runnable work) {
+        long start = System.nanoTime();
+        work.run();
+        return System.nanoTime() - start;
+    }
+}
