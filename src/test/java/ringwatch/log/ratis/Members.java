@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -41,7 +42,7 @@ final class Members implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     /** Several elections fit into this. */
-    private static final Duration LONG_ENOUGH = Duration.ofMillis(1500);
+    private static final Duration LONG_ENOUGH = Duration.ofMillis(1800);
 
     private final Path root;
     private final ClusterConfig config;
@@ -88,11 +89,14 @@ final class Members implements AutoCloseable {
         return root.resolve("new-" + node);
     }
 
-    List<Path> segments(int node) throws IOException {
-        return LogFolder.list(folder(node).resolve(config.id() + "/current")).stream()
-                .filter(file -> file.getFileName().toString().startsWith("log_"))
-                .sorted()
-                .toList();
+    List<Path> segments(int node) {
+        try {
+            return LogFolder.list(folder(node).resolve(config.id() + "/current")).stream()
+                    .filter(file -> file.getFileName().toString().startsWith("log_"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     RatisLog log(int node) {
@@ -152,17 +156,25 @@ final class Members implements AutoCloseable {
                 .forEach(Members::join);
     }
 
-    /** Cuts every link between the two sides, both ways. */
-    void cut(List<Integer> side, List<Integer> other) {
-        side.forEach(a -> other.forEach(b -> cuts.addAll(List.of(List.of(a, b), List.of(b, a)))));
+    /** Cuts every link between these nodes and the rest, both ways. */
+    void cutOff(List<Integer> side) {
+        var rest = FIVE.stream().filter(node -> !side.contains(node)).toList();
+        drop(side, rest);
+        drop(rest, side);
+    }
+
+    /** Loses the requests that go one way. Requests the other way still get their answers. */
+    void drop(List<Integer> senders, List<Integer> receivers) {
+        senders.forEach(from -> receivers.forEach(to -> cuts.add(List.of(from, to))));
     }
 
     void heal() {
         cuts.clear();
     }
 
-    void heal(List<Integer> side, List<Integer> other) {
-        side.forEach(a -> other.forEach(b -> cuts.removeAll(List.of(List.of(a, b), List.of(b, a)))));
+    /** Plays the part of one member toward another. */
+    Script script(int from, int to) {
+        return new Script(config, from, to);
     }
 
     void beforeEachSync(int node, CheckedRunnable<IOException> action) {
@@ -194,9 +206,12 @@ final class Members implements AutoCloseable {
     }
 
     void seat(List<Integer> seats) {
-        running.values()
-                .forEach(log ->
-                        log.seat(seats.stream().map(config.members()::get).toList()));
+        seat(List.copyOf(running.keySet()), seats);
+    }
+
+    void seat(List<Integer> told, List<Integer> seats) {
+        told.forEach(
+                node -> log(node).seat(seats.stream().map(config.members()::get).toList()));
     }
 
     List<Integer> leaders(List<Integer> among) {
@@ -238,6 +253,24 @@ final class Members implements AutoCloseable {
                 .map(entry -> new String(entry.bytes(), UTF_8))
                 .distinct()
                 .toList();
+    }
+
+    /** Commits several segments' worth of the largest entries. */
+    void fill(int leader, int entries) {
+        for (int i = 0; i < entries; i++) {
+            long tip = tip(leader);
+            log(leader).append(new byte[Settings.MAX_ENTRY_BYTES]);
+            await("a large entry is committed", () -> tip(leader) > tip);
+        }
+    }
+
+    /** The index of the last committed proposal. */
+    long tip(int node) {
+        return entries(node).getLast().index();
+    }
+
+    void assertNoLeader(List<Integer> among) {
+        watch(() -> assertThat(leaders(among)).as("leaders").isEmpty());
     }
 
     void awaitCounting(List<Integer> nodes) {

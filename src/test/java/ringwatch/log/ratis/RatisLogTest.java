@@ -1,31 +1,91 @@
 package ringwatch.log.ratis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.log.ratis.Members.FIVE;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import ringwatch.log.ReplicatedLog;
 
-class RatisLogTest {
-    @TempDir
-    Path root;
+class RatisLogTest extends OnMembers {
+    @Test
+    void proposalsKeepTheirOrderAndThreeMembersGoOnCommitting() {
+        var texts = IntStream.range(0, 500).mapToObj(Integer::toString).toList();
+        texts.forEach(text -> members.log(a).append(text.getBytes(UTF_8)));
+        members.await("b has the last", () -> members.texts(b).contains("499"));
+        members.stop(List.of(a, b));
+
+        assertLogHolds(
+                List.of(c, d, e),
+                Stream.concat(Stream.of("first"), texts.stream()).toArray(String[]::new));
+        var one = (ReplicatedLog.Entries) members.log(c).read(0, 1);
+        assertThat(one.entries())
+                .singleElement()
+                .extracting(ReplicatedLog.Entry::index)
+                .isEqualTo(one.through());
+        assertThat(members.log(c).read(9_999, 1)).isEqualTo(new ReplicatedLog.Entries(List.of(), 9_999));
+    }
 
     @Test
-    void entriesOutliveTheLeaderAndARestart() throws IOException {
-        try (var members = new Members(root)) {
-            var order = members.found();
-            members.stop(order.subList(0, 2));
-            members.commit("second", order.subList(2, 5));
-            members.stop(order.subList(2, 5));
-            members.start(FIVE);
-            members.commit("third", FIVE);
-            assertThat(members.texts(0)).containsExactly("first", "second", "third");
-            long index = members.entries(0).get(1).index();
-            members.log(0).trim(index);
-            members.await("trimmed", () -> members.texts(0).equals(List.of("third")));
+    void whatOnlyTwoMembersHoldIsNeverRead() {
+        members.cutOff(List.of(a, b));
+        members.log(a).append("unsaved".getBytes(UTF_8));
+        members.commit("saved", List.of(c, d, e));
+
+        assertThat(members.texts(a)).containsExactly("first");
+        assertThat(members.texts(b)).containsExactly("first");
+        members.heal();
+        assertLogHolds(FIVE, "first", "saved");
+    }
+
+    @Test
+    void theListenerHearsOfCommitsAndOfAHandOver() {
+        var heard = new CopyOnWriteArrayList<ReplicatedLog.State>();
+        var told = new AtomicBoolean();
+        var log = members.log(c);
+        long tip = members.tip(c);
+        log.onChange(() -> {
+            heard.add(log.state());
+            if (log.read(tip, 1) instanceof ReplicatedLog.Entries span
+                    && !span.entries().isEmpty()) {
+                told.set(true);
+            }
+        });
+
+        members.log(a).handOver();
+        members.await(
+                "c hears of another leader",
+                () -> heard.stream().anyMatch(state -> state.leader() != a && state.leader() != ReplicatedLog.NOBODY));
+        members.commit("saved", FIVE);
+        members.await("c hears of the entry", told::get);
+    }
+
+    @Test
+    void aMemberThatWasTrimmedPastGetsEveryLaterEntry() throws IOException {
+        members.stop(List.of(d, e));
+        members.wipe(e);
+        members.fill(a, 3);
+        long point = members.tip(a);
+        members.commit("kept", List.of(a, b, c));
+        for (int node : List.of(a, b, c)) {
+            members.log(node).trim(point);
+            members.await("the disk is freed", () -> members.segments(node).size() == 1);
+        }
+        members.start(List.of(d, e));
+        members.commit("later", FIVE);
+        members.stop(FIVE);
+        members.start(FIVE);
+
+        assertLogHolds(FIVE, "kept", "later");
+        for (int node : FIVE) {
+            assertThat(members.log(node).read(point - 1, 1)).isEqualTo(new ReplicatedLog.Trimmed());
+            assertThat(members.log(node).read(point, 1)).isInstanceOf(ReplicatedLog.Entries.class);
         }
     }
 }
