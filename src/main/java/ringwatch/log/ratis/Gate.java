@@ -37,8 +37,9 @@ final class Gate {
         return counts;
     }
 
-    void admitLeader(long term) throws RaftException {
-        refuseUnless(term >= floor.term(), "this leader");
+    /** Once Ratis itself has reached the floor's term it refuses older leaders, and tells them why, so that they step down. */
+    void admitLeader(long leaderTerm, long ownTerm) throws RaftException {
+        refuseUnless(Math.max(leaderTerm, ownTerm) >= floor.term(), "this leader");
     }
 
     /** For a request in either direction. This member may have voted in any term up to the floor, and forgotten. */

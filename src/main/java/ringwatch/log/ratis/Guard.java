@@ -45,6 +45,7 @@ final class Guard {
     private volatile List<Integer> waitingFor = List.of();
     private volatile boolean unseated;
     private Seating seating;
+    private @Nullable Stopwatch fenceWanted;
     private Survey.@Nullable Ruling complainedOf;
 
     Guard(Context context, Gate gate, Peers peers) {
@@ -74,13 +75,18 @@ final class Guard {
         sinceLeader.reset();
     }
 
-    /** For a node with an empty folder, which may hold a seat all the same: the seats, once a member with a log tells. */
-    Optional<Seating> findSeats() throws InterruptedException {
+    /**
+     * A spare may have taken a seat and then lost its disk. If the whole cluster starts, the others wait for it before
+     * anyone can name it. So it asks, until a leader has answered.
+     */
+    Optional<Seat> findOwnSeat() throws InterruptedException {
+        if (unseated || !sinceRound.passed(LEADERLESS)) {
+            return Optional.empty();
+        }
         var nothing = new Report(context.node(), 0, Place.NOWHERE, seating, false, false, false);
-        var everyone = Seat.of(context.config().members());
-        var survey = survey(nothing, everyone, Survey.NO_FENCE);
-        boolean certain = survey.others().values().stream().anyMatch(Report::leads);
-        return certain || seating.holds(context.node()) ? Optional.of(seating) : Optional.empty();
+        noteSeat(survey(nothing, Seat.of(context.config().members()), Survey.NO_FENCE));
+        sinceRound.reset();
+        return Seat.find(seating.everyone(), context.node());
     }
 
     /** Surveys the members while the gate is shut, and while there is no leader: the floor or the seats may be stale. */
@@ -110,16 +116,18 @@ final class Guard {
         var inbox = replica.rpc().inbox();
         var survey = survey(inbox.report(), named, Survey.NO_FENCE);
         var ruling = survey.rule(seating);
-        boolean seated = seating.holds(context.node());
-        // Without a leader's word the move may yet be undone, and this member be needed.
-        unseated = !seated && survey.others().values().stream().anyMatch(Report::leads);
-        if (gate.counts() || (!seated && !isNamed)) {
+        noteSeat(survey);
+        if (gate.counts() || (!seating.holds(context.node()) && !isNamed)) {
             waitingFor = List.of();
             return;
         }
-        if (ruling instanceof Survey.Fence(long term) && sinceLeader.passed(LEADERLESS)) {
+        if (!(ruling instanceof Survey.Fence(long term))) {
+            fenceWanted = null;
+        } else if (fenceWanted == null) {
+            fenceWanted = new Stopwatch();
+        } else if (fenceWanted.passed(LEADERLESS)) {
+            fenceWanted = null;
             ruling = survey(inbox.report(), named, term).rule(seating);
-            sinceLeader.reset();
         }
         switch (ruling) {
             case Survey.Floor floor -> {
@@ -138,6 +146,12 @@ final class Guard {
                         ruling,
                         "The log waits, since the folders of nodes {} are empty and the cluster is not new. Put their data back, or restore a backup");
         }
+    }
+
+    /** Without a leader's word a move may yet be undone, and this member be needed. */
+    private void noteSeat(Survey survey) {
+        unseated = !seating.holds(context.node())
+                && survey.others().values().stream().anyMatch(Report::leads);
     }
 
     private void open(Survey.Floor floor) {
@@ -180,8 +194,7 @@ final class Guard {
                                             answers.add(Objects.requireNonNullElse(report, Optional.empty())));
                         }
                     });
-            if (answered == asked.size()
-                    || (began.passed(GRACE) && !(survey.rule(seating) instanceof Survey.Unheard))) {
+            if (answered == asked.size() || (began.passed(GRACE) && survey.rule(seating) instanceof Survey.Floor)) {
                 return survey;
             }
             var answer = answers.poll(RETRY.toMillis(), TimeUnit.MILLISECONDS);

@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,6 @@ final class Inbox {
     private final TrimPoint trimPoint;
     private final RaftServer server;
     private final Object order = new Object();
-    private final Object trimming = new Object();
 
     /** Guarded by {@link #order}. */
     private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
@@ -63,9 +63,9 @@ final class Inbox {
 
     private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto sent) throws IOException {
         hear(sent.getServerRequest());
-        gate.admitLeader(sent.getLeaderTerm());
+        gate.admitLeader(sent.getLeaderTerm(), division().getInfo().getCurrentTerm());
         var request = withProvenCommit(sent);
-        var reply = request.getEntriesCount() == 0 ? server.appendEntriesAsync(request) : appendInOrder(request);
+        var reply = request.getEntriesCount() == 0 ? submit(request) : appendInOrder(request);
         return reply.whenComplete((_, failure) -> {
             stopIfDiskFailed(failure);
             context.changed().run();
@@ -76,10 +76,15 @@ final class Inbox {
     private CompletableFuture<AppendEntriesReplyProto> appendInOrder(AppendEntriesRequestProto request)
             throws IOException {
         synchronized (order) {
-            var reply = server.appendEntriesAsync(request).thenCombine(lastAppend, (own, _) -> own);
+            var reply = submit(request).thenCombine(lastAppend, (own, _) -> own);
             lastAppend = reply.exceptionally(_ -> null);
             return reply;
         }
+    }
+
+    /** The server's method of the same name goes through another thread and back. */
+    private CompletableFuture<AppendEntriesReplyProto> submit(AppendEntriesRequestProto request) throws IOException {
+        return ((RaftServerAsynchronousProtocol) division()).appendEntriesAsync(request);
     }
 
     /** Given no previous entry, Ratis commits one entry more than the request shows to be the leader's. */
@@ -110,8 +115,8 @@ final class Inbox {
 
     private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
         hear(request.getServerRequest());
-        gate.admitLeader(request.getLeaderTerm());
-        synchronized (trimming) {
+        gate.admitLeader(request.getLeaderTerm(), division().getInfo().getCurrentTerm());
+        synchronized (trimPoint) {
             synchronized (order) {
                 // Ratis would drop the writes that are still queued, and leave their replies hanging.
                 if (!lastAppend.isDone()) {
@@ -149,7 +154,7 @@ final class Inbox {
     }
 
     Report report() throws IOException {
-        var division = server.getDivision(context.group());
+        var division = division();
         boolean founder = context.founding().permitted();
         boolean counts = gate.counts();
         synchronized (order) {
@@ -170,7 +175,7 @@ final class Inbox {
 
     /** Ratis's only way in from outside is a request for a vote. This one is from a candidate with no log, so it fails. */
     void moveToTerm(long term) throws IOException {
-        var division = server.getDivision(context.group());
+        var division = division();
         if (division.getInfo().getCurrentTerm() < term
                 && division.getInfo().getLifeCycleState().isRunning()) {
             var self = Seat.id(context.node()).toByteString();
@@ -187,8 +192,8 @@ final class Inbox {
 
     /** Trims through an entry that Ratis has applied, unless the leader's trim point has come first. */
     void trim(long index) throws IOException {
-        synchronized (trimming) {
-            var log = server.getDivision(context.group()).getRaftLog();
+        synchronized (trimPoint) {
+            var log = division().getRaftLog();
             var entry = log.getTermIndex(index);
             var point = trimPoint.getLatestSnapshot();
             if (entry != null && (point == null || point.getIndex() < index)) {
@@ -198,6 +203,10 @@ final class Inbox {
                 var _ = log.purge(index).whenComplete((_, failure) -> stopIfDiskFailed(failure));
             }
         }
+    }
+
+    private RaftServer.Division division() throws IOException {
+        return server.getDivision(context.group());
     }
 
     private void hear(RaftRpcRequestProto request) throws RaftException {

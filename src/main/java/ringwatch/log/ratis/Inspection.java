@@ -2,29 +2,20 @@ package ringwatch.log.ratis;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.config.ClusterConfig;
-import ringwatch.model.Invariant;
 
 /**
  * Checks a member's files before Ratis opens them, since Ratis refuses to start on damage. What is left is an old disk or
@@ -37,11 +28,8 @@ final class Inspection {
     private static final Logger LOG = LoggerFactory.getLogger(Inspection.class);
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
     private static final long OPEN = Long.MAX_VALUE;
-    private static final int CHECKSUM_BYTES = 4;
 
     private final LogFolder folder;
-    private long nextIndex;
-    private long goodBytes;
 
     /** A file's content is wrong, as opposed to out of reach. */
     static final class Damage extends IOException {
@@ -83,10 +71,11 @@ final class Inspection {
             if (segment.first() > needed) {
                 throw new Damage(segment.file(), "does not follow entry " + (needed - 1));
             }
-            if (segment.last() <= trimmed || check(segment) <= trimmed) {
+            long last = segment.last() <= trimmed ? segment.last() : check(segment);
+            if (last <= trimmed) {
                 Files.delete(segment.file());
             } else {
-                needed = nextIndex;
+                needed = last + 1;
             }
         }
     }
@@ -130,55 +119,24 @@ final class Inspection {
 
     /** Reads a segment through its checksums, and returns the index of its last good entry. */
     private long check(Segment segment) throws IOException {
-        nextIndex = segment.first();
-        goodBytes = 0;
-        var problem = scan(segment.file());
-        if (segment.last() != OPEN && (problem.isPresent() || nextIndex != segment.last() + 1)) {
-            throw new Damage(segment.file(), "fails at entry " + nextIndex + ": " + problem.orElse("it ends there"));
+        var content = SegmentContent.of(Files.readAllBytes(segment.file()));
+        long last = segment.first() + content.entries() - 1;
+        if (segment.last() != OPEN && (content.torn() || last != segment.last())) {
+            throw new Damage(segment.file(), "fails its checksum after entry " + last);
         }
-        if (problem.isPresent()) {
+        if (content.torn()) {
             LOG.warn(
-                    "Cutting {} before entry {}: {}. A copy is in {}",
+                    "{} is torn after entry {}. Cutting it there, with a copy in {}",
                     segment.file(),
-                    nextIndex,
-                    problem.get(),
+                    last,
                     folder.damaged());
             FileUtils.deleteFully(folder.damaged());
             Files.copy(
                     segment.file(),
                     Files.createDirectory(folder.damaged())
                             .resolve(segment.file().getFileName()));
-            FileUtils.truncateFile(
-                    segment.file().toFile(), goodBytes == 0 ? 0 : SegmentedRaftLogFormat.getHeaderLength() + goodBytes);
+            FileUtils.truncateFile(segment.file().toFile(), content.goodBytes());
         }
-        return nextIndex - 1;
-    }
-
-    private Optional<String> scan(Path file) throws IOException {
-        if (Files.size(file) == 0) {
-            return Optional.empty();
-        }
-        var segment = LogSegmentPath.matchLogSegment(file);
-        try {
-            LogSegment.readSegmentFile(
-                    file.toFile(),
-                    segment.getStartEnd(),
-                    Settings.MAX_RECORD,
-                    CorruptionPolicy.EXCEPTION,
-                    null,
-                    this::accept);
-            return Optional.empty();
-        } catch (FileSystemException | FileNotFoundException outOfReach) {
-            throw outOfReach;
-        } catch (IOException | IllegalStateException e) {
-            return Optional.of(e.toString());
-        }
-    }
-
-    private void accept(LogEntryProto entry) {
-        Invariant.check(entry.getIndex() == nextIndex, "entries are numbered in order", nextIndex);
-        int bytes = entry.getSerializedSize();
-        goodBytes += CodedOutputStream.computeUInt32SizeNoTag(bytes) + bytes + CHECKSUM_BYTES;
-        nextIndex++;
+        return last;
     }
 }

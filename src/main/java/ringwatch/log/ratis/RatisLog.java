@@ -3,17 +3,17 @@ package ringwatch.log.ratis;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import ringwatch.config.ClusterConfig;
 import ringwatch.config.Credentials;
@@ -26,7 +26,6 @@ import ringwatch.model.Member;
  * network (starting, the guard, trimming), the <em>watcher</em> what must not, and the third submits proposals.
  */
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
-    private static final Duration LOOK_FOR_SEAT = Duration.ofMillis(500);
 
     private final Context context;
     private final Consumer<Throwable> fatal;
@@ -41,12 +40,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final AtomicLong trimAsked = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
 
     private volatile Runnable listener = () -> {};
-    private volatile List<Member> named = List.of();
+    private volatile List<Seat> named = List.of();
     private volatile @Nullable Replica replica;
 
     // Owned by the keeper.
-    private final Stopwatch sinceLooked = new Stopwatch();
-    private boolean knownSpare;
+
     private boolean founded;
 
     // Owned by the watcher.
@@ -169,7 +167,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     public void seat(List<Member> seats) {
         Invariant.check(
                 seats.stream().map(Member::id).distinct().count() == ClusterConfig.LOG_SEATS, "the log has five seats");
-        named = List.copyOf(seats);
+        named = Seat.of(seats);
     }
 
     @Override
@@ -186,7 +184,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         var running = replica;
         if (running == null) {
             startIfNeeded();
-        } else if (!running.info().isAlive()) {
+        } else if (running.info().getLifeCycleState() == LifeCycle.State.CLOSED) {
             // Ratis also closes a member that stands for election while its log does not list it.
             Invariant.check(
                     !Seat.among(running.seating().current(), context.node()),
@@ -194,40 +192,40 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             replica = null;
             running.close();
         } else {
-            guard.step(running, Seat.of(named));
+            tend(running);
+        }
+        Thread.sleep(Leadership.TICK);
+    }
+
+    private void tend(Replica running) throws IOException, InterruptedException {
+        try {
+            guard.step(running, named);
             endFounding(running);
             long through = trimAsked.get();
             if (through > running.log().getSnapshotIndex()
                     && through <= running.info().getLastAppliedIndex()) {
                 running.rpc().inbox().trim(through);
             }
+        } catch (IllegalStateException | RaftException e) {
+            // A server that is closing refuses these, and is dealt with once it has closed.
+            if (running.info().isAlive()) {
+                throw e;
+            }
         }
-        Thread.sleep(Leadership.TICK);
     }
 
     private void startIfNeeded() throws IOException, InterruptedException {
-        var self = Stream.concat(named.stream(), context.config().members().stream())
-                .filter(member -> member.id() == context.node())
-                .findFirst();
-        boolean needed = context.folder().holdsLog()
-                || Seating.first(context.config()).holds(context.node())
-                || Seat.among(Seat.of(named), context.node())
-                || holdsSeatWithoutLog();
-        if (needed && self.isPresent()) {
+        var expected = context.folder().holdsLog()
+                ? context.config().members()
+                : context.config().firstSeats();
+        var self = Seat.find(named, context.node()).or(() -> Seat.find(Seat.of(expected), context.node()));
+        if (self.isEmpty()) {
+            self = guard.findOwnSeat();
+        }
+        if (self.isPresent()) {
             guard.onStart();
             replica = Replica.start(context, self.get(), gate, peers);
         }
-    }
-
-    /** If the whole cluster starts, the others wait for a spare that took a seat and has since lost its disk. */
-    private boolean holdsSeatWithoutLog() throws InterruptedException {
-        if (knownSpare || !sinceLooked.passed(LOOK_FOR_SEAT)) {
-            return false;
-        }
-        var seats = guard.findSeats();
-        sinceLooked.reset();
-        knownSpare = seats.isPresent() && !seats.get().holds(context.node());
-        return seats.isPresent() && !knownSpare;
     }
 
     private void endFounding(Replica running) throws IOException {
@@ -243,7 +241,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         long commit = shownCommit;
         if (running != null && running.log().isOpened()) {
             running.lastIfOpen().ifPresent(gate::onLogEndsAt);
-            leadership.tick(running, Seat.of(named), handOver);
+            leadership.tick(running, named, handOver);
             commit = running.log().getLastCommittedIndex();
         }
         var state = state();

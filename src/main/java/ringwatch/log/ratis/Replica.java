@@ -25,10 +25,13 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 import ringwatch.log.ReplicatedLog;
-import ringwatch.model.Member;
 
 /** A running Ratis server and its copy of the log. Any thread may call. */
 final class Replica implements AutoCloseable {
+    /** Ratis's copy of gRPC writes to standard error through this. The field keeps its level from being collected. */
+    private static final java.util.logging.Logger GRPC_LOG =
+            java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty");
+
     private final Context context;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -41,16 +44,17 @@ final class Replica implements AutoCloseable {
         division = server.getDivision(context.group());
     }
 
-    static Replica start(Context context, Member self, Gate gate, Peers peers) throws IOException {
+    static Replica start(Context context, Seat self, Gate gate, Peers peers) throws IOException {
         // Otherwise a port in use ends the process from inside Ratis.
         ExitUtils.disableSystemExit();
+        GRPC_LOG.setLevel(java.util.logging.Level.SEVERE);
         Inspection.repair(context.folder());
         var first = Seating.first(context.config());
         // A spare starts with no members, and learns them from the log.
-        var members = first.holds(self.id()) ? first.current() : List.<Seat>of();
+        var members = first.holds(self.node()) ? first.current() : List.<Seat>of();
         var trimPoint = new TrimPoint(context.folder().trimPoints());
         var server = RaftServer.newBuilder()
-                .setServerId(Seat.id(self.id()))
+                .setServerId(Seat.id(self.node()))
                 .setGroup(RaftGroup.valueOf(
                         context.group(), members.stream().map(Seat::peer).toList()))
                 .setOption(RaftStorage.StartupOption.RECOVER)

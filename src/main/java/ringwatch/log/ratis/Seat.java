@@ -2,6 +2,7 @@ package ringwatch.log.ratis;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.com.google.common.net.HostAndPort;
@@ -29,8 +30,20 @@ record Seat(int node, String address) {
         return Integer.parseInt(id.toString());
     }
 
+    static Optional<Seat> find(Collection<Seat> seats, int node) {
+        return seats.stream().filter(seat -> seat.node == node).findFirst();
+    }
+
     static boolean among(Collection<Seat> seats, int node) {
-        return seats.stream().anyMatch(seat -> seat.node == node);
+        return find(seats, node).isPresent();
+    }
+
+    String host() {
+        return HostAndPort.fromString(address).getHost();
+    }
+
+    int port() {
+        return HostAndPort.fromString(address).getPort();
     }
 
     RaftPeer peer() {

@@ -13,7 +13,6 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
-import ringwatch.model.Member;
 
 /** Where we depart from Ratis's defaults, and why. */
 final class Settings {
@@ -32,7 +31,7 @@ final class Settings {
 
     private Settings() {}
 
-    static RaftProperties of(Member self, Path folder) {
+    static RaftProperties of(Seat self, Path folder) {
         var properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
         network(properties, self);
@@ -43,13 +42,11 @@ final class Settings {
         return properties;
     }
 
-    private static void network(RaftProperties properties, Member self) {
+    private static void network(RaftProperties properties, Seat self) {
         RaftConfigKeys.Rpc.setType(properties, new GatedRpc.Type());
         GrpcConfigKeys.Server.setHost(properties, self.host());
-        GrpcConfigKeys.Server.setPort(properties, self.logPort());
-        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
-        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 1);
-        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
+        GrpcConfigKeys.Server.setPort(properties, self.port());
+
         GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf("8MB"));
         GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("4MB"));
         Rpc.setRequestTimeout(properties, time(CALL_TIMEOUT));

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What Ratis takes for a snapshot: a file that only names the last entry that was trimmed. A member that needs older
- * entries is sent this file, and its node gets the state that they made from another node.
+ * entries is sent this file, and its node gets the state that they made from another node. Whoever changes its folder holds its lock.
  */
 final class TrimPoint implements StateMachineStorage {
     private static final Pattern NAME = Pattern.compile("trimmed-(\\d+)-(\\d+)");
@@ -47,8 +47,8 @@ final class TrimPoint implements StateMachineStorage {
         return newest;
     }
 
-    /** Durably moves the point up. The caller keeps this apart from a point that arrives from the leader. */
-    void advance(Place place) throws IOException {
+    /** Durably moves the point up. */
+    synchronized void advance(Place place) throws IOException {
         var older = LogFolder.list(Files.createDirectories(folder));
         var draft = Files.write(folder.resolve("draft"), content(place));
         LogFolder.sync(draft);
@@ -61,7 +61,7 @@ final class TrimPoint implements StateMachineStorage {
         }
     }
 
-    void load() throws IOException {
+    synchronized void load() throws IOException {
         var place = newest(folder);
         if (!place.equals(Place.NOWHERE)) {
             show(place);

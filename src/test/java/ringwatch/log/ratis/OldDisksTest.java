@@ -122,6 +122,20 @@ class OldDisksTest extends OnMembers {
     }
 
     @Test
+    void aMemberThatReturnsWithAHigherTermThanTheLeaderIsNotShutOut() {
+        var end = end(c);
+        members.drop(List.of(a), List.of(c));
+        try (var candidate = members.script(b, c)) {
+            assertThat(candidate.winsVote(end.term() + 5, end)).isTrue();
+        }
+        members.stop(c);
+        members.heal();
+        members.start(c);
+
+        assertLogHolds(FIVE, "first");
+    }
+
+    @Test
     void aStartWithoutOneMemberWaitsUntilItIsDeclaredLost() {
         members.stop(FIVE);
         var rest = List.of(b, c, d, e);

@@ -25,6 +25,7 @@ final class Script implements AutoCloseable {
     private final ManagedChannel channel;
     private final RaftRpcRequestProto header;
     private final Map<Long, CompletableFuture<Boolean>> replies = new ConcurrentHashMap<>();
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final StreamObserver<AppendEntriesRequestProto> stream;
 
     Script(ClusterConfig config, int from, int to) {
@@ -52,7 +53,7 @@ final class Script implements AutoCloseable {
 
             @Override
             public void onCompleted() {
-                replies.values().forEach(reply -> reply.complete(false));
+                ended.complete(null);
             }
         });
     }
@@ -66,8 +67,8 @@ final class Script implements AutoCloseable {
     }
 
     /** Returns once the member has taken in all that was sent before, synced or not. */
-    void heartbeat(long term) {
-        send(AppendEntriesRequestProto.newBuilder().setLeaderTerm(term)).join();
+    boolean heartbeat(long term) {
+        return send(AppendEntriesRequestProto.newBuilder().setLeaderTerm(term)).join();
     }
 
     boolean winsVote(long term, Place last) {
@@ -89,6 +90,7 @@ final class Script implements AutoCloseable {
     private CompletableFuture<Boolean> send(AppendEntriesRequestProto.Builder request) {
         long call = replies.size();
         var reply = new CompletableFuture<Boolean>().orTimeout(30, TimeUnit.SECONDS);
+        var _ = ended.thenRun(() -> reply.complete(false));
         replies.put(call, reply);
         stream.onNext(
                 request.setServerRequest(header.toBuilder().setCallId(call)).build());

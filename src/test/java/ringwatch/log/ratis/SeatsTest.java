@@ -7,6 +7,7 @@ import static ringwatch.log.ratis.Members.SPARE;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import ringwatch.log.ReplicatedLog;
 
 class SeatsTest extends OnMembers {
     @Test
@@ -32,6 +33,25 @@ class SeatsTest extends OnMembers {
         members.await("no leader", () -> members.leaders(List.of(d, SPARE)).isEmpty());
         members.assertNoLeader(List.of(d, e, SPARE));
         assertThat(members.texts(SPARE)).containsExactly("saved", "moved", "on three");
+    }
+
+    @Test
+    void aSpareThatRatisClosesHalfwayThroughJoiningStartsAgain() {
+        var seats = List.of(a, b, c, d, SPARE);
+        members.start(SPARE);
+        members.seat(List.of(SPARE), seats);
+        long term = members.log(a).state().term();
+        members.await("the spare follows a leader that then falls silent", () -> {
+            try (var leader = members.script(a, SPARE)) {
+                return leader.heartbeat(term);
+            }
+        });
+        members.await(
+                "it has given up on that leader",
+                () -> members.log(SPARE).state().leader() == ReplicatedLog.NOBODY);
+
+        members.seat(seats);
+        assertLogHolds(seats, "first");
     }
 
     @Test
