@@ -8,7 +8,6 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
@@ -85,17 +84,15 @@ final class RocksSettings implements AutoCloseable {
         return common().setCompressionType(CompressionType.NO_COMPRESSION)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
                 .setMemtableWholeKeyFiltering(true)
-                .setTableFormatConfig(blocks(8 << 10).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY))));
+                .setTableFormatConfig(blocks(8 << 10, 64).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY))));
     }
 
     /** Files are cut between tables and shards, so that they never overlap and sink through the levels unread. */
     private ColumnFamilyOptions sequences() {
-        return common().setCompressionPerLevel(
-                        List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
-                .setCompressionOptions(fastest())
+        return common().setCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(HEADER_BYTES)))
                 .setMaxBytesForLevelBase(64 * MIB)
-                .setTableFormatConfig(blocks(16 << 10));
+                .setTableFormatConfig(blocks(16 << 10, 64));
     }
 
     private ColumnFamilyOptions lookups() {
@@ -103,7 +100,7 @@ final class RocksSettings implements AutoCloseable {
                 .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
                 .useCappedPrefixExtractor(FILTERED_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
-                .setTableFormatConfig(blocks(4 << 10)
+                .setTableFormatConfig(blocks(4 << 10, 16)
                         .setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY)))
                         .setWholeKeyFiltering(false));
     }
@@ -115,19 +112,14 @@ final class RocksSettings implements AutoCloseable {
                 .setMaxWriteBufferNumber(6)
                 .setLevel0SlowdownWritesTrigger(40)
                 .setLevel0StopWritesTrigger(80)
-                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
-                .setBottommostCompressionOptions(fastest());
-    }
-
-    private CompressionOptions fastest() {
-        return own(new CompressionOptions()).setLevel(1).setEnabled(true);
+                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
     }
 
     /** Filters and indexes stay outside the cache, where a burst of reads cannot push them out. */
-    private BlockBasedTableConfig blocks(int blockBytes) {
+    private BlockBasedTableConfig blocks(int blockBytes, int restartKeys) {
         return new BlockBasedTableConfig()
                 .setBlockCache(cache)
                 .setBlockSize(blockBytes)
-                .setBlockRestartInterval(32);
+                .setBlockRestartInterval(restartKeys);
     }
 }

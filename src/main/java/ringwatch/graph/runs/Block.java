@@ -129,6 +129,11 @@ final class Block extends SortedEdges {
     }
 
     @Override
+    long firstKeyOf(int zone) {
+        return sortKey(zone * ZONE_EDGES);
+    }
+
+    @Override
     long minTime() {
         return minTime;
     }

@@ -25,6 +25,10 @@ record Bounds(long maxAmount, long minTime, long maxTime, long minRef, long maxR
         }
     }
 
+    boolean reaches(long fromTime, long toTime, long throughRef) {
+        return minTime <= toTime && maxTime >= fromTime && minRef <= throughRef;
+    }
+
     Bounds union(Bounds other) {
         return new Bounds(
                 Math.max(maxAmount, other.maxAmount),

@@ -1,6 +1,7 @@
 package ringwatch.graph.runs;
 
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -63,17 +64,14 @@ final class RecentLists implements Source {
         return edges.get() * BYTES_PER_EDGE;
     }
 
+    boolean mayHold(long account) {
+        return heads.mayHold(account);
+    }
+
     @Override
     public void find(long account, Direction direction, Parts parts) {
         int newest = heads.get(account, direction);
-        if (newest == Arrivals.NONE) {
-            return;
-        }
-        // The blocks may be newer than the head or lag behind it. Either way the chain gives just what they lack.
-        var indexed = arrivals.length(newest) < CHAIN_EDGES ? null : blocks.get(new ListKey(account, direction));
-        for (var block = Block.stack(arrivals, newest, indexed); block != null; block = block.older()) {
-            parts.accept(block, 0, block.size());
-        }
+        partsOf(account, direction, newest, lengthAt(newest), parts);
     }
 
     @Override
@@ -84,6 +82,18 @@ final class RecentLists implements Source {
     @Override
     public Bounds bounds() {
         return bounds.build();
+    }
+
+    private int lengthAt(int newest) {
+        return newest == Arrivals.NONE ? 0 : arrivals.length(newest);
+    }
+
+    /** The blocks may be newer than the head or lag behind it. Either way the chain gives just what they lack. */
+    private void partsOf(long account, Direction direction, int newest, int length, Parts parts) {
+        var indexed = length < CHAIN_EDGES ? null : blocks.get(new ListKey(account, direction));
+        for (var block = Block.stack(arrivals, newest, indexed); block != null; block = block.older()) {
+            parts.accept(block, 0, block.size());
+        }
     }
 
     private void takeOver(RecentLists whole, long account, Direction direction) {
@@ -103,32 +113,62 @@ final class RecentLists implements Source {
         }
     }
 
-    /** A heap rather than a sort, since a page needs only the first few accounts. */
+    /**
+     * Takes accounts from a heap rather than a sort, since a page needs only the first few. It looks up a batch at a
+     * time, so that the cache misses overlap.
+     */
     private final class Ascending implements Accounts {
+        private static final int BATCH = 32;
+
         private final LongHeapPriorityQueue queue;
+        private final long[] batch = new long[BATCH];
+        private final int[] newest = new int[2 * BATCH];
+        private final int[] lengths = new int[2 * BATCH];
+        private int size;
+        private int current;
 
         Ascending(long[] accounts) {
-            queue = new LongHeapPriorityQueue(accounts, Long::compareUnsigned);
+            // With the top bit flipped, the order with sign is that of the keys without.
+            Arrays.setAll(accounts, i -> accounts[i] ^ Long.MIN_VALUE);
+            queue = new LongHeapPriorityQueue(accounts);
+            refill();
         }
 
         @Override
         public boolean exhausted() {
-            return queue.isEmpty();
+            return size == 0;
         }
 
         @Override
         public long account() {
-            return queue.firstLong();
+            return batch[current];
         }
 
         @Override
         public void parts(Direction direction, Parts parts) {
-            find(account(), direction, parts);
+            int list = 2 * current + direction.ordinal();
+            partsOf(account(), direction, newest[list], lengths[list], parts);
         }
 
         @Override
         public void advance() {
-            queue.dequeueLong();
+            if (++current == size) {
+                refill();
+            }
+        }
+
+        private void refill() {
+            current = 0;
+            size = Math.min(BATCH, queue.size());
+            for (int i = 0; i < size; i++) {
+                batch[i] = queue.dequeueLong() ^ Long.MIN_VALUE;
+            }
+            for (int list = 0; list < 2 * size; list++) {
+                newest[list] = heads.get(batch[list / 2], list % 2 == 0 ? Direction.OUT : Direction.IN);
+            }
+            for (int list = 0; list < 2 * size; list++) {
+                lengths[list] = lengthAt(newest[list]);
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ import ringwatch.wire.Codec;
 
 /**
  * Reads one immutable file of edges, sorted by account, direction and {@link SortKey}. In order it holds: the entries,
- * the {@link Directory}, the {@link ListFilter}, the zones, the {@link Footer} in its envelope, and that one's length.
+ * the {@link Directory}, the {@link ListFilter}, the zones' first keys, their amounts, the {@link Footer} in its envelope, and that one's length.
  */
 final class Run extends SortedEdges implements Source {
     /**
@@ -23,6 +23,7 @@ final class Run extends SortedEdges implements Source {
             Bounds bounds,
             Directory.Shape directory,
             ListFilter filter,
+            long firstKeysOffset,
             long zonesOffset,
             int[] checksums) {
         static final Codec<Footer> CODEC = Codec.of(Footer.class);
@@ -35,6 +36,7 @@ final class Run extends SortedEdges implements Source {
     private final EntryLayout layout;
     private final Directory directory;
     private final ListFilter filter;
+    private final long firstKeysOffset;
 
     private Run(String name, Footer footer, CheckedBytes bytes) {
         this.name = name;
@@ -44,6 +46,7 @@ final class Run extends SortedEdges implements Source {
         layout = new EntryLayout(footer.room());
         directory = new Directory(bytes, footer.directory());
         filter = footer.filter();
+        firstKeysOffset = footer.firstKeysOffset();
     }
 
     /** Reads only the footer. */
@@ -78,8 +81,14 @@ final class Run extends SortedEdges implements Source {
         return Arrays.hashCode(Footer.CODEC.encode(footer));
     }
 
+    /** One load, in the filter. */
     boolean mayHold(long account, Direction direction) {
         return filter.mayHold(bytes, account, direction);
+    }
+
+    /** One load, of the slot where {@link #find} will start. It rules little out. */
+    boolean mayHoldByDirectory(long account) {
+        return directory.mayHold(account);
     }
 
     @Override
@@ -123,6 +132,11 @@ final class Run extends SortedEdges implements Source {
     @Override
     long sortKey(int index) {
         return SortKey.ofEdge(amount(index), time(index));
+    }
+
+    @Override
+    long firstKeyOf(int zone) {
+        return bytes.word(firstKeysOffset + (long) zone * Long.BYTES);
     }
 
     @Override

@@ -15,6 +15,7 @@ final class RunWriter {
     private final Bounds.Builder bounds = new Bounds.Builder();
     private final LongArrayList keys = new LongArrayList();
     private final LongArrayList starts = new LongArrayList();
+    private final LongArrayList firstKeys = new LongArrayList();
     private final LongArrayList zones = new LongArrayList();
     private int edges;
     private int lists;
@@ -55,9 +56,12 @@ final class RunWriter {
         }
         var directory = Directory.write(out, keys, starts, edges);
         var filter = writeFilter();
+        long firstKeysOffset = out.offset();
+        firstKeys.forEach(out::write);
         long zonesOffset = out.offset();
         zones.forEach(out::write);
-        var footer = new Run.Footer(edges, room, bounds.build(), directory, filter, zonesOffset, out.finish());
+        var footer = new Run.Footer(
+                edges, room, bounds.build(), directory, filter, firstKeysOffset, zonesOffset, out.finish());
         var sealed = Envelope.seal(Run.Footer.CODEC, footer);
         var length = MemorySegment.ofArray(new byte[Long.BYTES]);
         length.set(CheckedBytes.WORD, 0, sealed.length);
@@ -80,6 +84,9 @@ final class RunWriter {
     }
 
     private void add(long other, long amount, long time, long ref) {
+        if (edges % SortedEdges.ZONE_EDGES == 0) {
+            firstKeys.add(sortKey);
+        }
         layout.write(out, other, amount, time, ref);
         bounds.include(amount, time, ref);
         zoneMin = Math.min(zoneMin, amount);

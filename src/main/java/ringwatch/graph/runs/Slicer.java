@@ -102,10 +102,10 @@ final class Slicer implements Source.Parts {
         long endTime = Math.min(band.maxTime(), SortKey.MAX_TIME) + 1;
         for (int start = from; start < to; ) {
             int bucket = SortKey.bucketOf(edges.sortKey(start));
-            start = edges.seek(start, to, SortKey.of(bucket, minTime));
-            int end = edges.seek(start, to, SortKey.of(bucket, endTime));
-            read(edges, start, end, limit);
-            start = edges.seek(end, to, SortKey.of(bucket + 1, 0));
+            int end = edges.seek(start, to, SortKey.of(bucket + 1, 0));
+            int first = edges.seek(start, end, SortKey.of(bucket, minTime));
+            read(edges, first, edges.seek(first, end, SortKey.of(bucket, endTime)), limit);
+            start = end;
         }
     }
 

@@ -16,6 +16,9 @@ abstract sealed class SortedEdges permits Run, Block {
 
     abstract long sortKey(int index);
 
+    /** The sort key of a zone's first edge. A run keeps these together, so that a long search touches few pages. */
+    abstract long firstKeyOf(int zone);
+
     abstract long minTime();
 
     abstract long maxTime();
@@ -27,9 +30,19 @@ abstract sealed class SortedEdges permits Run, Block {
     final int seek(int from, int to, long key) {
         if (from == to || sortKey(from) >= key) {
             return from;
+        } else if (sortKey(to - 1) < key) {
+            return to;
         }
         int below = from;
         int atOrAbove = to;
+        while (atOrAbove - below > 2 * ZONE_EDGES) {
+            int zone = ((below + atOrAbove) >>> 1) / ZONE_EDGES;
+            if (firstKeyOf(zone) < key) {
+                below = zone * ZONE_EDGES;
+            } else {
+                atOrAbove = zone * ZONE_EDGES;
+            }
+        }
         while (atOrAbove - below > 1) {
             int middle = (below + atOrAbove) >>> 1;
             if (sortKey(middle) < key) {

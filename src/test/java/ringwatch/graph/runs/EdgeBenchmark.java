@@ -29,7 +29,10 @@ public final class EdgeBenchmark {
     private static final int ACCOUNTS_PER_SHARD = 833_000;
     private static final long NOW = 1_790_000_000_000_000L;
     private static final long HISTORY_MICROS = 90L * 86_400 * 1_000_000;
-    private static final long FREEZE_BYTES = 100 << 20;
+
+    /** About 100 MB of recent edges. A count, so that a seed always leads to the same runs. */
+    private static final long FREEZE_EVERY = 700_000;
+
     private static final int HUB_EDGES = 2_000_000;
     private static final long HUB = HashCommon.murmurHash3(-1L);
 
@@ -69,7 +72,7 @@ public final class EdgeBenchmark {
                 }
             });
             writerStalls.recordValue(nanos(() -> store.announce(position - 2_500, new long[] {position - 3_000})));
-            if (store.recentBytes() > FREEZE_BYTES && (checkpoint.isDone() || store.recentBytes() > 2 * FREEZE_BYTES)) {
+            if (position % FREEZE_EVERY == 0) {
                 freeze();
             }
         }
