@@ -75,11 +75,6 @@ final class Directory {
         return direction == Direction.OUT ? start(slot, Direction.IN) : start(slot + 1, Direction.OUT);
     }
 
-    /** An account never stands before its home slot. */
-    boolean mayHold(long key) {
-        return Long.compareUnsigned(key(Math.min(slots, home(key, firstKey, scale))), key) <= 0;
-    }
-
     /** The first slot whose key is at least this one, or else {@link #slots}. Uneven keys only cost a logarithm. */
     int seek(long key) {
         if (Long.compareUnsigned(key, firstKey) <= 0) {

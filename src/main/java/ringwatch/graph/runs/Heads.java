@@ -16,12 +16,6 @@ final class Heads {
 
     private int accounts;
 
-    /** One load, of the pair where {@link #get} will start. */
-    boolean mayHold(long account) {
-        var table = cells;
-        return table[home(table, account) + 1] != 0;
-    }
-
     /** Gives {@link Arrivals#NONE} for a list with no edge. */
     int get(long account, Direction direction) {
         var table = cells;

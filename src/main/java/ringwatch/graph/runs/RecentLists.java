@@ -64,10 +64,6 @@ final class RecentLists implements Source {
         return edges.get() * BYTES_PER_EDGE;
     }
 
-    boolean mayHold(long account) {
-        return heads.mayHold(account);
-    }
-
     @Override
     public void find(long account, Direction direction, Parts parts) {
         int newest = heads.get(account, direction);

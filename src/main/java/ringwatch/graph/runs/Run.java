@@ -81,14 +81,8 @@ final class Run extends SortedEdges implements Source {
         return Arrays.hashCode(Footer.CODEC.encode(footer));
     }
 
-    /** One load, in the filter. */
     boolean mayHold(long account, Direction direction) {
         return filter.mayHold(bytes, account, direction);
-    }
-
-    /** One load, of the slot where {@link #find} will start. It rules little out. */
-    boolean mayHoldByDirectory(long account) {
-        return directory.mayHold(account);
     }
 
     @Override

@@ -29,6 +29,7 @@ final class RunKeeper {
     private final Set<String> promised = new HashSet<>();
 
     private Manifest latest;
+    private MergePolicy policy = MergePolicy.BUSY;
 
     RunKeeper(Disk disk, Shards shards, Manifest manifest) {
         this.shards = shards;
@@ -52,6 +53,7 @@ final class RunKeeper {
         if (work == null) {
             throw new IllegalStateException("A freeze is sealed only once");
         }
+        policy = MergePolicy.after(shards.recentBytes());
         var entries = new ArrayList<Manifest.Entry>();
         for (int shard = 0; shard < work.shards().size(); shard++) {
             for (var run : seal(shard, work)) {
@@ -76,7 +78,7 @@ final class RunKeeper {
         int chosen = 0;
         int most = 0;
         for (int shard = 0; shard < states.size(); shard++) {
-            int count = MergePolicy.newestToMerge(states.get(shard).runs());
+            int count = policy.newestToMerge(states.get(shard).runs());
             if (count > most) {
                 chosen = shard;
                 most = count;

@@ -26,31 +26,17 @@ record Shard(int epoch, Run[] runs, RecentLists[] recent) {
      * near end come first.
      */
     void find(long account, Direction direction, long minTime, long maxTime, long maxRef, Source.Parts parts) {
-        // All first loads are made before any is branched on, so that their cache misses overlap.
-        long ruledOut = 0;
         int sources = runs.length + recent.length;
-        for (int i = 0; i < Math.min(sources, Long.SIZE); i++) {
-            ruledOut |= (mayHold(i, account, direction) ? 0L : 1L) << i;
-        }
         for (int step = 0; step < sources; step++) {
             int i = direction == Direction.OUT ? step : sources - 1 - step;
-            if (i < Long.SIZE && (ruledOut >>> i & 1) != 0) {
-                continue;
-            }
             if (i >= runs.length) {
                 recent[i - runs.length].find(account, direction, parts);
-            } else if (runs[i].bounds().reaches(minTime, maxTime, maxRef)) {
+            } else if (runs[i].bounds().reaches(minTime, maxTime, maxRef)
+                    // The oldest run has most lists, so its filter would only add a cache miss.
+                    && (i == 0 || runs[i].mayHold(account, direction))) {
                 runs[i].find(account, direction, parts);
             }
         }
-    }
-
-    /** The oldest run has most lists, so its filter would only add a cache miss. */
-    private boolean mayHold(int source, long account, Direction direction) {
-        if (source >= runs.length) {
-            return recent[source - runs.length].mayHold(account);
-        }
-        return source == 0 ? runs[0].mayHoldByDirectory(account) : runs[source].mayHold(account, direction);
     }
 
     List<Source> sources() {

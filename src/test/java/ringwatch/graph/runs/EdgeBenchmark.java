@@ -94,6 +94,7 @@ public final class EdgeBenchmark {
 
     /** 30,000 transfers a second over 240 shards, with a freeze every 30 seconds. */
     private void goLive() throws IOException {
+        mergeNanos = 0;
         for (long second = 0; second < 3_615; second++) {
             for (int i = 0; i < 125 * keys.shards(); i++) {
                 add(NOW + second * 1_000_000 + i, random.nextInt(20) == 0);
@@ -104,6 +105,7 @@ public final class EdgeBenchmark {
             }
         }
         checkpoint.join();
+        System.out.printf("an hour live: %.1f s of CPU in merges%n", mergeNanos / 1e9);
         describeFiles();
     }
 
@@ -169,7 +171,7 @@ public final class EdgeBenchmark {
             bytes += Files.size(folder.resolve(run));
         }
         System.out.printf(
-                "files: %.1f runs a shard, %.1f bytes a transfer; %s so far%n",
+                "last manifest: %.1f runs a shard, %.1f bytes a transfer; %s so far%n",
                 (double) runs.size() / keys.shards(),
                 2.0 * bytes / store.size(),
                 Files.readAllLines(Path.of("/proc/self/io")).get(1));
