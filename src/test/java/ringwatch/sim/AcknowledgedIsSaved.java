@@ -1,0 +1,123 @@
+package ringwatch.sim;
+
+import static ringwatch.sim.Checker.require;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import ringwatch.ingest.Outcome;
+import ringwatch.ingest.Receipt;
+import ringwatch.model.Event;
+import ringwatch.model.Name;
+import ringwatch.model.Saved;
+import ringwatch.sink.Read;
+import ringwatch.sink.Results;
+
+/** What a client is told of its events is what the log has committed, and a node never denies it afterwards. */
+final class AcknowledgedIsSaved implements Checker {
+    private final Scheduler scheduler;
+    private final Witness witness;
+    private final Map<Name, Long> acknowledgedNanos = new HashMap<>();
+
+    AcknowledgedIsSaved(Scheduler scheduler, Witness witness) {
+        this.scheduler = scheduler;
+        this.witness = witness;
+    }
+
+    @Override
+    public void on(Seen seen) {
+        switch (seen) {
+            case Seen.Answered answered -> check(answered);
+            case Seen.Receipted receipted -> check(receipted);
+            case Seen.LookedUp lookUp -> check(lookUp);
+            default -> {}
+        }
+    }
+
+    private void check(Seen.Answered answered) {
+        var sent = answered.transfer();
+        switch (answered.outcome()) {
+            case Outcome.Decided(var row) -> {
+                require(row.id().equals(sent.id()), "A transfer is answered with its own row", answered);
+                checkSavedAt(row.position(), answered);
+            }
+            case Outcome.Undecided(long position) -> checkSavedAt(position, answered);
+            case Outcome.Conflict(boolean withHistory) ->
+                require(
+                        witness.first(sent.id())
+                                .filter(first -> first.isLive() != withHistory)
+                                .filter(first -> withHistory || !sent.repeats(first.transfer()))
+                                .isPresent(),
+                        "A conflict is with another transfer that was saved first",
+                        answered);
+            case Outcome.Refused _, Outcome.Unknown _ -> {}
+        }
+    }
+
+    private void checkSavedAt(long position, Seen.Answered answered) {
+        var first = witness.first(answered.transfer().id());
+        require(
+                first.filter(it -> it.isLive()
+                                && it.position() == position
+                                && answered.transfer().repeats(it.transfer()))
+                        .isPresent(),
+                "An acknowledged transfer is saved, as the first with its id",
+                answered,
+                first);
+        acknowledgedNanos.putIfAbsent(answered.transfer().id(), scheduler.now());
+    }
+
+    private void check(Seen.Receipted receipted) {
+        var events = receipted.events();
+        switch (receipted.receipt()) {
+            case Receipt.Stored(long first) ->
+                require(
+                        witness.saved.stream()
+                                .dropWhile(saved -> saved.position() < first)
+                                .limit(events.size())
+                                .map(Saved::event)
+                                .toList()
+                                .equals(events),
+                        "Acknowledged rows are saved at the positions given",
+                        receipted);
+            case Receipt.Loaded(var conflicts) ->
+                IntStream.range(0, events.size()).forEach(i -> checkLoaded(events.get(i), conflicts.contains(i)));
+            case Receipt.Refused _, Receipt.Unknown _ -> {}
+        }
+    }
+
+    private void checkLoaded(Event event, boolean inConflict) {
+        require(
+                witness.saved.stream().anyMatch(saved -> saved.event().equals(event)),
+                "An imported row is saved",
+                event);
+        if (event instanceof Event.History(var transfer)) {
+            var first = witness.first(transfer.id()).orElseThrow();
+            require(
+                    !inConflict || !first.payment().equals(event),
+                    "A row in conflict is not the first with its id",
+                    event);
+            acknowledgedNanos.putIfAbsent(transfer.id(), scheduler.now());
+        }
+    }
+
+    private void check(Seen.LookedUp lookUp) {
+        var first = witness.first(lookUp.id());
+        switch (lookUp.result()) {
+            case Read.Found<Results.Stored>(var stored) ->
+                require(
+                        first.filter(it -> it.position() == stored.position()
+                                        && it.payment().equals(stored.payment()))
+                                .isPresent(),
+                        "An id leads to the first transfer saved with it",
+                        lookUp,
+                        first);
+            case Read.Missing<Results.Stored> _ ->
+                require(
+                        acknowledgedNanos.getOrDefault(lookUp.id(), Long.MAX_VALUE) > lookUp.sentNanos(),
+                        "Only a transfer that was never acknowledged is missing",
+                        lookUp);
+            case Read.Unavailable<Results.Stored> _ -> {}
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import ringwatch.ingest.Outcome;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Row;
+
+/** Disks come back empty, old or corrupt, and are slow or full. Besides what each story asserts, every checker watches it. */
+class BadDisksTest {
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(3);
+    private final Faults faults = cluster.faults;
+    private final Host first = cluster.hosts.get(0);
+    private final Host second = cluster.hosts.get(1);
+
+    @Test
+    void twoEmptyDisksCatchUpAfterTheLogIsTrimmed() {
+        var ring = cluster.openRing(8);
+        cluster.awaitTrim();
+
+        faults.emptyDisk(first);
+        faults.emptyDisk(second);
+
+        assertTheRingCloses(ring);
+    }
+
+    @Test
+    void anOldDiskThatTheLogIsTrimmedPastIsRebuilt() {
+        var backup = faults.backUp(first);
+        var ring = cluster.openRing(8);
+        cluster.awaitTrim();
+
+        faults.rollBack(first, backup);
+
+        assertTheRingCloses(ring);
+        assertThat(first.wipes).isOne();
+    }
+
+    @Test
+    void theWholeClusterStartsTogetherWithOneEmptyDiskAndOneOld() {
+        var backup = faults.backUp(second);
+        var ring = cluster.openRing(8);
+        cluster.awaitTrim();
+
+        cluster.hosts.forEach(faults::kill);
+        faults.emptyDisk(first);
+        faults.rollBack(second, backup);
+
+        assertTheRingCloses(ring);
+    }
+
+    @Test
+    void corruptFilesAndFactsAreFoundAndTakenFromOtherCopies() {
+        var ring = cluster.openRing(8);
+        cluster.awaitTrim();
+
+        faults.corruptFile(first);
+        faults.corruptFacts(second);
+
+        assertTheRingCloses(ring);
+        assertThat(List.of(first.wipes, second.wipes)).containsOnly(1);
+    }
+
+    @Test
+    void aSlowDiskOnAFollowerCausesNoTimeout() {
+        faults.slowDisk(cluster.followers().getFirst(), Nanos.millis(500), Nanos.millis(50));
+
+        var sent = cluster.flood(100, ofSeconds(2));
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(cluster.rows()).hasSameSizeAs(sent).noneMatch(Row::timedOut);
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void aSlowDiskOnTheLeaderCostsTimeButNoAlert() {
+        var ring = cluster.openRing(5);
+
+        faults.slowDisk(cluster.leader(), Nanos.millis(300), Nanos.millis(1));
+        cluster.save(List.of(ring.closingLeg()));
+        cluster.runFor(ofSeconds(4));
+
+        assertThat(cluster.alertsFor(ring.closingLeg())).hasSize(1);
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void fullDisksRefuseUntilThereIsRoomAgain() {
+        var ring = cluster.openRing(3);
+
+        cluster.hosts.forEach(faults::fillDisk);
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(cluster.submit(first, ring.closingLeg())).isInstanceOf(Outcome.Refused.class);
+        assertTheRingCloses(ring);
+    }
+
+    private void assertTheRingCloses(World.Ring ring) {
+        faults.healAll();
+        cluster.save(List.of(ring.closingLeg()));
+        cluster.healAndCheck();
+        assertThat(cluster.alertsFor(ring.closingLeg())).hasSize(1);
+    }
+}

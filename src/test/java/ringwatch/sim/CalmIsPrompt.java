@@ -1,0 +1,41 @@
+package ringwatch.sim;
+
+import static ringwatch.sim.Checker.require;
+
+import ringwatch.ingest.Intake;
+import ringwatch.ingest.Outcome;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Name;
+
+/** While nothing is wrong but one stalled writer, every transfer is decided within 150 ms, with no timeout or refusal. */
+record CalmIsPrompt(Scheduler scheduler, Witness witness, Health health) implements Checker {
+    private static final long DEADLINE_NANOS = Nanos.millis(150);
+
+    @Override
+    public void on(Seen seen) {
+        if (seen instanceof Seen.Answered answered && answered.requestSize() <= Intake.MAX_UNPACED) {
+            health.look();
+            if (health.calmSince() <= answered.sentNanos()) {
+                long took = scheduler.now() - answered.sentNanos();
+                require(
+                        took <= DEADLINE_NANOS && isDecided(answered),
+                        "A calm cluster decides in time",
+                        answered,
+                        took + " ns");
+            }
+        }
+    }
+
+    /** A resend gets the first one's row, which may be a timeout from rougher times. */
+    private boolean isDecided(Seen.Answered answered) {
+        return switch (answered.outcome()) {
+            case Outcome.Decided(var row) -> !row.timedOut() || savedAtNanos(row.id()) < health.calmSince();
+            case Outcome.Conflict _ -> true;
+            case Outcome.Undecided _, Outcome.Refused _, Outcome.Unknown _ -> false;
+        };
+    }
+
+    private long savedAtNanos(Name id) {
+        return witness.first(id).orElseThrow().savedAtNanos();
+    }
+}

@@ -1,0 +1,123 @@
+package ringwatch.sim;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.ingest.Outcome;
+import ringwatch.ingest.Receipt;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Chunk;
+import ringwatch.model.Event;
+import ringwatch.model.Name;
+import ringwatch.model.Transfer;
+
+/** The banks and operators. They send again, to any node, whatever was refused or has an unknown fate. */
+final class Clients {
+    /** After this long a client sends again, although its first request may still be answered. */
+    private static final long PATIENCE_NANOS = Nanos.millis(1500);
+
+    private final Scheduler scheduler;
+    private final List<Host> hosts;
+    private final Consumer<Seen> checkers;
+    private final Map<Name, List<Outcome>> outcomes = new HashMap<>();
+
+    /** Requests that are under way or waiting to be sent again. */
+    private int busy;
+
+    Clients(Scheduler scheduler, List<Host> hosts, Consumer<Seen> checkers) {
+        this.scheduler = scheduler;
+        this.hosts = hosts;
+        this.checkers = checkers;
+    }
+
+    boolean areIdle() {
+        return busy == 0;
+    }
+
+    /** What each try for an id was told, oldest first. */
+    List<Outcome> outcomes(Name id) {
+        return outcomes.getOrDefault(id, List.of());
+    }
+
+    /** Sends the transfers until each is acknowledged or in conflict. */
+    void submit(Host host, List<Transfer> transfers) {
+        var unsettled = new ArrayList<>(transfers);
+        Runnable sendAgain = () -> {
+            if (!unsettled.isEmpty()) {
+                var rest = List.copyOf(unsettled);
+                unsettled.clear();
+                soon(() -> submit(scheduler.pick(hosts), rest));
+            }
+        };
+        scheduler.after(PATIENCE_NANOS, sendAgain);
+        submitOnce(host, transfers, settled -> {
+            settled.forEach(unsettled::remove);
+            sendAgain.run();
+        });
+    }
+
+    /** {@code then} gets those that need not be sent again. */
+    void submitOnce(Host host, List<Transfer> transfers, Consumer<List<Transfer>> then) {
+        long sentNanos = scheduler.now();
+        var bank = "bank" + scheduler.between(1, 2);
+        begin(transfers.stream().<Event>map(Event.Live::new).toList(), null);
+        host.call(node -> node.intake().submit(bank, transfers, host.machine().monotonicNanos()), answer -> {
+            var lines = answer.orElseGet(() -> Collections.nCopies(transfers.size(), new Outcome.Unknown()));
+            Checker.require(lines.size() == transfers.size(), "An answer has one line for each transfer", lines);
+            for (int i = 0; i < lines.size(); i++) {
+                var transfer = transfers.get(i);
+                outcomes.computeIfAbsent(transfer.id(), _ -> new ArrayList<>()).add(lines.get(i));
+                checkers.accept(new Seen.Answered(host.id, sentNanos, lines.size(), transfer, lines.get(i)));
+            }
+            busy--;
+            then.accept(IntStream.range(0, lines.size())
+                    .filter(i -> !(lines.get(i) instanceof Outcome.Refused || lines.get(i) instanceof Outcome.Unknown))
+                    .mapToObj(transfers::get)
+                    .toList());
+        });
+    }
+
+    /** Saves reference data, or with a chunk, imports. */
+    void save(Host host, @Nullable Chunk chunk, List<Event> events) {
+        begin(events, chunk);
+        host.call(
+                node -> chunk == null
+                        ? node.intake().save(events)
+                        : node.intake().load(chunk, events),
+                answer -> {
+                    var receipt = answer.orElseGet(Receipt.Unknown::new);
+                    checkers.accept(new Seen.Receipted(host.id, events, chunk, receipt));
+                    busy--;
+                    if (receipt instanceof Receipt.Refused || receipt instanceof Receipt.Unknown) {
+                        soon(() -> save(scheduler.pick(hosts), chunk, events));
+                    }
+                });
+    }
+
+    void lookUp(Host host, Name id) {
+        long sentNanos = scheduler.now();
+        busy++;
+        host.call(node -> node.results().transfer(id), answer -> {
+            busy--;
+            answer.ifPresent(result -> checkers.accept(new Seen.LookedUp(host.id, sentNanos, id, result)));
+        });
+    }
+
+    private void begin(List<Event> events, @Nullable Chunk chunk) {
+        busy++;
+        checkers.accept(new Seen.Sent(events, chunk));
+    }
+
+    private void soon(Runnable retry) {
+        busy++;
+        scheduler.after(scheduler.between(Nanos.millis(10), Nanos.millis(400)), () -> {
+            busy--;
+            retry.run();
+        });
+    }
+}

@@ -1,0 +1,93 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import ringwatch.ingest.Outcome;
+import ringwatch.model.Chunk;
+import ringwatch.model.Decision;
+import ringwatch.model.Event;
+import ringwatch.model.Flag;
+import ringwatch.model.Row;
+
+/** Clients race, repeat themselves and send too much. Besides what each story asserts, every checker watches it. */
+class ClientsTest {
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(4);
+    private final Host node = cluster.followers().getFirst();
+
+    @Test
+    void legsSentAtOneMomentThroughDifferentNodesRaiseOneAlert() {
+        var legs = cluster.world.ring(5).legs();
+
+        cluster.hosts.forEach(host -> cluster.clients.submit(host, List.of(legs.get(host.id))));
+
+        cluster.healAndCheck();
+        assertThat(legs.stream().flatMap(leg -> cluster.alertsFor(leg).stream()))
+                .hasSize(1);
+    }
+
+    @Test
+    void aTransferWhoseIdIsTakenIsNoLeg() {
+        var ring = cluster.world.ring(3);
+        var opening = ring.legs().getFirst();
+        cluster.save(List.of(cluster.world.rivalOf(opening), ring.legs().get(1)));
+
+        assertThat(cluster.submit(node, opening)).isEqualTo(new Outcome.Conflict(false));
+
+        assertThat(cluster.decide(node, ring.closingLeg()).decision()).isEqualTo(Decision.APPROVE);
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void anImportThatIsRunAgainBringsBackNoRemovedFlag() {
+        var transfer = cluster.world.harmless();
+        var chunk = new Chunk("flags", 0);
+        List<Event> flags = List.of(new Event.Flagged(transfer.payee(), Flag.MULE, false));
+
+        cluster.clients.save(node, chunk, flags);
+        cluster.runUntil("it is imported", cluster.clients::areIdle);
+        cluster.clients.save(node, null, List.of(new Event.Flagged(transfer.payee(), Flag.MULE, true)));
+        cluster.runUntil("the flag is removed", cluster.clients::areIdle);
+        cluster.clients.save(cluster.leader(), chunk, flags);
+        cluster.runUntil("it is imported again", cluster.clients::areIdle);
+
+        assertThat(cluster.decide(node, transfer).decision()).isEqualTo(Decision.APPROVE);
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void aRequestOfThousandsCausesNoTimeout() {
+        cluster.limitCapacity();
+        var transfers = Stream.generate(cluster.world::harmless).limit(2000).toList();
+
+        cluster.clients.submitOnce(node, transfers, _ -> {});
+
+        cluster.healAndCheck();
+        assertThat(cluster.rows()).hasSameSizeAs(transfers).noneMatch(Row::timedOut);
+    }
+
+    @Test
+    void underTenTimesItsCapacityTheClusterRefusesDecidesTheRestInTimeAndRecovers() {
+        cluster.limitCapacity();
+
+        var sent = cluster.flood(10 * SimulatedCluster.LIMITED_CAPACITY, ofSeconds(4));
+        cluster.runFor(ofSeconds(5));
+
+        var late = sent.subList(sent.size() / 2, sent.size()).stream()
+                .flatMap(transfer -> cluster.clients.outcomes(transfer.id()).stream())
+                .toList();
+        var rows = late.stream()
+                .flatMap(outcome -> outcome instanceof Outcome.Decided(var row) ? Stream.of(row) : Stream.empty())
+                .toList();
+        assertThat(late).anyMatch(Outcome.Refused.class::isInstance);
+        assertThat(rows)
+                .as("what was let in once the flood had stood for 2 s")
+                .hasSizeGreaterThan(SimulatedCluster.LIMITED_CAPACITY)
+                .noneMatch(Row::timedOut);
+        assertThat(cluster.decide(node, cluster.world.harmless()).decision()).isEqualTo(Decision.APPROVE);
+        cluster.healAndCheck();
+    }
+}

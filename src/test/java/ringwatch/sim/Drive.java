@@ -1,0 +1,50 @@
+package ringwatch.sim;
+
+import java.util.random.RandomGenerator;
+import ringwatch.graph.MemoryDisk;
+import ringwatch.graph.MemoryFacts;
+import ringwatch.loop.Nanos;
+
+/** What a machine keeps of the graph from one process to the next, and how well its disk works. */
+final class Drive {
+    static final long USUAL_SYNC_NANOS = Nanos.millis(1);
+    static final long USUAL_FACT_NANOS = Nanos.micros(1);
+    static final long USUAL_FREE_BYTES = 1L << 40;
+
+    MemoryDisk disk = new MemoryDisk();
+    MemoryFacts facts = new MemoryFacts();
+    long syncNanos = USUAL_SYNC_NANOS;
+
+    /** What it costs to read or write one fact. This is what gives a node a capacity. */
+    long factNanos = USUAL_FACT_NANOS;
+
+    long freeBytes = USUAL_FREE_BYTES;
+
+    /** The next read of a fact fails its checksum, as do all until the facts are wiped. */
+    boolean factsAreRotten;
+
+    void crash(RandomGenerator random) {
+        disk.crash(random);
+        facts.crash(random);
+    }
+
+    void replaceWith(MemoryDisk disk, MemoryFacts facts) {
+        this.disk = disk;
+        this.facts = facts;
+        factsAreRotten = false;
+    }
+
+    void wipe() {
+        replaceWith(new MemoryDisk(), new MemoryFacts());
+    }
+
+    boolean isImpaired() {
+        return syncNanos != USUAL_SYNC_NANOS || factNanos != USUAL_FACT_NANOS || freeBytes != USUAL_FREE_BYTES;
+    }
+
+    void mend() {
+        syncNanos = USUAL_SYNC_NANOS;
+        factNanos = USUAL_FACT_NANOS;
+        freeBytes = USUAL_FREE_BYTES;
+    }
+}

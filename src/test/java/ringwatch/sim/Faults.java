@@ -1,0 +1,202 @@
+package ringwatch.sim;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import ringwatch.graph.MemoryDisk;
+import ringwatch.graph.MemoryFacts;
+
+/** All that can go wrong. Each lasting fault gives back what ends it. */
+final class Faults {
+    private static final int MAX_BAD_DISKS = 2;
+
+    /** Which of a host's wires are cut. */
+    enum Way {
+        BOTH,
+        OUTGOING,
+        INCOMING
+    }
+
+    /** A host's data folder, as a crash at some moment would have left it. */
+    record Backup(MemoryDisk disk, MemoryFacts facts, LogMember.Stored log) {}
+
+    private final Scheduler scheduler;
+    private final List<Host> hosts;
+    private final SimulatedNetwork network;
+    private final SimulatedLog log;
+    private final Witness witness;
+    private final Health health;
+    private final List<Runnable> cures = new ArrayList<>();
+
+    /** For each host whose disk was spoilt and is not made good yet, how long the log was then. */
+    private final Map<Integer, Long> badDisks = new TreeMap<>();
+
+    Faults(Scheduler scheduler, List<Host> hosts, SimulatedNetwork network, SimulatedLog log, Witness witness, Health health) {
+        this.health = health;
+        this.scheduler = scheduler;
+        this.hosts = hosts;
+        this.network = network;
+        this.log = log;
+        this.witness = witness;
+    }
+
+    Runnable kill(Host host) {
+        host.kill();
+        return curable("kill " + host.id, host::start);
+    }
+
+    /** The process starts again by itself. */
+    Runnable crashAt(Host host, CrashPoint point, int passes) {
+        var process = host.machine();
+        process.crashAt(point, passes);
+        return curable("trap " + host.id + " " + point, () -> process.crashAt(null, 0));
+    }
+
+    Runnable freeze(Host host) {
+        var process = host.machine();
+        process.setFrozen(true);
+        return curable("freeze " + host.id, () -> process.setFrozen(false));
+    }
+
+    /** Cuts the wires between the given hosts and some others. */
+    Runnable cutOff(List<Host> side, List<Host> others, Way way) {
+        var wires = new ArrayList<int[]>();
+        for (var host : side) {
+            host.cuts++;
+            for (var other : others) {
+                if (!side.contains(other) && way != Way.INCOMING) {
+                    wires.add(new int[] {host.id, other.id});
+                }
+                if (!side.contains(other) && way != Way.OUTGOING) {
+                    wires.add(new int[] {other.id, host.id});
+                }
+            }
+        }
+        wires.forEach(wire -> network.cut(wire[0], wire[1]));
+        return curable("cut " + wires.stream().map(Arrays::toString).toList(), () -> {
+            wires.forEach(wire -> network.mend(wire[0], wire[1]));
+            side.forEach(host -> host.cuts--);
+        });
+    }
+
+    /** Stalls each of a host's loops whose name starts so. */
+    void stall(Host host, String loopName, long nanos) {
+        scheduler.trace("stall " + host.id + " " + loopName, nanos);
+        host.machine().loops().stream()
+                .filter(loop -> loop.name.startsWith(loopName))
+                .forEach(loop -> loop.occupy(nanos));
+        if (loopName.equals("write")) {
+            host.writerStalledUntilNanos = Math.max(host.writerStalledUntilNanos, scheduler.now()) + nanos;
+        } else {
+            host.otherwiseStalledUntilNanos = Math.max(host.otherwiseStalledUntilNanos, scheduler.now()) + nanos;
+        }
+        health.look();
+    }
+
+    Runnable degradeNetwork(double loss, long mostDelayNanos) {
+        network.degrade(loss, mostDelayNanos);
+        log.loss = loss;
+        return curable("degrade network " + loss, () -> {
+            network.restore();
+            log.loss = 0;
+        });
+    }
+
+    Runnable lagInLog(Host host, long nanos) {
+        host.logMember.lagNanos = nanos;
+        return curable("lag " + host.id, () -> host.logMember.lagNanos = 0);
+    }
+
+    Runnable slowDisk(Host host, long syncNanos, long factNanos) {
+        host.drive.syncNanos = syncNanos;
+        host.drive.factNanos = factNanos;
+        return curable("slow disk " + host.id, host.drive::mend);
+    }
+
+    Runnable fillDisk(Host host) {
+        host.drive.freeBytes = 1 << 20;
+        return curable("fill disk " + host.id, host.drive::mend);
+    }
+
+    /** It is never set right again. */
+    void jumpClock(Host host, long micros) {
+        scheduler.trace("jump clock " + host.id, micros);
+        host.wallSkewMicros = micros;
+    }
+
+    Backup backUp(Host host) {
+        return new Backup(host.drive.disk.copy(), host.drive.facts.copy(), host.logMember.stored());
+    }
+
+    Runnable emptyDisk(Host host) {
+        return spoil(host, "empty", drive -> {
+            drive.wipe();
+            host.logMember.wipe();
+        });
+    }
+
+    Runnable rollBack(Host host, Backup backup) {
+        return spoil(host, "old", drive -> {
+            drive.replaceWith(backup.disk.copy(), backup.facts.copy());
+            host.logMember.restore(backup.log);
+        });
+    }
+
+    Runnable corruptFile(Host host) {
+        return spoil(host, "corrupt", drive -> drive.disk.corrupt(scheduler.random));
+    }
+
+    Runnable corruptFacts(Host host) {
+        return spoil(host, "rotten", drive -> drive.factsAreRotten = true);
+    }
+
+    void healAll() {
+        List.copyOf(cures).forEach(Runnable::run);
+    }
+
+    boolean disksAreGood() {
+        badDisks.entrySet().removeIf(bad -> isMadeGood(hosts.get(bad.getKey()), bad.getValue()));
+        return badDisks.isEmpty();
+    }
+
+    /** With two disks bad already, the host is only killed: nothing is promised for three. */
+    private Runnable spoil(Host host, String how, Consumer<Drive> damage) {
+        var cure = kill(host);
+        if (disksAreGood() || badDisks.size() < MAX_BAD_DISKS || badDisks.containsKey(host.id)) {
+            scheduler.trace(how + " disk", host.id);
+            badDisks.put(host.id, log.lastIndex());
+            damage.accept(host.drive);
+        }
+        return cure;
+    }
+
+    private boolean isMadeGood(Host host, long spoiltAtIndex) {
+        var shards = witness.placement().shardsOf(host.id);
+        return host.isReady()
+                && (!host.drive.factsAreRotten || shards.isEmpty())
+                && host.status()
+                        .filter(status -> status.checkpointIndex() > spoiltAtIndex)
+                        .filter(status -> shards.stream()
+                                .allMatch(shard -> Arrays.binarySearch(status.durableShards(), shard) >= 0))
+                        .isPresent();
+    }
+
+    private Runnable curable(String fault, Runnable cure) {
+        scheduler.trace("fault:", fault);
+        health.look();
+        var once = new Runnable() {
+            @Override
+            public void run() {
+                if (cures.remove(this)) {
+                    scheduler.trace("cure:", fault);
+                    cure.run();
+                }
+            }
+        };
+        cures.add(once);
+        return once;
+    }
+}

@@ -1,0 +1,73 @@
+package ringwatch.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import ringwatch.loop.Nanos;
+import ringwatch.sink.Read;
+import ringwatch.sink.Results;
+
+/** Follows one feed from its start for as long as the run lasts, in pages of changing size. */
+final class FeedReader<T> {
+    private static final long POLL_NANOS = Nanos.millis(300);
+
+    /** One of the feeds of {@link Results}. */
+    interface Feed<T> {
+        CompletableFuture<Read<Results.Page<T>>> page(Results results, long after, int limit);
+    }
+
+    /** Says what it is to have read an item. */
+    interface Sighting<T> {
+        Seen of(int node, int place, T item);
+    }
+
+    final List<T> items = new ArrayList<>();
+    private final Scheduler scheduler;
+    private final Supplier<Host> source;
+    private final Feed<T> feed;
+    private final Sighting<T> sighting;
+    private final Consumer<Seen> checkers;
+    private long cursor;
+
+    FeedReader(
+            Scheduler scheduler, Supplier<Host> source, Feed<T> feed, Sighting<T> sighting, Consumer<Seen> checkers) {
+        this.scheduler = scheduler;
+        this.source = source;
+        this.feed = feed;
+        this.sighting = sighting;
+        this.checkers = checkers;
+        pollLater();
+    }
+
+    private void poll() {
+        var host = source.get();
+        int limit = scheduler.pick(List.of(1, 7, 100, Results.MAX_PAGE));
+        host.call(node -> feed.page(node.results(), cursor, limit), answer -> {
+            switch (answer.orElseGet(() -> new Read.Unavailable<>("no connection"))) {
+                case Read.Found<Results.Page<T>>(var page) -> take(host, page, limit);
+                case Read.Missing<Results.Page<T>> _ -> Checker.require(false, "A cursor works on every node", cursor);
+                case Read.Unavailable<Results.Page<T>> _ -> pollLater();
+            }
+        });
+    }
+
+    private void take(Host host, Results.Page<T> page, int limit) {
+        Checker.require(page.items().size() <= limit, "A page keeps to its limit", page);
+        for (var item : page.items()) {
+            checkers.accept(sighting.of(host.id, items.size(), item));
+            items.add(item);
+        }
+        cursor = page.next();
+        if (page.items().size() == limit) {
+            poll();
+        } else {
+            pollLater();
+        }
+    }
+
+    private void pollLater() {
+        scheduler.after(scheduler.between(POLL_NANOS / 2, POLL_NANOS), this::poll);
+    }
+}

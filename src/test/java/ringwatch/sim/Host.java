@@ -1,0 +1,149 @@
+package ringwatch.sim;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.NodeStatus;
+import ringwatch.config.ClusterConfig;
+import ringwatch.graph.Damaged;
+import ringwatch.loop.Nanos;
+import ringwatch.node.Node;
+import ringwatch.node.Service;
+
+/** One machine: its drive, its seat in the log, its wall clock, and whichever process runs on it now. */
+final class Host {
+    static final long EPOCH_MICROS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
+    private static final long CLIENT_DELAY_NANOS = Nanos.micros(100);
+
+    final int id;
+    final Shape shape;
+    final SimulatedNetwork network;
+    final Drive drive = new Drive();
+    final LogMember logMember;
+    final List<CrashPoint> crashes = new ArrayList<>();
+    long wallSkewMicros;
+
+    /** How many faults of the network single out this host. */
+    int cuts;
+
+    long writerStalledUntilNanos;
+    long otherwiseStalledUntilNanos;
+
+    /** How often a process found its data damaged, and wiped it. */
+    int wipes;
+
+    private final Scheduler scheduler;
+    private final ClusterConfig config;
+
+    /** How to break the connection of each call that is not answered yet. */
+    private final Set<Runnable> openCalls = new LinkedHashSet<>();
+
+    private SimulatedMachine machine;
+    private @Nullable Service service;
+
+    Host(int id, Scheduler scheduler, Shape shape, ClusterConfig config, SimulatedNetwork network, SimulatedLog log) {
+        this.id = id;
+        this.scheduler = scheduler;
+        this.shape = shape;
+        this.config = config;
+        this.network = network;
+        this.logMember = log.join(this);
+        this.machine = new SimulatedMachine(scheduler, this);
+        machine.die();
+        network.attach(id, (from, frame) -> machine.receive(from, frame));
+    }
+
+    /** Does nothing if a process is there. */
+    void start() {
+        if (!machine.isAlive()) {
+            scheduler.trace("start", id);
+            machine = new SimulatedMachine(scheduler, this);
+            logMember.onStarted();
+            machine.io.deliver(() -> {
+                var node = new Node(config, id, machine);
+                node.start();
+                service = node;
+            });
+        }
+    }
+
+    /** Loses whatever was not forced to disk, so a kill and a power loss are one and the same. */
+    void kill() {
+        if (machine.isAlive()) {
+            scheduler.trace("kill", id);
+            machine.die();
+            service = null;
+            drive.crash(scheduler.random);
+            logMember.onKilled();
+            openCalls.forEach(hangUp -> scheduler.after(CLIENT_DELAY_NANOS, hangUp));
+            openCalls.clear();
+        }
+    }
+
+    void onCrashed(CrashPoint point) {
+        scheduler.trace("crash", point);
+        crashes.add(point);
+        killAndRestartSoon();
+    }
+
+    /** As the real process does. */
+    void onDamaged(Damaged damage) {
+        scheduler.trace("damaged", damage.getMessage());
+        killAndRestartSoon();
+        drive.wipe();
+        wipes++;
+    }
+
+    /** Calls the node as a client would. {@code then} gets nothing if the connection breaks. */
+    <T> void call(Function<Service, CompletableFuture<T>> request, Consumer<Optional<T>> then) {
+        Runnable hangUp = () -> then.accept(Optional.empty());
+        var called = service;
+        if (called == null) {
+            scheduler.after(CLIENT_DELAY_NANOS, hangUp);
+            return;
+        }
+        openCalls.add(hangUp);
+        machine.io.after(CLIENT_DELAY_NANOS, () -> {
+            var _ = request.apply(called).whenComplete((answer, failure) -> {
+                if (openCalls.remove(hangUp)) {
+                    scheduler.after(CLIENT_DELAY_NANOS, () -> then.accept(Optional.of(orFail(answer, failure))));
+                }
+            });
+        });
+    }
+
+    SimulatedMachine machine() {
+        return machine;
+    }
+
+    Optional<NodeStatus> status() {
+        return Optional.ofNullable(service).map(Service::status);
+    }
+
+    boolean isReady() {
+        return machine.isRunning() && service != null && service.status().ready();
+    }
+
+    long wallMicros() {
+        return EPOCH_MICROS + scheduler.now() / 1000 + wallSkewMicros;
+    }
+
+    private void killAndRestartSoon() {
+        kill();
+        scheduler.after(scheduler.between(Nanos.millis(20), Nanos.millis(400)), this::start);
+    }
+
+    private <T> T orFail(T answer, @Nullable Throwable failure) {
+        if (failure != null) {
+            throw new AssertionError("A call to node " + id + " ended with an exception", failure);
+        }
+        return answer;
+    }
+}

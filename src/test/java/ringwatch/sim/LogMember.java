@@ -1,0 +1,125 @@
+package ringwatch.sim;
+
+import java.util.List;
+import ringwatch.config.ClusterConfig;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.model.Member;
+
+/** What one host believes of the log, which may be far from the truth. {@link SimulatedLog} moves it on. */
+final class LogMember implements ReplicatedLog {
+    /** What a member has on disk: it can give the committed entries above {@code floor}, through {@code known}. */
+    record Stored(long floor, long known, long term, boolean seated) {}
+
+    final Host host;
+    long floor;
+    long known;
+    long term;
+    int leader = NOBODY;
+    boolean seated;
+    boolean guarded;
+    boolean caughtUp;
+    long heardNanos;
+    long guardedAfterNanos;
+
+    /** Its news of commits comes this much late. */
+    long lagNanos;
+
+    /** The seats that this process last asked for. */
+    List<Integer> wish = List.of();
+
+    private final Scheduler scheduler;
+    private final SimulatedLog log;
+    private Runnable listener = () -> {};
+
+    LogMember(Scheduler scheduler, SimulatedLog log, Host host) {
+        this.scheduler = scheduler;
+        this.log = log;
+        this.host = host;
+        wipe();
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        this.listener = listener;
+    }
+
+    @Override
+    public State state() {
+        return new State(term, leader, seated, counts(), seated && !guarded ? log.unheardBy(this) : List.of());
+    }
+
+    @Override
+    public void append(byte[] entry) {
+        log.propose(this, entry);
+        host.machine().pass(CrashPoint.AFTER_APPENDING_TO_THE_LOG);
+    }
+
+    @Override
+    public Span read(long afterIndex, int maxBytes) {
+        return afterIndex < floor ? new Trimmed() : log.read(afterIndex, known, scheduler.chance(0.1) ? 1 : maxBytes);
+    }
+
+    @Override
+    public void trim(long throughIndex) {
+        floor = Math.max(floor, Math.min(known, throughIndex) - (scheduler.chance(0.1) ? 10 : 0));
+    }
+
+    @Override
+    public void seat(List<Member> seats) {
+        wish = seats.stream().map(Member::id).sorted().toList();
+        if (!wish.contains(host.id) && !log.isSeated(this)) {
+            seated = false;
+        }
+    }
+
+    @Override
+    public void handOver() {
+        log.depose(this);
+    }
+
+    @Override
+    public void declareLost(int node) {
+        log.declareLost(node);
+    }
+
+    boolean counts() {
+        return seated && guarded && caughtUp;
+    }
+
+    boolean isRunning() {
+        return host.machine().isRunning();
+    }
+
+    void changed() {
+        host.machine().io.deliver(listener);
+    }
+
+    void onStarted() {
+        guardedAfterNanos = scheduler.now() + log.electionNanos() / 2;
+    }
+
+    /** How far the log is committed is not forced to disk, so a member may come back knowing less than it has shown. */
+    void onKilled() {
+        known = scheduler.between(Math.max(floor, known - 50), known);
+        leader = NOBODY;
+        guarded = false;
+        caughtUp = false;
+        wish = List.of();
+        listener = () -> {};
+    }
+
+    Stored stored() {
+        return new Stored(floor, known, term, seated);
+    }
+
+    void restore(Stored stored) {
+        floor = stored.floor;
+        known = stored.known;
+        term = stored.term;
+        seated = stored.seated;
+    }
+
+    void wipe() {
+        restore(new Stored(0, 0, 0, host.id < ClusterConfig.LOG_SEATS));
+    }
+}

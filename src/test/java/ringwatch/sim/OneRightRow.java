@@ -1,0 +1,74 @@
+package ringwatch.sim;
+
+import static ringwatch.sim.Checker.require;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import ringwatch.ingest.Outcome;
+import ringwatch.model.Name;
+import ringwatch.model.Reason;
+import ringwatch.model.Row;
+import ringwatch.sink.Read;
+import ringwatch.sink.Results;
+
+/** Each live transfer has one row, which is the oracle's or a timeout, and is the same wherever and whenever it is seen. */
+final class OneRightRow implements Checker {
+    private final Witness witness;
+    private final Map<Name, Row> rows = new HashMap<>();
+    private final List<Row> feed = new ArrayList<>();
+    private final Set<Name> inFeed = new HashSet<>();
+
+    OneRightRow(Witness witness) {
+        this.witness = witness;
+    }
+
+    @Override
+    public void on(Seen seen) {
+        switch (seen) {
+            case Seen.Answered(var _, var _, var _, var _, Outcome.Decided(var row)) -> check(row);
+            case Seen.LookedUp(var _, var _, var _, Read.Found<Results.Stored>(var stored))
+            when stored.row() != null -> check(stored.row());
+            case Seen.RowRead(var _, int place, var row) -> {
+                check(row);
+                if (place == feed.size()) {
+                    require(inFeed.add(row.id()), "The feed has one row for a transfer", row);
+                    feed.add(row);
+                }
+                require(
+                        feed.get(place).equals(row),
+                        "The feed of decisions is the same everywhere",
+                        seen,
+                        feed.get(place));
+            }
+            default -> {}
+        }
+    }
+
+    @Override
+    public void atEnd() {
+        require(
+                feed.size() == witness.liveTransfers,
+                "Every live transfer has a row",
+                feed.size(),
+                witness.liveTransfers);
+    }
+
+    private void check(Row row) {
+        var earlier = rows.putIfAbsent(row.id(), row);
+        if (earlier != null) {
+            require(earlier.equals(row), "A row never changes", earlier, row);
+            return;
+        }
+        var first = witness.first(row.id()).filter(it -> it.isLive() && it.position() == row.position());
+        require(first.isPresent(), "A row belongs to a saved live transfer", row);
+        var truth = first.orElseThrow().reasons();
+        boolean agrees = row.timedOut()
+                ? row.reasons().stream().allMatch(reason -> reason == Reason.TIMEOUT || truth.contains(reason))
+                : row.reasons().equals(truth);
+        require(agrees, "A decision agrees with the oracle", row, truth);
+    }
+}

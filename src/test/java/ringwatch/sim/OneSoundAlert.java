@@ -1,0 +1,51 @@
+package ringwatch.sim;
+
+import static ringwatch.sim.Checker.require;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import ringwatch.model.Alert;
+
+/** Each reason that holds raises one alert, with evidence that the oracle accepts, at one place in the feed. */
+final class OneSoundAlert implements Checker {
+    private final Witness witness;
+    private final List<Alert> feed = new ArrayList<>();
+    private final Set<String> ids = new HashSet<>();
+
+    OneSoundAlert(Witness witness) {
+        this.witness = witness;
+    }
+
+    @Override
+    public void on(Seen seen) {
+        if (seen instanceof Seen.AlertRead(var _, int place, var alert)) {
+            if (place == feed.size()) {
+                check(alert);
+                feed.add(alert);
+            }
+            require(feed.get(place).equals(alert), "The feed of alerts is the same everywhere", seen, feed.get(place));
+        }
+    }
+
+    @Override
+    public void atEnd() {
+        witness.owedAlerts.forEach(
+                owed -> require(ids.contains(owed.alertId()), "Every reason raises its alert", owed));
+    }
+
+    private void check(Alert alert) {
+        require(ids.add(alert.id()), "An alert is raised once", alert);
+        require(
+                witness.first(alert.transfer())
+                        .filter(first -> first.position() == alert.position())
+                        .filter(first ->
+                                first.reasons().contains(alert.evidence().kind()))
+                        .isPresent(),
+                "An alert's reason holds",
+                alert);
+        var fault = witness.oracle.fault(alert.position(), alert.evidence());
+        require(fault.isEmpty(), "An alert's evidence is sound", fault, alert);
+    }
+}

@@ -1,0 +1,113 @@
+package ringwatch.sim;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static ringwatch.sim.Checker.require;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Alert;
+import ringwatch.model.Event;
+import ringwatch.model.Name;
+import ringwatch.model.Policy;
+import ringwatch.sink.Read;
+import ringwatch.sink.Results;
+
+/** In the end every saved transfer, account row and rule can be read back, and each alert stands in its one case. */
+final class RecordsAreReadable implements Checker {
+    private final Scheduler scheduler;
+    private final Witness witness;
+    private final List<Host> hosts;
+    private final List<Alert> alerts = new ArrayList<>();
+    private int unanswered;
+
+    RecordsAreReadable(Scheduler scheduler, Witness witness, List<Host> hosts) {
+        this.scheduler = scheduler;
+        this.witness = witness;
+        this.hosts = hosts;
+    }
+
+    @Override
+    public void on(Seen seen) {
+        if (seen instanceof Seen.AlertRead(var _, int place, var alert) && place == alerts.size()) {
+            alerts.add(alert);
+        }
+    }
+
+    @Override
+    public void atEnd() {
+        witness.firsts.forEach(this::readTransfer);
+        readReferenceData();
+        var cases =
+                alerts.stream().collect(groupingBy(Alert::caseId, LinkedHashMap::new, mapping(Alert::id, toList())));
+        readCases(0, new ArrayList<>(), List.copyOf(cases.entrySet()));
+        awaitAnswers(0);
+    }
+
+    private void readTransfer(Name id, Witness.First first) {
+        read(
+                results -> results.transfer(id),
+                stored -> require(
+                        stored.payment().equals(first.payment()) && (stored.row() != null) == first.isLive(),
+                        "A saved transfer is readable, with a row if it is live",
+                        stored,
+                        first));
+        awaitAnswers(20);
+    }
+
+    private void readReferenceData() {
+        var rows = new LinkedHashMap<Name, Event.Account>();
+        var policy = Policy.DEFAULT;
+        for (var saved : witness.saved) {
+            policy = policy.after(saved);
+            if (saved.event() instanceof Event.Account row) {
+                rows.put(row.account(), row);
+            }
+        }
+        rows.forEach((account, row) -> read(
+                results -> results.account(account),
+                view -> require(Objects.equals(view.row(), row), "An account shows its last row", view, row)));
+        var last = policy;
+        read(Results::policy, shown -> require(shown.equals(last), "The last rules are in force", shown, last));
+    }
+
+    private void readCases(
+            long cursor, List<Map.Entry<String, List<String>>> found, List<Map.Entry<String, List<String>>> due) {
+        int limit = scheduler.pick(List.of(2, 50));
+        read(results -> results.cases(cursor, limit), page -> {
+            page.items().forEach(item -> found.add(Map.entry(item.id(), item.alerts())));
+            if (page.items().isEmpty()) {
+                require(found.equals(due), "Each case is listed once, with its alerts", found, due);
+            } else {
+                readCases(page.next(), found, due);
+            }
+        });
+    }
+
+    private <T> void read(Function<Results, CompletableFuture<Read<T>>> query, Consumer<T> then) {
+        var host = scheduler.pick(hosts);
+        unanswered++;
+        host.call(node -> query.apply(node.results()), (Optional<Read<T>> answer) -> {
+            if (!(answer.orElse(null) instanceof Read.Found<T>(var value))) {
+                throw new AssertionError("Broken: A settled cluster answers. Node " + host.id + " said " + answer);
+            }
+            unanswered--;
+            then.accept(value);
+        });
+    }
+
+    private void awaitAnswers(int butFor) {
+        require(
+                scheduler.runUntil(() -> unanswered <= butFor, Nanos.millis(1), Nanos.seconds(30)),
+                "Every call is answered");
+    }
+}

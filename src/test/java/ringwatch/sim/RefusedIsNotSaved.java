@@ -1,0 +1,58 @@
+package ringwatch.sim;
+
+import static ringwatch.sim.Checker.require;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import ringwatch.ingest.Outcome;
+import ringwatch.ingest.Receipt;
+import ringwatch.model.Chunk;
+import ringwatch.model.Event;
+
+/** An event is saved no more often than it was sent and not refused, and an imported chunk only once. */
+final class RefusedIsNotSaved implements Checker {
+    private final Witness witness;
+    private final Map<Event, Integer> allowed = new HashMap<>();
+    private final Set<Chunk> chunks = new HashSet<>();
+
+    RefusedIsNotSaved(Witness witness) {
+        this.witness = witness;
+    }
+
+    @Override
+    public void on(Seen seen) {
+        switch (seen) {
+            case Seen.Sent(var events, var chunk) when chunk == null || chunks.add(chunk) -> allow(events, 1);
+            case Seen.Answered answered
+            when answered.outcome() instanceof Outcome.Refused ->
+                allow(List.of(new Event.Live(answered.transfer())), -1);
+            case Seen.Receipted(var _, var events, var chunk, Receipt.Refused _)
+            when chunk == null -> allow(events, -1);
+            default -> {}
+        }
+    }
+
+    @Override
+    public void atEnd() {
+        var left = new HashMap<>(allowed);
+        for (var saved : witness.saved) {
+            require(
+                    left.merge(asSent(saved.event()), -1, Integer::sum) >= 0,
+                    "Nothing is saved that was refused, or twice for one request",
+                    saved);
+        }
+    }
+
+    private void allow(List<Event> events, int times) {
+        events.forEach(event -> allowed.merge(event, times, Integer::sum));
+    }
+
+    private static Event asSent(Event event) {
+        return event instanceof Event.Live(var transfer) && transfer.stamped()
+                ? new Event.Live(transfer.stampedAt(0))
+                : event;
+    }
+}

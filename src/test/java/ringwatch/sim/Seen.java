@@ -1,0 +1,34 @@
+package ringwatch.sim;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.ingest.Outcome;
+import ringwatch.ingest.Receipt;
+import ringwatch.model.Alert;
+import ringwatch.model.Chunk;
+import ringwatch.model.Event;
+import ringwatch.model.Name;
+import ringwatch.model.Row;
+import ringwatch.model.Transfer;
+import ringwatch.sink.Read;
+import ringwatch.sink.Results;
+
+/** Something that a client did or was told. A broken connection is an unknown outcome, or nothing for a read. */
+sealed interface Seen {
+    /** A request has left a client. It is one try: sending again makes another. */
+    record Sent(List<Event> events, @Nullable Chunk chunk) implements Seen {}
+
+    /** One transfer's line in the answer to a request of {@code requestSize}. */
+    record Answered(int node, long sentNanos, int requestSize, Transfer transfer, Outcome outcome) implements Seen {}
+
+    record Receipted(int node, List<Event> events, @Nullable Chunk chunk, Receipt receipt) implements Seen {}
+
+    record LookedUp(int node, long sentNanos, Name id, Read<Results.Stored> result) implements Seen {}
+
+    /** A row that has this many before it in the feed, as its reader saw it. */
+    record RowRead(int node, int place, Row row) implements Seen {}
+
+    record AlertRead(int node, int place, Alert alert) implements Seen {}
+
+    record CommittedRead(int node, long sentNanos, long announcedThrough) implements Seen {}
+}

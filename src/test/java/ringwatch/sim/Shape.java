@@ -1,0 +1,47 @@
+package ringwatch.sim;
+
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.Currency;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import ringwatch.config.ClusterConfig;
+import ringwatch.model.Member;
+
+/**
+ * The make of a simulated cluster.
+ *
+ * @param logOnly how many of the first nodes hold no graph
+ */
+record Shape(int nodes, int logOnly, int shards, Duration checkpointEvery, Duration rebuildAfter) {
+    static final Shape FIVE_NODES = new Shape(5, 0, 8, Duration.ofMillis(500), Duration.ofMinutes(10));
+
+    /** One node to spare, and little patience with one that is away. */
+    static final Shape SIX_IMPATIENT_NODES = new Shape(6, 0, 8, Duration.ofMillis(500), Duration.ofSeconds(1));
+
+    static Shape draw(Scheduler scheduler) {
+        int nodes = scheduler.pick(List.of(5, 5, 5, 5, 5, 5, 6, 6, 7, 9));
+        return new Shape(
+                nodes,
+                scheduler.chance(0.15) ? (int) scheduler.between(0, Math.min(5, nodes - 4)) : 0,
+                scheduler.pick(List.of(1, 3, 5, 8, 12)),
+                Duration.ofMillis(scheduler.between(150, 900)),
+                scheduler.chance(0.25) ? Duration.ofMillis(scheduler.between(500, 1500)) : Duration.ofMinutes(10));
+    }
+
+    ClusterConfig config(long keySeed) {
+        var members = IntStream.range(0, nodes)
+                .mapToObj(id -> new Member(id, "simulated", 10 * id, id >= logOnly))
+                .toList();
+        return new ClusterConfig(
+                new UUID(0, 0),
+                keySeed,
+                shards,
+                Currency.getInstance("EUR"),
+                ZoneOffset.UTC,
+                members,
+                "",
+                rebuildAfter);
+    }
+}

@@ -1,0 +1,244 @@
+package ringwatch.sim;
+
+import static ringwatch.sim.Checker.require;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import ringwatch.ingest.Outcome;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Alert;
+import ringwatch.model.Keys;
+import ringwatch.model.Row;
+import ringwatch.model.Transfer;
+import ringwatch.sink.Read;
+import ringwatch.sink.Results;
+
+/** A running cluster with its clients and readers. Every checker watches every run, whatever story a test tells. */
+final class SimulatedCluster {
+    static final int LIMITED_CAPACITY = 2000;
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    final Scheduler scheduler;
+    final List<Host> hosts;
+    final SimulatedLog log;
+    final Witness witness;
+    final Faults faults;
+    final World world;
+    final Clients clients;
+    final Workload workload;
+
+    private final Health health;
+    private final List<Checker> checkers;
+    private final List<FeedReader<Row>> rowReaders = new ArrayList<>();
+    private final List<FeedReader<Alert>> alertReaders = new ArrayList<>();
+
+    SimulatedCluster(long seed, Function<Scheduler, Shape> make) {
+        scheduler = new Scheduler(seed);
+        var shape = make.apply(scheduler);
+        scheduler.trace("shape", shape);
+        var config = shape.config(seed);
+        var network = new SimulatedNetwork(scheduler, shape.nodes());
+        witness = new Witness(scheduler, config);
+        log = new SimulatedLog(scheduler, network, witness::onCommitted);
+        hosts = IntStream.range(0, shape.nodes())
+                .mapToObj(id -> new Host(id, scheduler, shape, config, network, log))
+                .toList();
+        health = new Health(scheduler, hosts, network, log);
+        faults = new Faults(scheduler, hosts, network, log, witness, health);
+        world = new World(scheduler);
+        clients = new Clients(scheduler, hosts, this::onSeen);
+        workload = new Workload(scheduler, world, clients, hosts);
+        checkers = List.of(
+                new AcknowledgedIsSaved(scheduler, witness),
+                new RefusedIsNotSaved(witness),
+                new PositionsKeepOrder(witness),
+                new OneRightRow(witness),
+                new OneSoundAlert(witness),
+                new NoticesComeFirst(scheduler, witness),
+                new AlertsAreInTime(scheduler, witness, health, hosts),
+                new CalmIsPrompt(scheduler, witness, health),
+                new CopiesAgree(witness, hosts, new Keys(config.keySeed(), config.shards())),
+ new RecordsAreReadable(scheduler, witness, hosts));
+        start();
+    }
+
+    /** Five nodes, ready and calm. */
+    static SimulatedCluster withSeed(long seed) {
+        return withSeed(seed, Shape.FIVE_NODES);
+    }
+
+    static SimulatedCluster withSeed(long seed, Shape shape) {
+        var cluster = new SimulatedCluster(seed, _ -> shape);
+        cluster.runUntil("it is calm", () -> cluster.health.calmSince() <= cluster.scheduler.now());
+        return cluster;
+    }
+
+    Host leader() {
+        return hosts.get(Math.max(0, log.leader()));
+    }
+
+    List<Host> followers() {
+        return hosts.stream().filter(host -> host.id != log.leader()).toList();
+    }
+
+    void runFor(Duration duration) {
+        scheduler.runFor(duration.toNanos());
+    }
+
+    void runUntil(String what, BooleanSupplier condition) {
+        if (!scheduler.runUntil(condition, Nanos.millis(1), PATIENCE.toNanos())) {
+            var statuses = hosts.stream().map(host -> "\n" + host.logMember.state() + " " + host.status());
+            require(false, "In the end " + what, witness.placement().copies(), statuses.toList());
+        }
+    }
+
+    /** Runs the mixed workload in the background. */
+    void keepBusyFor(Duration duration) {
+        workload.spreadOver(duration.toNanos());
+    }
+
+    /** Sends harmless transfers in the background, in requests of twenty, and never again. Gives all that it will send. */
+    List<Transfer> flood(int perSecond, Duration duration) {
+        health.onFlood(scheduler.now() + 2 * duration.toNanos());
+        var all = new ArrayList<Transfer>();
+        for (long at = 0; at < duration.toNanos(); at += Nanos.seconds(20) / perSecond) {
+            var request = Stream.generate(world::harmless).limit(20).toList();
+            scheduler.after(at, () -> clients.submitOnce(scheduler.pick(hosts), request, _ -> {}));
+            all.addAll(request);
+        }
+        return all;
+    }
+
+    /** Sends transfers through any node until they are acknowledged. */
+    void save(List<Transfer> transfers) {
+        clients.submit(scheduler.pick(hosts), transfers);
+        runUntil("all are acknowledged", () -> transfers.stream().allMatch(this::isAcknowledged));
+    }
+
+    /** Sends a transfer once, and waits for whatever comes of it. */
+    Outcome submit(Host through, Transfer transfer) {
+        var answered = new ArrayList<List<Transfer>>();
+        clients.submitOnce(through, List.of(transfer), answered::add);
+        runUntil("it is answered", () -> !answered.isEmpty());
+        return clients.outcomes(transfer.id()).getLast();
+    }
+
+    Row decide(Host through, Transfer transfer) {
+        var outcome = submit(through, transfer);
+        require(outcome instanceof Outcome.Decided, "The transfer is decided", outcome);
+        return ((Outcome.Decided) outcome).row();
+    }
+
+    /** Saves all of a new ring but its closing leg. */
+    World.Ring openRing(int legs) {
+        var ring = world.ring(legs);
+        save(ring.openingLegs());
+        return ring;
+    }
+
+    /** Waits until the log has forgotten all that it holds now. */
+    void awaitTrim() {
+        long index = log.lastIndex();
+        runUntil(
+                "the log is trimmed",
+                () -> hosts.stream()
+                        .filter(host -> log.isSeated(host.logMember))
+                        .allMatch(host -> host.logMember.floor >= index));
+    }
+
+    /** Slows every node, so that five decide about {@link #LIMITED_CAPACITY} transfers a second. */
+    void limitCapacity() {
+        hosts.forEach(host -> faults.slowDisk(host, Drive.USUAL_SYNC_NANOS, Nanos.micros(160)));
+    }
+
+    long crashesAt(CrashPoint point) {
+        return hosts.stream().filter(host -> host.crashes.contains(point)).count();
+    }
+
+    /** As far as one reader has come. */
+    List<Alert> alertsFor(Transfer transfer) {
+        return alertReaders.getLast().items.stream()
+                .filter(alert -> alert.transfer().equals(transfer.id()))
+                .toList();
+    }
+
+    List<Row> rows() {
+        return rowReaders.getFirst().items;
+    }
+
+    /** Ends all faults and waits until nothing is left to do and the log is trimmed. Then it makes the last checks. */
+    void healAndCheck() {
+        faults.healAll();
+        runUntil("every client has its answer", clients::areIdle);
+        runUntil("every node is ready", () -> hosts.stream().allMatch(Host::isReady));
+        runUntil("every reader has every row and alert", this::readersAreThrough);
+        awaitTrim();
+        runUntil("every shard has three good copies", this::isAtRest);
+        checkers.forEach(Checker::atEnd);
+    }
+
+    private void start() {
+        scheduler.every(Health.LOOK_NANOS, () -> {
+            health.look();
+            checkers.forEach(Checker::look);
+        });
+        for (var host : hosts) {
+            scheduler.after(scheduler.between(0, Nanos.millis(50)), host::start);
+            alertReaders.add(readAlerts(() -> host));
+        }
+        // These take their cursors from node to node.
+        alertReaders.add(readAlerts(() -> scheduler.pick(hosts)));
+        for (int i = 0; i < 2; i++) {
+            rowReaders.add(new FeedReader<>(
+                    scheduler, () -> scheduler.pick(hosts), Results::decisions, Seen.RowRead::new, this::onSeen));
+        }
+        scheduler.every(Nanos.millis(70), () -> readCommitted(scheduler.pick(hosts)));
+    }
+
+    private FeedReader<Alert> readAlerts(Supplier<Host> source) {
+        return new FeedReader<>(scheduler, source, Results::alerts, Seen.AlertRead::new, this::onSeen);
+    }
+
+    private void readCommitted(Host host) {
+        long sentNanos = scheduler.now();
+        host.call(node -> node.results().announcedThrough(), answer -> {
+            if (answer.orElse(null) instanceof Read.Found<Long>(Long through)) {
+                onSeen(new Seen.CommittedRead(host.id, sentNanos, through));
+            }
+        });
+    }
+
+    private void onSeen(Seen seen) {
+        scheduler.trace("seen", seen);
+        checkers.forEach(checker -> checker.on(seen));
+    }
+
+    private boolean isAcknowledged(Transfer transfer) {
+        return clients.outcomes(transfer.id()).stream()
+                .anyMatch(outcome -> outcome instanceof Outcome.Decided || outcome instanceof Outcome.Undecided);
+    }
+
+    private boolean readersAreThrough() {
+        return rowReaders.stream().allMatch(reader -> reader.items.size() >= witness.liveTransfers)
+                && alertReaders.stream().allMatch(reader -> reader.items.size() >= witness.owedAlerts.size());
+    }
+
+    private boolean holdsJustItsShards(Host host) {
+        int[] shards = witness.placement().shardsOf(host.id).stream().toArray();
+        return host.status().filter(status -> Arrays.equals(status.wholeShards(), shards)).isPresent();
+    }
+
+    private boolean isAtRest() {
+        return faults.disksAreGood()
+                && !witness.isMovingShards() && hosts.stream().allMatch(this::holdsJustItsShards)
+                && health.calmSince() <= scheduler.now()
+                && readersAreThrough();
+    }
+}

@@ -1,0 +1,178 @@
+package ringwatch.sim;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.Transport;
+import ringwatch.graph.Damaged;
+import ringwatch.graph.Disk;
+import ringwatch.graph.FactStore;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.loop.Loop;
+import ringwatch.model.Member;
+import ringwatch.node.Machine;
+
+/** One process, from its start to its death. Once it is dead, nothing that it does reaches the world. */
+final class SimulatedMachine implements Machine, Transport {
+    /** Unwinds the task of a process that has died. */
+    private static final class Death extends Error {
+        Death() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** Stands for the threads of the sockets and of the log, which call into the node. */
+    final SimulatedLoop io;
+
+    private final Scheduler scheduler;
+    private final Host host;
+    private final List<SimulatedLoop> loops = new ArrayList<>();
+    private final SimulatedStorage storage;
+    private final long incarnation;
+    private final long clockOffsetNanos;
+    private Receiver receiver = (_, _) -> {};
+    private @Nullable SimulatedLoop running;
+    private @Nullable CrashPoint crashPoint;
+    private int passesLeft;
+    private boolean alive = true;
+    private boolean frozen;
+
+    SimulatedMachine(Scheduler scheduler, Host host) {
+        this.scheduler = scheduler;
+        this.host = host;
+        this.io = new SimulatedLoop("io", scheduler, this);
+        this.storage = new SimulatedStorage(this, host.drive);
+        this.incarnation = scheduler.random.nextLong();
+        this.clockOffsetNanos = scheduler.random.nextLong();
+    }
+
+    @Override
+    public Loop loop(String name) {
+        loops.add(new SimulatedLoop(name, scheduler, this));
+        return loops.getLast();
+    }
+
+    @Override
+    public int checkLoops() {
+        return 1 + host.id % 2;
+    }
+
+    @Override
+    public Transport transport() {
+        return this;
+    }
+
+    @Override
+    public ReplicatedLog log() {
+        return host.logMember;
+    }
+
+    @Override
+    public Disk disk() {
+        return storage;
+    }
+
+    @Override
+    public FactStore facts() {
+        return storage;
+    }
+
+    @Override
+    public long wallMicros() {
+        return host.wallMicros();
+    }
+
+    @Override
+    public long incarnation() {
+        return incarnation;
+    }
+
+    @Override
+    public Duration checkpointEvery() {
+        return host.shape.checkpointEvery();
+    }
+
+    @Override
+    public void listen(Receiver receiver) {
+        this.receiver = receiver;
+    }
+
+    @Override
+    public void meet(List<Member> members) {}
+
+    @Override
+    public void send(int to, byte[] frame) {
+        pass(CrashPoint.BEFORE_SENDING);
+        host.network.send(host.id, to, frame);
+    }
+
+    void receive(int from, byte[] frame) {
+        io.deliver(() -> receiver.receive(from, frame));
+    }
+
+    /** It starts anywhere, and may wrap round. */
+    long monotonicNanos() {
+        return scheduler.now() + clockOffsetNanos;
+    }
+
+    void run(SimulatedLoop loop, Runnable task) {
+        running = loop;
+        try {
+            task.run();
+        } catch (Death _) {
+            // The host knows already.
+        } catch (Damaged damage) {
+            host.onDamaged(damage);
+        } catch (RuntimeException e) {
+            throw new AssertionError("Node " + host.id + " failed on its loop " + loop.name, e);
+        } finally {
+            running = null;
+        }
+    }
+
+    /** Keeps the loop whose task is running from its next one. */
+    void spend(long nanos) {
+        if (running != null) {
+            running.occupy(nanos);
+        }
+    }
+
+    /** Arranges to die at a point, once it has been passed so many times. With null, calls that off. */
+    void crashAt(@Nullable CrashPoint point, int passes) {
+        crashPoint = point;
+        passesLeft = passes;
+    }
+
+    void pass(CrashPoint point) {
+        if (alive && point == crashPoint && running != null && passesLeft-- == 0) {
+            host.onCrashed(point);
+        }
+        if (!alive) {
+            throw new Death();
+        }
+    }
+
+    void die() {
+        alive = false;
+    }
+
+    void setFrozen(boolean frozen) {
+        this.frozen = frozen;
+        io.wake();
+        loops.forEach(SimulatedLoop::wake);
+    }
+
+    /** The loops that the node asked for. */
+    List<SimulatedLoop> loops() {
+        return loops;
+    }
+
+    boolean isAlive() {
+        return alive;
+    }
+
+    boolean isRunning() {
+        return alive && !frozen;
+    }
+}

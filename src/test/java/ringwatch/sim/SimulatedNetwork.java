@@ -1,0 +1,90 @@
+package ringwatch.sim;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import ringwatch.cluster.Transport;
+import ringwatch.loop.Nanos;
+
+/** The wires between the hosts. Each way of each keeps its frames in order, and can delay them, lose them or be cut. */
+final class SimulatedNetwork {
+    private static final long LEAST_DELAY_NANOS = Nanos.micros(50);
+    private static final long USUAL_DELAY_NANOS = Nanos.micros(400);
+
+    /** A connection that outlives a cut delivers about this much afterwards, however stale. */
+    private static final int MAX_HELD_FRAMES = 100;
+
+    private static final class Link {
+        final List<byte[]> held = new ArrayList<>();
+        int cuts;
+        boolean holds;
+        long lastArrivalNanos;
+    }
+
+    private final Scheduler scheduler;
+    private final Link[][] links;
+    private final Transport.Receiver[] receivers;
+    private double loss;
+    private long mostDelayNanos = USUAL_DELAY_NANOS;
+
+    SimulatedNetwork(Scheduler scheduler, int hosts) {
+        this.scheduler = scheduler;
+        this.receivers = new Transport.Receiver[hosts];
+        this.links = new Link[hosts][hosts];
+        for (var row : links) {
+            Arrays.setAll(row, _ -> new Link());
+        }
+    }
+
+    void attach(int host, Transport.Receiver receiver) {
+        receivers[host] = receiver;
+    }
+
+    void send(int from, int to, byte[] frame) {
+        scheduler.note(Arrays.hashCode(frame));
+        var link = links[from][to];
+        if (link.cuts > 0) {
+            if (link.holds && link.held.size() < MAX_HELD_FRAMES) {
+                link.held.add(frame);
+            }
+        } else if (!scheduler.chance(loss)) {
+            link.lastArrivalNanos = Math.max(link.lastArrivalNanos, scheduler.now() + delayNanos());
+            scheduler.at(link.lastArrivalNanos, () -> receivers[to].receive(from, frame));
+        }
+    }
+
+    long delayNanos() {
+        return scheduler.between(LEAST_DELAY_NANOS, mostDelayNanos);
+    }
+
+    /** Cuts one way of one wire. Cuts add up. */
+    void cut(int from, int to) {
+        links[from][to].cuts++;
+        links[from][to].holds = scheduler.chance(0.5);
+    }
+
+    void mend(int from, int to) {
+        var link = links[from][to];
+        if (link.cuts > 0 && --link.cuts == 0) {
+            link.held.forEach(frame -> send(from, to, frame));
+            link.held.clear();
+        }
+    }
+
+    boolean joins(int one, int other) {
+        return links[one][other].cuts == 0 && links[other][one].cuts == 0;
+    }
+
+    void degrade(double loss, long mostDelayNanos) {
+        this.loss = loss;
+        this.mostDelayNanos = mostDelayNanos;
+    }
+
+    void restore() {
+        degrade(0, USUAL_DELAY_NANOS);
+    }
+
+    boolean isDegraded() {
+        return loss > 0 || mostDelayNanos != USUAL_DELAY_NANOS;
+    }
+}

@@ -1,0 +1,126 @@
+package ringwatch.sim;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import ringwatch.config.ClusterConfig;
+import ringwatch.ledger.Change;
+import ringwatch.ledger.Envelope;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.LedgerState;
+import ringwatch.ledger.Placement;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.model.Event;
+import ringwatch.model.Name;
+import ringwatch.model.Reason;
+import ringwatch.model.Saved;
+import ringwatch.model.Transfer;
+import ringwatch.oracle.Oracle;
+
+/**
+ * Sees each entry at the moment that it is committed, and so knows what is truly saved. It uses a ledger only to read
+ * the entries. Which transfers are resends, and what each decision must be, it works out itself.
+ */
+final class Witness {
+    /** The first transfer with an id. History has no reasons. */
+    record First(long position, Event.Payment payment, List<Reason> reasons, long savedAtNanos) {
+        boolean isLive() {
+            return payment instanceof Event.Live;
+        }
+
+        Transfer transfer() {
+            return payment.transfer();
+        }
+    }
+
+    /** An alert that must be raised. */
+    record Owed(String alertId, long savedAtNanos) {}
+
+    final Oracle oracle = new Oracle();
+
+    /** Resends included, in the order of their positions. */
+    final List<Saved> saved = new ArrayList<>();
+
+    final Map<Name, First> firsts = new LinkedHashMap<>();
+    final List<Owed> owedAlerts = new ArrayList<>();
+    final TreeSet<Long> resends = new TreeSet<>();
+    final TreeSet<Long> announcedAsVoid = new TreeSet<>();
+
+    /** For each recorded alert, what the notices before it covered. */
+    final Map<String, Long> announcedAtAlert = new HashMap<>();
+
+    long liveTransfers;
+    long trimmedThrough;
+    Runnable onPlaced = () -> {};
+
+    private final Scheduler scheduler;
+    private final Ledger ledger;
+    private long announcedThrough;
+
+    Witness(Scheduler scheduler, ClusterConfig config) {
+        this.scheduler = scheduler;
+        this.ledger = new Ledger(LedgerState.first(config));
+    }
+
+    void onCommitted(ReplicatedLog.Entry entry) {
+        for (var change : ledger.apply(Envelope.open(entry))) {
+            switch (change) {
+                case Change.Accepted accepted -> accepted.events().forEach(this::onSaved);
+                case Change.Announced notice -> {
+                    announcedThrough = notice.through();
+                    for (long position : notice.voids()) {
+                        announcedAsVoid.add(position);
+                    }
+                }
+                case Change.Alerted(var alert) -> announcedAtAlert.put(alert.id(), announcedThrough);
+                case Change.Trimmed(long through) -> {
+                    scheduler.trace("trimmed through", through);
+                    trimmedThrough = Math.max(trimmedThrough, through);
+                }
+                case Change.Placed placed -> {
+                    scheduler.trace("placed", placed.placement().copies());
+                    onPlaced.run();
+                }
+                default -> {}
+            }
+        }
+    }
+
+    Optional<First> first(Name id) {
+        return Optional.ofNullable(firsts.get(id));
+    }
+
+    long announcedThrough() {
+        return announcedThrough;
+    }
+
+    Placement placement() {
+        return ledger.placement();
+    }
+
+    boolean isMovingShards() {
+        return placement().copies().stream().anyMatch(nodes -> nodes.size() != Placement.COPIES);
+    }
+
+    private void onSaved(Saved event) {
+        scheduler.trace("saved", event);
+        saved.add(event);
+        if (!(event.event() instanceof Event.Payment payment)) {
+            oracle.add(event);
+        } else if (firsts.containsKey(payment.transfer().id())) {
+            resends.add(event.position());
+        } else {
+            oracle.add(event);
+            boolean live = payment instanceof Event.Live;
+            var reasons = live ? oracle.reasons(event.position()) : List.<Reason>of();
+            var id = payment.transfer().id();
+            firsts.put(id, new First(event.position(), payment, reasons, scheduler.now()));
+            reasons.forEach(reason -> owedAlerts.add(new Owed(id + "/" + reason.label(), scheduler.now())));
+            liveTransfers += live ? 1 : 0;
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.ingest.Outcome;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Decision;
+import ringwatch.model.Reason;
+import ringwatch.model.Row;
+
+/** Writers and checkers crash and stall. Besides what each story asserts, every checker watches it. */
+class WriterFaultsTest {
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(2);
+    private final Faults faults = cluster.faults;
+
+    @ParameterizedTest
+    @EnumSource(names = {"BEFORE_FACTS_ARE_WRITTEN", "AFTER_FACTS_ARE_WRITTEN"})
+    void aRingAlertsOnceWhenEveryWriterOfItsLastLegCrashesBeforeAnnouncing(CrashPoint point) {
+        var leg = cluster.openRing(5).closingLeg();
+
+        cluster.hosts.forEach(host -> faults.crashAt(host, point, 0));
+        cluster.clients.submit(cluster.leader(), List.of(leg));
+        cluster.runUntil("its three writers have crashed", () -> cluster.crashesAt(point) >= 3);
+
+        assertThat(cluster.witness.announcedThrough())
+                .isLessThan(cluster.witness.first(leg.id()).orElseThrow().position());
+        cluster.healAndCheck();
+        assertThat(cluster.alertsFor(leg)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "BEFORE_A_FILE_IS_FINISHED",
+                "BEFORE_FACTS_ARE_FLUSHED",
+                "BEFORE_A_CHECKPOINT_IS_REPLACED",
+                "AFTER_A_CHECKPOINT_IS_REPLACED",
+                "BEFORE_A_FILE_IS_DELETED"
+            })
+    void aCrashInTheMiddleOfACheckpointSpoilsNoData(CrashPoint point) {
+        cluster.keepBusyFor(ofSeconds(5));
+        cluster.runFor(ofSeconds(1));
+
+        cluster.hosts.forEach(host -> faults.crashAt(host, point, 0));
+        cluster.runUntil("a node has crashed", () -> cluster.crashesAt(point) > 0);
+        cluster.runFor(ofSeconds(4));
+
+        cluster.healAndCheck();
+        assertThat(cluster.hosts).allMatch(host -> host.wipes == 0);
+    }
+
+    @Test
+    void aRingAlertsWhenEveryCheckerDiesBetweenItsTimeoutAndItsAlert() {
+        var leg = cluster.openRing(4).closingLeg();
+        cluster.hosts.forEach(host -> faults.stall(host, "check", Nanos.seconds(10)));
+        assertThat(cluster.decide(cluster.leader(), leg).reasons()).containsExactly(Reason.TIMEOUT);
+
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.alertsFor(leg)).isEmpty();
+        assertThat(cluster.witness.trimmedThrough)
+                .as("only the checkpoints still owe the check")
+                .isPositive();
+        cluster.hosts.forEach(faults::kill);
+
+        cluster.healAndCheck();
+        assertThat(cluster.alertsFor(leg)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void nobodyNoticesWhenOneWriterStallsForTwoSeconds(int node) {
+        cluster.keepBusyFor(ofMillis(2500));
+        cluster.runFor(ofMillis(200));
+
+        faults.stall(cluster.hosts.get(node), "write", Nanos.seconds(2));
+        cluster.runFor(ofMillis(2300));
+
+        cluster.healAndCheck();
+        assertThat(cluster.rows()).isNotEmpty().noneMatch(Row::timedOut);
+    }
+
+    @Test
+    void whenAllWritersStallNothingIsApprovedAndTheRingStillAlertsInTime() {
+        var leg = cluster.openRing(5).closingLeg();
+        var harmless = cluster.world.harmless();
+
+        cluster.hosts.forEach(host -> faults.stall(host, "write", Nanos.seconds(2)));
+        cluster.clients.submit(cluster.leader(), List.of(leg, harmless));
+        cluster.runFor(ofMillis(1500));
+        assertThat(cluster.submit(cluster.leader(), cluster.world.harmless())).isInstanceOf(Outcome.Refused.class);
+        cluster.runFor(ofMillis(3400));
+
+        assertThat(cluster.alertsFor(leg)).hasSize(1);
+        assertThat(cluster.decide(cluster.leader(), harmless).reasons()).containsExactly(Reason.TIMEOUT);
+        assertThat(cluster.decide(cluster.leader(), leg).decision()).isEqualTo(Decision.REVIEW);
+        cluster.healAndCheck();
+    }
+}
