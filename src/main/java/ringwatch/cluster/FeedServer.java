@@ -39,7 +39,8 @@ public final class FeedServer {
 
     private void serve() {
         var state = log.state();
-        if (!state.seated()) {
+        // A member that has not caught up could lead an empty node down a log that the others have trimmed.
+        if (!state.counts()) {
             return;
         }
         var spans = new HashMap<Long, ReplicatedLog.Span>();

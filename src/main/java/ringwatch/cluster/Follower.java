@@ -24,6 +24,9 @@ public final class Follower {
     private static final long SILENCE_NANOS = Nanos.millis(20);
     private static final long COPY_RETRY_NANOS = Nanos.millis(500);
 
+    /** Members trim at their own pace, so each is asked several times before this node gives up its data. */
+    private static final long TRIMMED_PATIENCE_NANOS = Nanos.millis(300);
+
     /** Called on the follower's loop. */
     public interface Listener {
         /** The log no longer reaches back to this empty node, which starts from another's ledger instead. Comes first, or never. */
@@ -49,6 +52,8 @@ public final class Follower {
     private long progressNanos;
     private long localProgressNanos;
     private long copyAskedNanos;
+    private long trimmedPast;
+    private long trimmedPastNanos;
     private int turn;
 
     public Follower(
@@ -101,7 +106,7 @@ public final class Follower {
     private void readOwnSeat() {
         var state = log.state();
         leadership.hear(state.term(), state.leader());
-        if (state.seated()
+        if (state.counts()
                 && !isBackedUp()
                 && log.read(through, FeedServer.SPAN_BYTES) instanceof ReplicatedLog.Entries span
                 && take(span)) {
@@ -142,9 +147,17 @@ public final class Follower {
     }
 
     private void onTrimmedAway(int from) {
-        if (through > 0) {
+        if (through == 0) {
+            askForLedger(from);
+        } else if (trimmedPast != through) {
+            trimmedPast = through;
+            trimmedPastNanos = loop.nowNanos();
+        } else if (loop.nowNanos() - trimmedPastNanos >= TRIMMED_PATIENCE_NANOS) {
             throw new Damaged("This node's data ends at log index " + through + ", and the log is trimmed past that");
         }
+    }
+
+    private void askForLedger(int from) {
         if (loop.nowNanos() - copyAskedNanos >= COPY_RETRY_NANOS) {
             copyAskedNanos = loop.nowNanos();
             var newest = presence.statuses().max(Comparator.comparingLong(NodeStatus::writtenIndex));
