@@ -49,6 +49,11 @@ final class Admission {
         return admits;
     }
 
+    /** The cluster takes nothing for now. The quiet that follows is no sign that the crowd has gone. */
+    void onRefusedForWantOfHeadroom() {
+        refused = true;
+    }
+
     void onLetIn(String sender, int transfers) {
         underWay += transfers;
         bySender.merge(sender, transfers, Integer::sum);

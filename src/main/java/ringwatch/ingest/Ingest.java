@@ -103,8 +103,11 @@ public final class Ingest implements Intake {
         long now = loop.nowNanos();
         var refusal = headroom.refusal();
         for (var submission = arrived.poll(); submission != null; submission = arrived.poll()) {
-            if (refusal.isPresent() || !take(submission, now)) {
-                submission.refuseRest(refusal.orElse(OVERLOADED));
+            if (refusal.isPresent()) {
+                admission.onRefusedForWantOfHeadroom();
+                submission.refuseRest(refusal.get());
+            } else if (!take(submission, now)) {
+                submission.refuseRest(OVERLOADED);
             }
         }
         refusal.ifPresentOrElse(
