@@ -73,10 +73,10 @@ class ClientsTest {
     void underTenTimesItsCapacityTheClusterRefusesDecidesTheRestInTimeAndRecovers() {
         cluster.limitCapacity();
 
-        var sent = cluster.flood(10 * SimulatedCluster.LIMITED_CAPACITY, ofSeconds(4));
-        cluster.runFor(ofSeconds(5));
+        var sent = cluster.flood(10 * SimulatedCluster.LIMITED_CAPACITY, ofSeconds(5));
+        cluster.runFor(ofSeconds(6));
 
-        var late = sent.subList(sent.size() / 2, sent.size()).stream()
+        var late = sent.subList(sent.size() * 3 / 5, sent.size()).stream()
                 .flatMap(transfer -> cluster.clients.outcomes(transfer.id()).stream())
                 .toList();
         var rows = late.stream()
@@ -84,7 +84,7 @@ class ClientsTest {
                 .toList();
         assertThat(late).anyMatch(Outcome.Refused.class::isInstance);
         assertThat(rows)
-                .as("what was let in once the flood had stood for 2 s")
+                .as("what was let in once the flood had stood for 3 s")
                 .hasSizeGreaterThan(SimulatedCluster.LIMITED_CAPACITY)
                 .noneMatch(Row::timedOut);
         assertThat(cluster.decide(node, cluster.world.harmless()).decision()).isEqualTo(Decision.APPROVE);

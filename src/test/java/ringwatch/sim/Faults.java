@@ -34,7 +34,13 @@ final class Faults {
     /** For each host whose disk was spoilt and is not made good yet, how long the log was then. */
     private final Map<Integer, Long> badDisks = new TreeMap<>();
 
-    Faults(Scheduler scheduler, List<Host> hosts, SimulatedNetwork network, SimulatedLog log, Witness witness, Health health) {
+    Faults(
+            Scheduler scheduler,
+            List<Host> hosts,
+            SimulatedNetwork network,
+            SimulatedLog log,
+            Witness witness,
+            Health health) {
         this.health = health;
         this.scheduler = scheduler;
         this.hosts = hosts;
@@ -108,6 +114,11 @@ final class Faults {
     Runnable lagInLog(Host host, long nanos) {
         host.logMember.lagNanos = nanos;
         return curable("lag " + host.id, () -> host.logMember.lagNanos = 0);
+    }
+
+    Runnable hoardLog(Host host) {
+        host.logMember.hoards = true;
+        return curable("hoard " + host.id, () -> host.logMember.hoards = false);
     }
 
     Runnable slowDisk(Host host, long syncNanos, long factNanos) {

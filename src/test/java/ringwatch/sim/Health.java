@@ -59,6 +59,7 @@ final class Health {
                     && host.isReady()
                     && (!log.isSeated(host.logMember) || host.logMember.counts())) {
                 upSince[host.id] = now;
+                host.wipesInARow = 0;
             }
             if (upSince[host.id] == NEVER) {
                 down++;

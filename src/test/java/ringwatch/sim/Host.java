@@ -22,6 +22,9 @@ final class Host {
     static final long EPOCH_MICROS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
     private static final long CLIENT_DELAY_NANOS = Nanos.micros(100);
 
+    /** For damage, for starting from a ledger that was too old, and for a fault during the recovery. */
+    private static final int MAX_WIPES_IN_A_ROW = 3;
+
     final int id;
     final Shape shape;
     final SimulatedNetwork network;
@@ -38,6 +41,9 @@ final class Host {
 
     /** How often a process found its data damaged, and wiped it. */
     int wipes;
+
+    /** How often since it was last ready. */
+    int wipesInARow;
 
     private final Scheduler scheduler;
     private final ClusterConfig config;
@@ -99,6 +105,7 @@ final class Host {
         killAndRestartSoon();
         drive.wipe();
         wipes++;
+        Checker.require(++wipesInARow <= MAX_WIPES_IN_A_ROW, "A wiped node recovers", id, damage.getMessage());
     }
 
     /** Calls the node as a client would. {@code then} gets nothing if the connection breaks. */

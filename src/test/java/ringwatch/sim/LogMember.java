@@ -24,6 +24,9 @@ final class LogMember implements ReplicatedLog {
     /** Its news of commits comes this much late. */
     long lagNanos;
 
+    /** It keeps all its entries, whatever it is allowed to forget. */
+    boolean hoards;
+
     /** The seats that this process last asked for. */
     List<Integer> wish = List.of();
 
@@ -61,7 +64,9 @@ final class LogMember implements ReplicatedLog {
 
     @Override
     public void trim(long throughIndex) {
-        floor = Math.max(floor, Math.min(known, throughIndex) - (scheduler.chance(0.1) ? 10 : 0));
+        if (!hoards) {
+            floor = Math.max(floor, Math.min(known, throughIndex) - (scheduler.chance(0.1) ? 10 : 0));
+        }
     }
 
     @Override

@@ -30,6 +30,9 @@ final class Mischief {
         long quiet = scheduler.between(0, Nanos.seconds(isLong ? 4 : 1));
         long stormy = scheduler.between(Nanos.millis(500), Nanos.seconds(isImpatient ? 7 : 2));
         cluster.workload.spreadOver(quiet + stormy);
+        if (scheduler.chance(0.2)) {
+            faults.hoardLog(scheduler.pick(hosts));
+        }
         scheduler.runFor(quiet);
         plan(stormy);
         if (isImpatient) {

@@ -22,7 +22,7 @@ import ringwatch.sink.Results;
 
 /** A running cluster with its clients and readers. Every checker watches every run, whatever story a test tells. */
 final class SimulatedCluster {
-    static final int LIMITED_CAPACITY = 2000;
+    static final int LIMITED_CAPACITY = 4000;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     final Scheduler scheduler;
@@ -65,7 +65,7 @@ final class SimulatedCluster {
                 new AlertsAreInTime(scheduler, witness, health, hosts),
                 new CalmIsPrompt(scheduler, witness, health),
                 new CopiesAgree(witness, hosts, new Keys(config.keySeed(), config.shards())),
- new RecordsAreReadable(scheduler, witness, hosts));
+                new RecordsAreReadable(scheduler, witness, hosts));
         start();
     }
 
@@ -155,7 +155,7 @@ final class SimulatedCluster {
 
     /** Slows every node, so that five decide about {@link #LIMITED_CAPACITY} transfers a second. */
     void limitCapacity() {
-        hosts.forEach(host -> faults.slowDisk(host, Drive.USUAL_SYNC_NANOS, Nanos.micros(160)));
+        hosts.forEach(host -> faults.slowDisk(host, Drive.USUAL_SYNC_NANOS, Nanos.micros(80)));
     }
 
     long crashesAt(CrashPoint point) {
@@ -232,12 +232,15 @@ final class SimulatedCluster {
 
     private boolean holdsJustItsShards(Host host) {
         int[] shards = witness.placement().shardsOf(host.id).stream().toArray();
-        return host.status().filter(status -> Arrays.equals(status.wholeShards(), shards)).isPresent();
+        return host.status()
+                .filter(status -> Arrays.equals(status.wholeShards(), shards))
+                .isPresent();
     }
 
     private boolean isAtRest() {
         return faults.disksAreGood()
-                && !witness.isMovingShards() && hosts.stream().allMatch(this::holdsJustItsShards)
+                && !witness.isMovingShards()
+                && hosts.stream().allMatch(this::holdsJustItsShards)
                 && health.calmSince() <= scheduler.now()
                 && readersAreThrough();
     }
