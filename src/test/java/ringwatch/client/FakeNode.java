@@ -1,0 +1,54 @@
+package ringwatch.client;
+
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+
+/** An HTTP server on loopback whose answers a test scripts. It answers health probes itself. */
+public final class FakeNode implements AutoCloseable {
+    /** One call that is no probe. */
+    public record Seen(HttpServerRequest request, Buffer body) {
+        public void answer(int status, String text) {
+            var _ = request.response().setStatusCode(status).end(text);
+        }
+    }
+
+    public final List<Seen> seen = new CopyOnWriteArrayList<>();
+    public final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+    public volatile boolean frozen;
+    private final URI url;
+
+    public FakeNode(Handler<Seen> script) {
+        int port = vertx.createHttpServer()
+                .requestHandler(request -> request.body().onSuccess(body -> {
+                    var call = new Seen(request, body);
+                    boolean probe = !request.path().startsWith("/v1");
+                    if (!probe) {
+                        seen.add(call);
+                    }
+                    if (!frozen) {
+                        (probe ? (Handler<Seen>) it -> it.answer(200, "{}") : script).handle(call);
+                    }
+                }))
+                .listen(0, "127.0.0.1")
+                .await()
+                .actualPort();
+        url = URI.create("http://127.0.0.1:" + port);
+    }
+
+    public static ClientSettings settings(FakeNode... nodes) {
+        return new ClientSettings(Stream.of(nodes).map(node -> node.url).toList(), "secret", Optional.empty());
+    }
+
+    @Override
+    public void close() {
+        vertx.close().await();
+    }
+}

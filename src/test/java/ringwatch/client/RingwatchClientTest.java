@@ -1,0 +1,122 @@
+package ringwatch.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.vertx.core.http.HttpVersion;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(50)
+class RingwatchClientTest {
+    private static final byte[] TRANSFER = "{\"id\":\"T1\"}".getBytes(UTF_8);
+
+    @Test
+    void sendsTheSameTransferAgainUntilItIsAnsweredAndCountsTheTries() {
+        var statuses = new ArrayDeque<>(List.of(429, 504, 503, 429, 200));
+        try (var node = new FakeNode(call -> call.answer(statuses.remove(), "{}"));
+                var client = new RingwatchClient(FakeNode.settings(node))) {
+            var reply = client.submit(TRANSFER).join();
+
+            assertThat(List.of(reply.status(), reply.refusals(), reply.retries()))
+                    .containsExactly(200, 2, 4);
+            assertThat(node.seen).hasSize(5).allSatisfy(call -> {
+                assertThat(call.body().getBytes()).isEqualTo(TRANSFER);
+                assertThat(call.request().getHeader("authorization")).isEqualTo("Bearer secret");
+                assertThat(call.request().version()).isEqualTo(HttpVersion.HTTP_2);
+            });
+        }
+    }
+
+    @Test
+    void waitsAsLongAsRetryAfterSays() {
+        var statuses = new ArrayDeque<>(List.of(429, 200));
+        try (var node = new FakeNode(call -> {
+                    call.request().response().putHeader("retry-after", "1");
+                    call.answer(statuses.remove(), "{}");
+                });
+                var client = new RingwatchClient(FakeNode.settings(node))) {
+            long start = System.nanoTime();
+            client.submit(TRANSFER).join().orThrow();
+
+            assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
+    void neverRepeatsAChangeThatMayHaveBeenSaved() {
+        var statuses = new ArrayDeque<>(List.of(429, 504));
+        try (var node = new FakeNode(call -> call.answer(statuses.remove(), "{}"));
+                var breaking = new FakeNode(call -> call.request().connection().close());
+                var client = new RingwatchClient(FakeNode.settings(node));
+                var broken = new RingwatchClient(FakeNode.settings(breaking))) {
+            assertThat(client.post("/v1/flags", "{}").join().status()).isEqualTo(504);
+            assertThatThrownBy(broken.post("/v1/flags", "{}")::join).hasMessageContaining("may or may not be saved");
+            assertThat(node.seen).hasSize(2);
+            assertThat(breaking.seen).hasSize(1);
+        }
+    }
+
+    @Test
+    void leavesAFrozenNodeAloneUntilItIsReadyAgain() {
+        try (var sleeper = new FakeNode(call -> call.answer(200, "sleeper"));
+                var other = new FakeNode(call -> call.answer(200, "other"));
+                var client = new RingwatchClient(FakeNode.settings(sleeper, other))) {
+            assertThat(answerers(client)).contains("sleeper", "other");
+
+            sleeper.frozen = true;
+            assertThat(answerers(client)).containsOnly("other");
+            sleeper.seen.clear();
+            assertThat(answerers(client)).containsOnly("other");
+            assertThat(sleeper.seen).isEmpty();
+
+            sleeper.frozen = false;
+            assertThat(Stream.generate(() -> answerers(client)).anyMatch(names -> names.contains("sleeper")))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void goesElsewhereWhenANodeIsDeadAndSaysSoWhenAllAre() {
+        var dead = new FakeNode(_ -> {});
+        dead.close();
+        try (var alive = new FakeNode(call -> call.answer(200, "alive"));
+                var client = new RingwatchClient(FakeNode.settings(dead, alive));
+                var lonely = new RingwatchClient(FakeNode.settings(dead).withRetryFor(Duration.ofMillis(100)))) {
+            assertThat(answerers(client)).containsOnly("alive");
+            assertThatThrownBy(lonely.submit(TRANSFER)::join)
+                    .hasCauseInstanceOf(CallFailed.class)
+                    .hasMessageContaining("No node answers");
+        }
+    }
+
+    @Test
+    void sendsOnlyTheUnsettledLinesAgainAndAnswersInOrder() {
+        var rounds = new ArrayDeque<>(List.of(
+                "{\"id\":\"a\",\"status\":200}\n{\"status\":504}\n{\"id\":\"c\",\"status\":400}\n{\"status\":429}\n",
+                "{\"id\":\"b\",\"status\":200}\n{\"id\":\"d\",\"status\":409}\n"));
+        try (var node = new FakeNode(call -> call.answer(200, rounds.remove()));
+                var client = new RingwatchClient(FakeNode.settings(node))) {
+            var reply = client.submitLines(Stream.of("a", "b", "c", "d")
+                            .map(line -> line.getBytes(UTF_8))
+                            .toList())
+                    .join();
+
+            assertThat(reply.lines()).map(line -> line.path("id").asString()).containsExactly("a", "b", "c", "d");
+            assertThat(node.seen.getLast().body().toString()).isEqualTo("b\nd\n");
+            assertThat(reply.refusals()).isOne();
+        }
+    }
+
+    private static List<String> answerers(RingwatchClient client) {
+        return IntStream.range(0, 6)
+                .mapToObj(_ -> client.submit(TRANSFER).join().text())
+                .toList();
+    }
+}
