@@ -44,7 +44,11 @@ final class Lane extends VerticleBase {
         options.getInitialSettings().setInitialWindowSize(WINDOW_BYTES);
         settings.authority()
                 .ifPresent(file -> options.setTrustOptions(new PemTrustOptions().addCertPath(file.toString())));
-        var http = vertx.createHttpClient(options);
+        // A connection's failure reaches each of its calls, and need not be logged as well.
+        var http = vertx.httpClientBuilder()
+                .with(options)
+                .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
+                .build();
         settings.nodes().forEach(url -> links.add(new Link(http, url, settings.token())));
         vertx.setPeriodic(TICK_MILLIS, _ -> links.forEach(link -> link.tick(System.nanoTime())));
         return Future.succeededFuture();

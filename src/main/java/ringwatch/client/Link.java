@@ -135,10 +135,13 @@ final class Link {
         void write(Call call, AsyncResult<HttpClientRequest> opened) {
             if (opened.failed()) {
                 fail(opened.cause());
-            } else if (!attempts.contains(this)) {
-                cancel(opened.result());
+                return;
+            }
+            var stream = opened.result().exceptionHandler(this::fail);
+            if (!attempts.contains(this)) {
+                cancel(stream);
             } else {
-                var stream = opened.result().putHeader(HttpHeaders.AUTHORIZATION, authorization);
+                stream.putHeader(HttpHeaders.AUTHORIZATION, authorization);
                 request = stream;
                 if (call.contentType() != null) {
                     stream.putHeader(HttpHeaders.CONTENT_TYPE, call.contentType());
@@ -174,7 +177,7 @@ final class Link {
         }
 
         private static void cancel(HttpClientRequest stream) {
-            Future<Void> _ = stream.exceptionHandler(_ -> {}).reset();
+            Future<Void> _ = stream.reset();
         }
     }
 }

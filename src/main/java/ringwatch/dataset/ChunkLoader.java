@@ -54,6 +54,10 @@ public final class ChunkLoader {
     private final RingwatchClient client;
     private final String path;
     private final Set<Integer> savedEarlier;
+
+    /** A run that was cut short may not have heard the conflicts of its last chunks. Sending them again tells. */
+    private final int askAgainFrom;
+
     private final Deque<CompletableFuture<Prepared>> preparing = new ArrayDeque<>();
     private final Deque<UnderWay> underWay = new ArrayDeque<>();
     private final LongOpenHashSet keysUnderWay = new LongOpenHashSet();
@@ -64,6 +68,7 @@ public final class ChunkLoader {
         this.client = client;
         path = "/v1/imports/" + Call.encode(digest);
         savedEarlier = Set.copyOf(numbers(client.get(path).join(), "chunks"));
+        askAgainFrom = savedEarlier.stream().max(Integer::compare).orElse(0) - MAX_UNDER_WAY;
     }
 
     /** Returns when all the events are saved. The listener hears of each chunk in order, on the calling thread. */
@@ -95,7 +100,8 @@ public final class ChunkLoader {
     }
 
     private Prepared prepare(int number, Part part) {
-        if (savedEarlier.contains(number) || part.events().isEmpty()) {
+        if ((savedEarlier.contains(number) && number < askAgainFrom)
+                || part.events().isEmpty()) {
             return new Prepared(number, part, new byte[0], new long[0]);
         }
         var keys = new LongOpenHashSet(part.events().size());

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(50)
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RingwatchClientTest {
     private static final byte[] TRANSFER = "{\"id\":\"T1\"}".getBytes(UTF_8);
 
