@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /** A number for each account key, 0 unless set. It grows in parts, so that millions of keys never rehash at once. */
 final class KeyMap {
-    private static final int PART_BITS = 6;
+    private static final int PART_BITS = 5;
 
     private final Long2IntOpenHashMap[] parts = new Long2IntOpenHashMap[1 << PART_BITS];
 

@@ -23,5 +23,5 @@ record Limits(
         long staleSlack,
         int idleNotices,
         int misledQuestions) {
-    static final Limits DEFAULT = new Limits(2_048, 6_000_000, 20_000, 16_384, 512, 1_000_000, 2_000, 2_000, 256);
+    static final Limits DEFAULT = new Limits(512, 6_000_000, 20_000, 16_384, 512, 1_000_000, 2_000, 2_000, 256);
 }

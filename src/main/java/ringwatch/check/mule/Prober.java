@@ -15,6 +15,9 @@ import ringwatch.model.Keys;
 
 /** Answers probes on an account's shard, by sifting its edges through this node's filter. */
 final class Prober {
+    /** Scanning so many edges is cheaper than reading the account's facts, and mostly makes that needless. */
+    private static final int FEW_EDGES = 128;
+
     /** In the quick lane, a step of long work is this many times smaller. */
     private static final int QUICK_DIVISOR = 4;
 
@@ -36,8 +39,12 @@ final class Prober {
         long key = keys.key(probe.account());
         if (probe.goal() == Goal.NOTHING) {
             return withLeads(stateOf(probe), () -> Leads.NONE);
-        } else if (EdgePage.degree(edges, key) > limits.busyEdges()) {
-            return answerBusy(key, probe);
+        }
+        long degree = EdgePage.degree(edges, key);
+        if (degree > limits.busyEdges()) {
+            return unlessExempt(key, probe, () -> fromKept(key, probe));
+        } else if (degree > FEW_EDGES) {
+            return unlessExempt(key, probe, () -> byScanning(key, probe));
         }
         var leads = byScanning(key, probe);
         return leads.isNone() && filters.at(probe.position(), filter -> filter.isUnlinked(key, probe.position()))
@@ -45,7 +52,7 @@ final class Prober {
                 : withLeads(stateOf(probe), () -> leads);
     }
 
-    private Probed answerBusy(long key, Probe probe) {
+    private Probed unlessExempt(long key, Probe probe, Supplier<Leads> leads) {
         if (filters.isExemptAndNoMule(probe.account(), key, probe.position())) {
             return Probed.DEAD_END;
         }
@@ -53,7 +60,7 @@ final class Prober {
         if (state.exempt().set()) {
             filters.onExemptRead(probe.account(), state.exempt().since(), probe.position());
         }
-        return withLeads(state, () -> fromKept(key, probe));
+        return withLeads(state, leads);
     }
 
     private AccountState stateOf(Probe probe) {

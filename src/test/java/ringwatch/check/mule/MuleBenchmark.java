@@ -1,5 +1,7 @@
 package ringwatch.check.mule;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +35,11 @@ public final class MuleBenchmark {
     private static final int IMPORT_NOTICE = 10_000;
     private static final int IMPORT_CHECKPOINT = 5_000_000;
     private static final int SAMPLE_ONE_IN = 101;
-    private static final double FULL_HUB_SCALE = 0.05;
+
+    /** From this scale on, the busy payee has 2 million payers and the wide identifier 100,000 holders. */
+    private static final double FULL_CROWD_SCALE = 0.01;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final Name BUSY = Name.of("BUSY");
 
     private record Verdict(long position, List<Reason> reasons) {}
@@ -82,8 +88,7 @@ public final class MuleBenchmark {
         var limits = Limits.DEFAULT;
         System.out.println("With every mule's neighbours known by key alone:");
         restart(limits(limits.busyEdges(), 0));
-        measure("right after restart", _ -> {});
-        everyday();
+        measure("steady", _ -> {});
         System.out.println("With no kept answers:");
         restart(limits(Integer.MAX_VALUE, limits.hubEdges()));
         measure("steady", _ -> {});
@@ -96,7 +101,7 @@ public final class MuleBenchmark {
         var flagged = new ArrayList<Name>();
         measure("100 flags a second", t -> {
             if (t % 20 == 0) {
-                flagged.add(meridian.account(meridian.size(Part.ACCOUNTS) / 2 + random.nextInt(scaled(1_000_000))));
+                flagged.add(meridian.account(meridian.size(Part.ACCOUNTS) / 2 + random.nextInt(scaled(500_000))));
                 flag(flagged.getLast(), Flag.MULE, true);
             } else if (t % 20 == 10 && flagged.size() > 5) {
                 flag(flagged.removeFirst(), Flag.MULE, false);
@@ -113,6 +118,10 @@ public final class MuleBenchmark {
         measure("a sharer flagged", paySharer);
         flag(Name.of("S0"), Flag.MULE, false);
         measure("that flag removed", paySharer);
+        flag(BUSY, Flag.MULE, true);
+        measure("busy payee flagged", _ -> pay(true, Name.of("B" + random.nextInt(scaled(2_000_000)))));
+        flag(BUSY, Flag.MULE, false);
+        measure("that flag removed", _ -> pay(true, BUSY));
         var hub = meridian.account(1);
         flag(hub, Flag.MULE, true);
         measure("a hub flagged", _ -> {});
@@ -264,7 +273,7 @@ public final class MuleBenchmark {
     }
 
     private int scaled(int full) {
-        return (int) (full * Math.min(1, meridian.scale() / FULL_HUB_SCALE));
+        return (int) (full * Math.min(1, meridian.scale() / FULL_CROWD_SCALE));
     }
 
     private static Limits limits(int busyEdges, int hubEdges) {
@@ -282,8 +291,8 @@ public final class MuleBenchmark {
     }
 
     private static long time(Runnable work) {
-        long start = System.nanoTime();
+        long start = THREADS.getCurrentThreadCpuTime();
         work.run();
-        return System.nanoTime() - start;
+        return THREADS.getCurrentThreadCpuTime() - start;
     }
 }
