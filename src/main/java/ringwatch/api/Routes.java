@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.Collectors;
 import ringwatch.input.BadInput;
+import ringwatch.model.Invariant;
 
 /**
  * Every call, with who may make it. Filled before the server starts, and only read after. Paths are matched as they
@@ -56,7 +57,10 @@ final class Routes {
     void add(String method, String template, Access access, Handler handler) {
         var route = new Route(method, template, List.of(split(template)), access, handler);
         all.add(route);
-        byMethodAndTemplate.computeIfAbsent(method, _ -> new HashMap<>()).put(template, route);
+        var earlier = byMethodAndTemplate
+                .computeIfAbsent(method, _ -> new HashMap<>())
+                .put(template, route);
+        Invariant.check(earlier == null, "one route for " + method + " " + template);
     }
 
     List<Route> all() {

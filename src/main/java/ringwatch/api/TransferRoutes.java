@@ -92,6 +92,11 @@ final class TransferRoutes {
 
     private CompletionStage<Reply> show(Call call) {
         var id = call.parameter("id");
+        // A decided row is found without asking the log, so a node that is cut off could show it to a revoked token.
+        var status = service.status();
+        if (!status.ready()) {
+            throw Problem.unavailable(status.problem());
+        }
         return call.read(
                 service.results().transfer(Name.of(call.idPrefix() + id)),
                 () -> new Problem(404, "id: no transfer is saved as " + BadInput.shown(id)),

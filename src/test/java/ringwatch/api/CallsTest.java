@@ -116,6 +116,12 @@ class CallsTest {
     }
 
     @Test
+    void givesTheTotalsThatAnAuditChecksTheFeedsAgainst() {
+        assertThat(admin.get("/v1/totals").ok())
+                .isEqualTo(tree("{'live_transfers':4,'decisions':3,'alerts':2,'owed_checks':1}"));
+    }
+
+    @Test
     void aChunkMayHoldOnlyWellFormedHistoryAndReferenceData() {
         node.receipt = () -> new Receipt.Loaded(List.of(3));
         put(new byte[] {5, 100, 1}).isProblem(400, "not a chunk");

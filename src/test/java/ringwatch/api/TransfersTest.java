@@ -149,7 +149,7 @@ class TransfersTest {
                 {'id':'T','payer':'A','payee':'B','amount':'10.00','currency':'EUR',
                  'time':'1970-01-01T00:00:00.000000Z','payee_country':'IR','history':true,'position':4}"""));
 
-        node.stored = new Read.Unavailable<>("it is cut off");
+        node.problem = "it is cut off";
         admin.get("/v1/transfers/T").isProblem(503, "cut off");
     }
 
