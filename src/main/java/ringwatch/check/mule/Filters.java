@@ -46,6 +46,8 @@ final class Filters {
         this.keys = keys;
         this.limits = limits;
         this.busy = new BusyAccounts(limits);
+        // A check may begin before the writer has said where this node starts. Until then this one covers nothing.
+        held.add(new Held(new Filter(this, keys, limits, 0), 0));
     }
 
     synchronized <T> T withBusy(Function<BusyAccounts, T> use) {
@@ -111,7 +113,10 @@ final class Filters {
     synchronized void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         this.background = background;
         announced = through;
-        notices++;
+        if (notices++ == 0) {
+            exempt.onStart(through);
+            held.set(0, build(Math.max(0, through - limits.lateness())));
+        }
         for (var saved : events) {
             follow(saved);
         }
@@ -120,10 +125,7 @@ final class Filters {
             one.filter.waste.onAnnounced(through);
             one.filter.stages.onAnnounced(through, background);
         }
-        if (held.isEmpty()) {
-            exempt.onStart(through);
-            held.add(build(Math.max(0, through - limits.lateness())));
-        } else if (held.getLast().filter.isWarm()) {
+        if (held.getLast().filter.isWarm()) {
             renew();
         }
     }

@@ -98,6 +98,22 @@ class MuleCheckTest {
     }
 
     @Test
+    void aCheckMayBeginBeforeItsNodeHasSeenANotice() {
+        flag("M", Flag.MULE);
+        share("M", "phone:1");
+        share("P", "phone:1");
+        var paid = pay("A", "P");
+        graph.settle();
+        var starting = new MuleCheck(graph.keys(), graph.edges(), graph.facts(), LIMITS);
+
+        assertThat(graph.judge(starting, paid).map(Evidence::links)).contains(List.of("phone:1"));
+        graph.start(starting);
+        graph.settle();
+
+        assertThat(starting.isWarm()).isTrue();
+    }
+
+    @Test
     void aPayeeFarFromMulesCostsOneQuestion() {
         flag("M", Flag.MULE);
         flag("SHOP", Flag.EXEMPT_ACCOUNT);

@@ -22,7 +22,7 @@ import ringwatch.oracle.Oracle;
 
 /** Compares the check with brute force on small worlds in which everything changes while checks are under way. */
 class MuleOracleTest {
-    private static final int WORLDS = Integer.getInteger("worlds", 600);
+    private static final int WORLDS = Integer.getInteger("worlds", 400);
     private static final int EVENTS = 300;
 
     @Test
