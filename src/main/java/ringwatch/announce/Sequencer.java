@@ -43,6 +43,7 @@ public final class Sequencer {
     private final LongArrayFIFOQueue underWayNanos = new LongArrayFIFOQueue();
     private long waitingBytes;
     private long term = -1;
+    private long appliedTerm = -1;
     private long noticedThrough;
 
     public Sequencer(Loop loop, Mesh mesh, ReplicatedLog log, Ledger ledger, LongSupplier wallMicros) {
@@ -65,6 +66,7 @@ public final class Sequencer {
     }
 
     public void onApplied(Envelope.Opened entry) {
+        appliedTerm = entry.term();
         if (entry.term() == term && !underWayNanos.isEmpty()) {
             underWayNanos.dequeueLong();
             appending.request();
@@ -104,9 +106,7 @@ public final class Sequencer {
             return;
         }
         long now = loop.nowNanos();
-        // A new leader appends at once, which tells every node who leads.
-        boolean isFirst = state.term() != term;
-        if (isFirst) {
+        if (state.term() != term) {
             term = state.term();
             underWayNanos.clear();
         }
@@ -115,6 +115,9 @@ public final class Sequencer {
         }
         if (underWayNanos.size() < MAX_UNDER_WAY) {
             var proposals = nextEntry(now);
+            // A new leader appends until one entry gets through: in a new cluster, no node speaks before it has seen
+            // one.
+            boolean isFirst = appliedTerm != term && underWayNanos.isEmpty();
             if (isFirst || !proposals.isEmpty()) {
                 log.append(Envelope.seal(wallMicros.getAsLong(), proposals));
                 underWayNanos.enqueue(now);
