@@ -153,10 +153,12 @@ public final class Router {
             var waiting = all.next();
             if (waiting.job.isCalledOff()) {
                 all.remove();
-            } else if (isOverdue(waiting, now)) {
+            } else if (now - waiting.sentNanos >= QUICK_PATIENCE_NANOS) {
                 shards.doubt(waiting.node);
-                send(waiting);
-            } else if (waiting.tries == 1 && now - waiting.sentNanos < QUICK_PATIENCE_NANOS) {
+                if (isOverdue(waiting, now) || isMisplaced(waiting)) {
+                    send(waiting);
+                }
+            } else if (waiting.tries == 1) {
                 break; // All the rest were asked later still.
             }
         }
@@ -164,6 +166,11 @@ public final class Router {
         if (sweeping) {
             loop.after(SWEEP_NANOS, this::sweep);
         }
+    }
+
+    /** The slow lanes' patience is for slow answers, not for a copy that has since turned out to be behind or away. */
+    private boolean isMisplaced(Pending waiting) {
+        return waiting.tries == 1 && shards.hasPrompterCopy(waiting.ask.shard(), waiting.node);
     }
 
     private boolean isOverdue(Pending waiting, long now) {

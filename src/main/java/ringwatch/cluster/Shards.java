@@ -100,6 +100,10 @@ public final class Shards {
         return copies[start % copies.length];
     }
 
+    boolean hasPrompterCopy(int shard, int than) {
+        return !presence.isPrompt(than) && firstOf(preferred()[shard], 0, presence::isPrompt) >= 0;
+    }
+
     private static int firstOf(int[] copies, int start, IntPredicate wanted) {
         for (int i = 0; i < copies.length; i++) {
             int node = copies[(start + i) % copies.length];
