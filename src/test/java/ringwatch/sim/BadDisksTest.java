@@ -40,6 +40,19 @@ class BadDisksTest {
     }
 
     @Test
+    void aMemberThatHasNotTrimmedDoesNotLeadAnEmptyNodeAstray() {
+        cluster.hosts.subList(0, 4).forEach(faults::hoardLog);
+        var ring = cluster.openRing(8);
+        cluster.runUntil("one member has trimmed", () -> cluster.hosts.getLast().logMember.floor > 0);
+
+        faults.emptyDisk(first).run();
+        cluster.runUntil("it is ready", first::isReady);
+
+        assertTheRingCloses(ring);
+        assertThat(first.wipes).isZero();
+    }
+
+    @Test
     void theWholeClusterStartsTogetherWithOneEmptyDiskAndOneOld() {
         var backup = faults.backUp(second);
         var ring = cluster.openRing(8);

@@ -20,7 +20,7 @@ final class Drive {
 
     long freeBytes = USUAL_FREE_BYTES;
 
-    /** The next read of a fact fails its checksum, as do all until the facts are wiped. */
+    /** Each read or flush of the facts fails a checksum, until they are wiped. */
     boolean factsAreRotten;
 
     void crash(RandomGenerator random) {

@@ -187,7 +187,7 @@ final class Faults {
     private boolean isMadeGood(Host host, long spoiltAtIndex) {
         var shards = witness.placement().shardsOf(host.id);
         return host.isReady()
-                && (!host.drive.factsAreRotten || shards.isEmpty())
+                && !host.drive.factsAreRotten
                 && host.status()
                         .filter(status -> status.checkpointIndex() > spoiltAtIndex)
                         .filter(status -> shards.stream()

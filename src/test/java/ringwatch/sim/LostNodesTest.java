@@ -82,6 +82,17 @@ class LostNodesTest {
     }
 
     @Test
+    void aNewClusterStartsAlthoughItsFirstEntryIsLost() {
+        var young = new SimulatedCluster(1, _ -> Shape.FIVE_NODES);
+
+        young.faults.degradeNetwork(1, Nanos.millis(1));
+        young.runFor(ofSeconds(1));
+
+        young.healAndCheck();
+        assertThat(young.hosts).allMatch(Host::isReady);
+    }
+
+    @Test
     void aRingSpansAPowerLossOnEveryNode() {
         var ring = cluster.openRing(5);
 

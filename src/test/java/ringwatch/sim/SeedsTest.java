@@ -1,6 +1,7 @@
 package ringwatch.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,13 @@ class SeedsTest {
     void aFixedSetOfSeedsKeepsEveryPromise() {
         assertThat(LongStream.range(0, 100).parallel().map(Seeds::run).boxed().toList())
                 .doesNotHaveDuplicates();
+    }
+
+    /** The journal says what each of these found. */
+    @ParameterizedTest
+    @ValueSource(longs = {17, 37, 97, 397, 409, 504, 541, 4179, 6477, 9638, 9877, 12665, 15221, 21546, 22748, 27511})
+    void aSeedThatOnceFailedKeepsEveryPromise(long seed) {
+        assertThatNoException().isThrownBy(() -> Seeds.run(seed));
     }
 
     @ParameterizedTest

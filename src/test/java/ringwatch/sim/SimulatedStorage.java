@@ -72,6 +72,7 @@ record SimulatedStorage(SimulatedMachine machine, Drive drive) implements Disk, 
     @Override
     public void flush() {
         sync(CrashPoint.BEFORE_FACTS_ARE_FLUSHED);
+        findRot();
         drive.facts.flush();
     }
 
@@ -95,6 +96,10 @@ record SimulatedStorage(SimulatedMachine machine, Drive drive) implements Disk, 
 
     private void beforeReading() {
         machine.spend(drive.factNanos);
+        findRot();
+    }
+
+    private void findRot() {
         if (drive.factsAreRotten) {
             throw new Damaged("A block of facts failed its checksum");
         }
