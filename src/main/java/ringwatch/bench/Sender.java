@@ -21,7 +21,10 @@ import tools.jackson.databind.JsonNode;
  */
 final class Sender {
     /** With this much traffic unanswered, the run is lost, and going on would only fill the client's memory. */
-    static final Duration GIVE_UP_BEHIND = Duration.ofSeconds(5);
+    private static final Duration GIVE_UP_BEHIND = Duration.ofSeconds(5);
+
+    private static final Duration LAST_ANSWER_PATIENCE = Duration.ofMinutes(2);
+    private static final long LEAST_SLEEP_NANOS = 500_000;
 
     private final Records records;
     private final Answers answers;
@@ -51,15 +54,30 @@ final class Sender {
         int turn = 0;
         while (turn < turns && turn - answered <= mostWaiting) {
             var bodies = bodies(turn);
-            parkUntil(startNanos + schedule.dueNanos(turn));
+            awaitTurn(turn);
             sent = turn + bodies.size();
             send(turn, bodies);
             turn += bodies.size();
         }
-        while (answered < turn) {
-            LockSupport.parkNanos(1_000_000);
-        }
+        awaitAnswers();
         return turn == turns;
+    }
+
+    private void awaitAnswers() {
+        long sinceNanos = System.nanoTime();
+        while (waiting() > 0 && System.nanoTime() - sinceNanos < LAST_ANSWER_PATIENCE.toNanos()) {
+            LockSupport.parkNanos(LEAST_SLEEP_NANOS);
+        }
+        errors.unless(waiting() == 0, () -> waiting() + " transfers were never answered");
+    }
+
+    /** Sleeps long enough for a few requests to fall due and share the cost of waking. The wait counts as latency. */
+    private void awaitTurn(int turn) {
+        long dueNanos = startNanos + schedule.dueNanos(turn);
+        long nowNanos = System.nanoTime();
+        if (dueNanos > nowNanos) {
+            parkUntil(Math.max(dueNanos, nowNanos + LEAST_SLEEP_NANOS));
+        }
     }
 
     int sent() {

@@ -45,7 +45,8 @@ record Showcase(Records records, Meridian meridian, PrintWriter out) {
         var rings = new ArrayList<ShownAlert>();
         new Feed(records.client(), "alerts").read(ITEMS_TO_CHOOSE_FROM, item -> rings.add(ShownAlert.of(item)));
         rings.stream()
-                .filter(alert -> alert.kind() == Reason.RING)
+                .filter(alert -> alert.kind() == Reason.RING
+                        && alert.transfers().getLast().equals(alert.transfer()))
                 .max(Comparator.comparingLong(this::liveLegs))
                 .ifPresentOrElse(this::print, () -> out.println("  There is none."));
     }
