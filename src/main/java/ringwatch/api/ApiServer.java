@@ -28,6 +28,7 @@ public final class ApiServer implements AutoCloseable {
     private static final int EVENT_LOOPS = Math.clamp(CORES / 2, 1, 4);
     private static final int WORKERS = Math.clamp(CORES / 2, 2, 4);
     private static final int ACCEPT_BACKLOG = 4096;
+    private static final int CLOSE_SECONDS = 3;
 
     /** Enough for a few connections to carry peak traffic through a stall of the cluster. */
     private static final int STREAMS_PER_CONNECTION = 4096;
@@ -93,9 +94,15 @@ public final class ApiServer implements AutoCloseable {
         return routes;
     }
 
+    /** Does not wait long for a client that has stopped reading. */
     @Override
     public void close() {
-        vertx.close().toCompletionStage().toCompletableFuture().join();
+        vertx.close()
+                .map(true)
+                .toCompletionStage()
+                .toCompletableFuture()
+                .completeOnTimeout(false, CLOSE_SECONDS, TimeUnit.SECONDS)
+                .join();
         workers.shutdown();
     }
 
