@@ -72,7 +72,7 @@ class BadDisksTest extends OnMembers {
 
     @Test
     void aMemberWithACorruptSegmentSetsItsLogAsideAndCatchesUp() throws IOException {
-        members.fill(a, 3);
+        members.fill(FIVE);
         members.commit("saved", FIVE);
         members.stop(c);
         var largest = members.segments(c).stream()

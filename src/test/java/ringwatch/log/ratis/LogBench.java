@@ -87,7 +87,8 @@ final class LogBench {
             signal("-CONT", process);
             members.put(node, process);
         }
-        run("thawed", load, Math.max(2, seconds / 7));
+        Thread.sleep(Duration.ofSeconds(Math.max(2, seconds / 7)));
+        IO.println("the thawed member " + figures().get(node));
     }
 
     private static void signal(String signal, Process process) throws Exception {

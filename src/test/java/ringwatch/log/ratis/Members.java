@@ -224,17 +224,23 @@ final class Members implements AutoCloseable {
         return leaders.getFirst();
     }
 
-    /** Proposes the text, once a term, until all these nodes have read it. */
     void commit(String text, List<Integer> readers) {
+        commit(List.of(text), readers);
+    }
+
+    /** A busy machine may change the leader at any time, so each new one proposes what is still missing. */
+    void commit(List<String> texts, List<Integer> readers) {
         var tried = new HashSet<Long>();
-        await(readers + " hold " + text, () -> {
+        await(readers + " hold " + texts.getLast(), () -> {
             for (int leader : leaders(readers)) {
-                if (!texts(leader).contains(text)
-                        && tried.add(log(leader).state().term())) {
-                    log(leader).append(text.getBytes(UTF_8));
+                if (tried.add(log(leader).state().term())) {
+                    var held = texts(leader);
+                    texts.stream()
+                            .filter(text -> !held.contains(text))
+                            .forEach(text -> log(leader).append(text.getBytes(UTF_8)));
                 }
             }
-            return readers.stream().allMatch(node -> texts(node).contains(text));
+            return readers.stream().allMatch(node -> texts(node).containsAll(texts));
         });
     }
 
@@ -255,13 +261,18 @@ final class Members implements AutoCloseable {
                 .toList();
     }
 
-    /** Commits several segments' worth of the largest entries. */
-    void fill(int leader, int entries) {
-        for (int i = 0; i < entries; i++) {
-            long tip = tip(leader);
-            log(leader).append(new byte[Settings.MAX_ENTRY_BYTES]);
-            await("a large entry is committed", () -> tip(leader) > tip);
-        }
+    /** Commits three entries of the largest size, which take a segment each. */
+    void fill(List<Integer> readers) {
+        int before = entries(leader(readers)).size();
+        var tried = new HashSet<List<Long>>();
+        await("the large entries are committed", () -> {
+            int leader = leader(readers);
+            long held = entries(leader).size();
+            if (held < before + 3 && tried.add(List.of(log(leader).state().term(), held))) {
+                log(leader).append(new byte[Settings.MAX_ENTRY_BYTES]);
+            }
+            return held >= before + 3;
+        });
     }
 
     /** The index of the last committed proposal. */

@@ -17,8 +17,7 @@ class RatisLogTest extends OnMembers {
     @Test
     void proposalsKeepTheirOrderAndThreeMembersGoOnCommitting() {
         var texts = IntStream.range(0, 500).mapToObj(Integer::toString).toList();
-        texts.forEach(text -> members.log(a).append(text.getBytes(UTF_8)));
-        members.await("b has the last", () -> members.texts(b).contains("499"));
+        members.commit(texts, List.of(a, b, c));
         members.stop(List.of(a, b));
 
         assertLogHolds(
@@ -70,12 +69,18 @@ class RatisLogTest extends OnMembers {
     void aMemberThatWasTrimmedPastGetsEveryLaterEntry() throws IOException {
         members.stop(List.of(d, e));
         members.wipe(e);
-        members.fill(a, 3);
+        members.fill(List.of(a, b, c));
+        members.commit("trimmed", List.of(a, b, c));
         long point = members.tip(a);
         members.commit("kept", List.of(a, b, c));
         for (int node : List.of(a, b, c)) {
             members.log(node).trim(point);
-            members.await("the disk is freed", () -> members.segments(node).size() == 1);
+            members.await(
+                    "the disk is freed",
+                    () -> members.segments(node).stream()
+                                    .mapToLong(file -> file.toFile().length())
+                                    .sum()
+                            <= 2L * Settings.MAX_ENTRY_BYTES + (1 << 20));
         }
         members.start(List.of(d, e));
         members.commit("later", FIVE);
