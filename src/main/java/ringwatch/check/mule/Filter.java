@@ -106,6 +106,7 @@ final class Filter {
             case Event.Flagged flagged -> onFlag(flagged, new FlagState(!flagged.remove(), position));
             default -> {}
         }
+        waste.settle(position);
     }
 
     private void onLegFrom(Name account, Name other, Leg leg) {

@@ -122,7 +122,7 @@ final class Filters {
         }
         busy.onAnnounced(through);
         for (var one : held) {
-            one.filter.waste.onAnnounced(through);
+            one.filter.waste.settle(through);
             one.filter.stages.onAnnounced(through, background);
         }
         if (held.getLast().filter.isWarm()) {

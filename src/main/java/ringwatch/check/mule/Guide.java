@@ -18,7 +18,11 @@ final class Guide {
     }
 
     /** Leads in the mules' circle, and in that of their neighbours. */
-    record Known(List<Name> ofMules, List<Name> ofNeighbours, Coverage coverage) {}
+    record Known(List<Name> ofMules, List<Name> ofNeighbours, Coverage coverage) {
+        int size() {
+            return ofMules.size() + ofNeighbours.size();
+        }
+    }
 
     private final Keys keys;
     private final Filters filters;

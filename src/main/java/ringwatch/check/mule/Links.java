@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.check.mule.Guide.Coverage;
 import ringwatch.check.mule.Guide.Known;
@@ -60,11 +61,11 @@ final class Links {
         var known = guide.accountsOf(customer, way.goal());
         tryEach(known, account -> stepTo(way, account, customer));
         if (known.coverage() != Coverage.WHOLE) {
-            listAccounts(way, customer, null);
+            listAccounts(way, customer, known.size(), null);
         }
     }
 
-    private void listAccounts(Way way, Name customer, @Nullable Name from) {
+    private void listAccounts(Way way, Name customer, int triedLeads, @Nullable Name from) {
         moves.ask(keys.shard(customer), new Ask.AccountsOf(customer, from, position, QUICK), page -> {
             tryEach(page.names(), 0, account -> {
                 if (guide.mayMeet(account, way.goal())) {
@@ -73,8 +74,12 @@ final class Links {
             });
             var next = page.next();
             if (next != null) {
-                moves.add(() ->
-                        onceCovered(way, () -> toAccounts(way, customer), () -> listAccounts(way, customer, next)));
+                moves.add(() -> onceCovered(
+                        way,
+                        () -> guide.accountsOf(customer, way.goal()),
+                        triedLeads,
+                        () -> toAccounts(way, customer),
+                        () -> listAccounts(way, customer, triedLeads, next)));
             }
         });
     }
@@ -99,7 +104,7 @@ final class Links {
         var known = guide.holdersOf(identifier, way.goal());
         tryEach(known, holder -> confirmHolder(way, identifier, holder));
         if (known.coverage() != Coverage.WHOLE) {
-            listHolders(way, identifier, null);
+            listHolders(way, identifier, known.size(), null);
         }
     }
 
@@ -116,7 +121,7 @@ final class Links {
         });
     }
 
-    private void listHolders(Way way, Name identifier, @Nullable Name from) {
+    private void listHolders(Way way, Name identifier, int triedLeads, @Nullable Name from) {
         moves.ask(keys.shard(identifier), new Ask.HoldersOf(identifier, from, Span.at(position), QUICK), holders -> {
             var next = holders.page().next();
             Runnable walk = () -> {
@@ -126,20 +131,36 @@ final class Links {
                     }
                 });
                 if (next != null) {
-                    listHolders(way, identifier, next);
+                    listHolders(way, identifier, triedLeads, next);
                 }
             };
-            moves.add(next == null ? walk : () -> onceCovered(way, () -> toHolders(way, identifier), walk));
+            moves.add(
+                    next == null
+                            ? walk
+                            : () -> onceCovered(
+                                    way,
+                                    () -> guide.holdersOf(identifier, way.goal()),
+                                    triedLeads,
+                                    () -> toHolders(way, identifier),
+                                    walk));
         });
     }
 
-    /** For a list of more than a page: waiting for the filter is quicker than walking it, unless that is in vain. */
-    private void onceCovered(Way way, Runnable byFilter, Runnable byWalking) {
-        switch (guide.coverage(way.goal())) {
-            case WHOLE -> byFilter.run();
-            case NEVER -> byWalking.run();
-            case NOT_YET ->
-                moves.ask(keys.shard(way.customer()), new Ask.Pause(), _ -> onceCovered(way, byFilter, byWalking));
+    /**
+     * For a list of more than a page: waiting for the filter is quicker than walking it, unless that is in vain. The wait
+     * also ends when the filter has more than {@code triedLeads}.
+     */
+    private void onceCovered(Way way, Supplier<Known> leads, int triedLeads, Runnable byFilter, Runnable byWalking) {
+        var known = leads.get();
+        if (known.coverage() == Coverage.NEVER) {
+            byWalking.run();
+        } else if (known.coverage() == Coverage.WHOLE || known.size() > triedLeads) {
+            byFilter.run();
+        } else {
+            moves.ask(
+                    keys.shard(way.customer()),
+                    new Ask.Pause(),
+                    _ -> onceCovered(way, leads, triedLeads, byFilter, byWalking));
         }
     }
 

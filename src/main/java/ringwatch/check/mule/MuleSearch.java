@@ -38,6 +38,9 @@ final class MuleSearch {
     /** That of the filter with which the search began, or above all while it waits for a better one. */
     private long floor;
 
+    /** Whether the filter has covered the position all along. If not, a fresher one would have saved nothing. */
+    private boolean wellGuided = true;
+
     private int reported;
 
     MuleSearch(Keys keys, Guide guide, int misledQuestions, Subject subject, Consumer<Optional<Evidence>> done) {
@@ -62,6 +65,7 @@ final class MuleSearch {
 
     /** A crowd that is no longer near a mule is dear to refute one by one. A filter without it does that at once. */
     private void afterRound() {
+        wellGuided &= guide.coverage(Goal.NEAR) == Guide.Coverage.WHOLE;
         if (moves.questions() > misledQuestions && guide.highestFloor() > floor) {
             floor = Long.MAX_VALUE;
             moves.clear();
@@ -87,7 +91,7 @@ final class MuleSearch {
     }
 
     private void finish(Optional<Path> found) {
-        if (moves.questions() > (found.isPresent() ? FAIR_QUESTIONS : 1)) {
+        if (wellGuided && moves.questions() > (found.isPresent() ? FAIR_QUESTIONS : 1)) {
             reportWaste();
         }
         done.accept(found.map(Path::evidence));

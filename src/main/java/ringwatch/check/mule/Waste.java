@@ -8,7 +8,7 @@ final class Waste {
     private static final int EXEMPTION_WEIGHT = 100;
 
     private long weight;
-    private long weightAtNotice;
+    private long settledWeight;
     private long misled;
     private long staleThrough;
 
@@ -21,9 +21,10 @@ final class Waste {
         return staleThrough;
     }
 
-    void onAnnounced(long through) {
-        if (weight > weightAtNotice) {
-            weightAtNotice = weight;
+    /** All that has been added so far was stale by this position. */
+    void settle(long through) {
+        if (weight > settledWeight) {
+            settledWeight = weight;
             staleThrough = through;
         }
     }

@@ -168,6 +168,48 @@ class MuleCheckTest {
         assertThat(questionsToJudge(pay("B", "S1"), true)).isLessThanOrEqualTo(6);
     }
 
+    @Test
+    void aCrowdIsNotWalkedJustAfterOneOfItIsFlaggedOrCleared() {
+        for (int i = 0; i < CROWD; i++) {
+            share("S" + i, "device:KIOSK");
+        }
+        graph.settle();
+
+        flag("S4321", Flag.MULE);
+        assertThat(questionsToJudge(pay("A", "S1"), true)).isLessThan(20);
+        graph.settle();
+
+        graph.save(new Event.Flagged(Name.of("S4321"), Flag.MULE, true));
+        var paid = pay("B", "S1");
+        graph.announce();
+        check.judge(paid, graph.reads(), verdict -> assertThat(verdict).isEmpty());
+        while (graph.reads().runRound()) {
+            pay("Y", "Z");
+            graph.settle();
+        }
+
+        assertThat(questionsToJudge(pay("C", "S2"), false)).isOne();
+    }
+
+    @Test
+    void aCrowdIsWalkedToItsEndWhileAHubIsAMule() {
+        crowdPays("HUB");
+        flag("HUB", Flag.MULE);
+        for (int i = 0; i < 1_000; i++) {
+            share("S" + i, "device:KIOSK");
+            own("T" + i, "Trust");
+        }
+        graph.settle();
+        assertThat(judge(pay("A", "S1"))).isEmpty();
+        assertThat(judge(pay("B", "T1"))).isEmpty();
+
+        pay("S999", "HUB");
+        pay("T999", "HUB");
+
+        assertThat(judge(pay("C", "S1")).map(Evidence::accounts)).contains(names("S1", "S999", "HUB"));
+        assertThat(judge(pay("D", "T1")).map(Evidence::accounts)).contains(names("T1", "T999", "HUB"));
+    }
+
     private void settleTwice() {
         graph.settle();
         pay("Y", "Z");
