@@ -20,11 +20,29 @@ final class Mischief {
         this.hosts = cluster.hosts;
     }
 
+    void play() {
+        if (scheduler.chance(0.1)) {
+            stallOneWriter();
+        } else {
+            storm();
+        }
+    }
+
+    /** Nothing else is wrong, so nobody may notice. */
+    private void stallOneWriter() {
+        cluster.workload.spreadOver(Nanos.millis(800));
+        cluster.runUntilCalm();
+        cluster.workload.spreadOver(Nanos.millis(300));
+        scheduler.runFor(scheduler.between(0, Nanos.millis(150)));
+        faults.stall(victim(), "write", Nanos.seconds(2));
+        scheduler.runFor(Nanos.millis(400));
+    }
+
     /**
      * A short run has its faults close together, from the very start. A long one lets the leader begin to trim the log
      * and move shards, which it does only after three seconds in office.
      */
-    void play() {
+    private void storm() {
         boolean isImpatient = hosts.getFirst().shape.rebuildAfter().toSeconds() < 10;
         boolean isLong = isImpatient || scheduler.chance(0.3);
         long quiet = scheduler.between(0, Nanos.seconds(isLong ? 4 : 1));

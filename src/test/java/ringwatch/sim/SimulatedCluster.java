@@ -76,7 +76,7 @@ final class SimulatedCluster {
 
     static SimulatedCluster withSeed(long seed, Shape shape) {
         var cluster = new SimulatedCluster(seed, _ -> shape);
-        cluster.runUntil("it is calm", () -> cluster.health.calmSince() <= cluster.scheduler.now());
+        cluster.runUntilCalm();
         return cluster;
     }
 
@@ -97,6 +97,10 @@ final class SimulatedCluster {
             var statuses = hosts.stream().map(host -> "\n" + host.logMember.state() + " " + host.status());
             require(false, "In the end " + what, witness.placement().copies(), statuses.toList());
         }
+    }
+
+    void runUntilCalm() {
+        runUntil("it is calm", () -> health.calmSince() <= scheduler.now());
     }
 
     /** Runs the mixed workload in the background. */
