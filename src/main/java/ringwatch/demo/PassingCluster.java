@@ -73,15 +73,9 @@ final class PassingCluster implements AutoCloseable {
         }
     }
 
-    /** Found by their arguments, because a node that has only just started has not yet recorded its process. */
-    private List<ProcessHandle> nodes() {
-        return ProcessHandle.current()
-                .children()
-                .filter(child -> child.info()
-                        .commandLine()
-                        .orElse("")
-                        .contains(folder.dir().toString()))
-                .toList();
+    /** The demo starts no other process. A node that has only just started is not yet on record in the folder. */
+    private static List<ProcessHandle> nodes() {
+        return ProcessHandle.current().children().toList();
     }
 
     private static void delete(Path dir) {

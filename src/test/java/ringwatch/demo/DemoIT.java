@@ -20,10 +20,11 @@ final class DemoIT {
     Path logs;
 
     private Process demo;
+    private List<ProcessHandle> nodes = List.of();
 
     @Test
     void itShowsWhatWasCaughtAndLeavesNothingBehind() throws Exception {
-        var nodes = startAndAwaitNodes(5);
+        startAndAwaitNodes(5);
 
         assertThat(demo.waitFor(5, MINUTES)).isTrue();
 
@@ -31,27 +32,28 @@ final class DemoIT {
                 .containsPattern("(\\d+) of \\1 rings caught")
                 .contains("timeouts", "p99", "wrong        0 answers", "<- closed it");
         assertThat(demo.exitValue()).isZero();
-        assertNothingIsLeft(nodes);
+        assertNothingIsLeft();
     }
 
     @Test
     void stoppedWhileItStartsItLeavesNothingBehind() throws Exception {
-        var nodes = startAndAwaitNodes(1);
+        startAndAwaitNodes(1);
 
         demo.destroy();
 
         assertThat(demo.waitFor(1, MINUTES)).isTrue();
         assertThat(printed()).doesNotContain("Exception");
-        assertNothingIsLeft(nodes);
+        assertNothingIsLeft();
     }
 
     @AfterEach
     void endWhatAFailedTestLeft() {
         demo.descendants().forEach(ProcessHandle::destroyForcibly);
         demo.destroyForcibly();
+        nodes.forEach(ProcessHandle::destroyForcibly);
     }
 
-    private List<ProcessHandle> startAndAwaitNodes(int nodes) throws IOException, InterruptedException {
+    private void startAndAwaitNodes(int count) throws IOException, InterruptedException {
         demo = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
@@ -63,14 +65,14 @@ final class DemoIT {
                 .redirectErrorStream(true)
                 .redirectOutput(logs.resolve("demo.out").toFile())
                 .start();
-        while (demo.children().count() < nodes) {
+        while (demo.children().count() < count) {
             assertThat(demo.isAlive()).as(printed()).isTrue();
             Thread.sleep(10);
         }
-        return demo.children().toList();
+        nodes = demo.children().toList();
     }
 
-    private void assertNothingIsLeft(List<ProcessHandle> nodes) {
+    private void assertNothingIsLeft() {
         assertThat(nodes).noneMatch(ProcessHandle::isAlive);
         assertThat(temporary).isDirectoryNotContaining("glob:**/ringwatch-demo-*");
     }
