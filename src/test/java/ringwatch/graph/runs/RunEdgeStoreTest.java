@@ -44,6 +44,23 @@ class RunEdgeStoreTest {
         assertThat(slice.remaining()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void steppingOverZonesMissesNoEdgeAtAnyPlaceInOne(boolean sealed) {
+        int gap = 3 * SortedEdges.ZONE_EDGES + 1;
+        for (var direction : Direction.values()) {
+            for (int time = 0; time < 200 * gap; time++) {
+                add(direction, time % gap == 0 ? 9_000 : 9_001, time);
+            }
+        }
+        announce(sealed);
+
+        for (var direction : Direction.values()) {
+            var slice = model.checkSlice(store, new Band(HUB, direction, 1, 9_000, 0, CROWD), 500, position);
+            assertThat(slice.edges()).hasSize(200 * Slice.STRIDE);
+        }
+    }
+
     @Test
     void aSliceThatKeepsMissingStopsEarlyAndStillMovesItsCutOn() {
         for (int time = 1; time <= CROWD; time++) {
