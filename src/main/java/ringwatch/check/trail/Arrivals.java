@@ -22,7 +22,7 @@ final class Arrivals {
         return newest.get(account);
     }
 
-    /** How many trails have been admitted. */
+    /** At least the number of trails held. */
     long size() {
         return size;
     }
@@ -42,6 +42,25 @@ final class Arrivals {
             trails.removeIf(trail -> trail.covered);
         }
         size += trails.size();
+    }
+
+    /** Forgets all accounts but the busy ones, and those too if they hold more than this many trails. */
+    void forgetAllBut(long mostTrails) {
+        size = 0;
+        newest.values().removeIf(first -> {
+            int trails = 0;
+            boolean busy = false;
+            for (var trail = first; trail != null; trail = trail.sameAccount) {
+                trails++;
+                busy |= trail.busy;
+            }
+            size += busy ? trails : 0;
+            return !busy;
+        });
+        if (size > mostTrails) {
+            newest.clear();
+            size = 0;
+        }
     }
 
     private void settle(long account) {

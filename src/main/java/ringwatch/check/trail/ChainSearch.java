@@ -12,33 +12,20 @@ final class ChainSearch implements Search {
     private final Scope scope;
     private final long maxTrails;
     private @Nullable Trail found;
-    private Attempt attempt;
-
-    /** The search for some trail of {@code legs} legs that goes on from a given one. */
-    private record Attempt(int legs, Descent descent, Arrivals arrivals) {
-        static Attempt of(int legs, Descent descent) {
-            return new Attempt(legs, descent, new Arrivals(new Dominance(legs, false)));
-        }
-
-        static Attempt from(Trail start, int legs) {
-            var descent = new Descent();
-            if (legs < Rules.MAX_LEGS) {
-                descent.add(start);
-            }
-            return of(legs, descent);
-        }
-    }
+    private int legsWanted;
+    private Descent descent;
 
     /** The judged transfer counts among the {@code minLegs}. */
     ChainSearch(Scope scope, int minLegs, long maxTrails) {
         this.scope = scope;
         this.maxTrails = maxTrails;
-        this.attempt = Attempt.from(Trail.root(Heading.BACKWARD, scope), minLegs - 1);
+        this.legsWanted = minLegs - 1;
+        this.descent = descentFrom(Trail.root(Heading.BACKWARD, scope));
     }
 
     @Override
     public List<Probe> nextRound() {
-        return attempt.descent.nextRound(_ -> true);
+        return legsWanted < Rules.MAX_LEGS ? descent.nextRound(_ -> true) : List.of();
     }
 
     @Override
@@ -48,21 +35,21 @@ final class ChainSearch implements Search {
             probes.get(i).extend(slices.get(i), scope, longer);
         }
         longer.removeIf(trail -> trail.account == scope.payee());
-        if (!longer.isEmpty() && longer.getFirst().legs == attempt.legs) {
+        if (!longer.isEmpty() && longer.getFirst().legs == legsWanted) {
             found = longer.getFirst();
-            attempt = Attempt.from(found, found.legs + 1);
-            return;
+            legsWanted++;
+            descent = descentFrom(found);
+        } else {
+            descent.admit(longer);
         }
-        if (attempt.arrivals.size() > maxTrails) {
-            // Forgetting where trails have been costs time, never an answer.
-            attempt = Attempt.of(attempt.legs, attempt.descent);
-        }
-        attempt.arrivals.admit(longer);
-        longer.forEach(attempt.descent::add);
     }
 
     @Override
-    public Optional<long[]> witness() {
-        return Optional.ofNullable(found).map(Trail::refs);
+    public Optional<List<Leg>> witness() {
+        return Optional.ofNullable(found).map(Trail::path);
+    }
+
+    private Descent descentFrom(Trail start) {
+        return new Descent(List.of(start), new Arrivals(new Dominance(legsWanted, false)), maxTrails);
     }
 }

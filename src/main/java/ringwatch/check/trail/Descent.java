@@ -8,18 +8,32 @@ import java.util.stream.Stream;
 import ringwatch.model.Rules;
 
 /**
- * Schedules trails longest first. Trails of one length are only made when none that long is waiting, so it never holds
- * more than one round's worth of each length, beyond those it started with.
+ * Explores trails of one heading longest first, in bounded memory. Trails of one length are only made when none that long
+ * is waiting, so only one round's worth of each length waits, beyond those it started with. When it remembers too many
+ * it forgets the quiet accounts, which are cheap to explore again. That costs time, never an answer.
  */
 final class Descent {
     private static final int FIRST_BUDGET = 128;
 
     private final List<ArrayDeque<Trail>> byLegs =
             Stream.generate(ArrayDeque<Trail>::new).limit(Rules.MAX_LEGS).toList();
+    private final Arrivals arrivals;
+    private final long maxTrails;
     private int budget = FIRST_BUDGET;
 
-    void add(Trail trail) {
-        byLegs.get(trail.legs).add(trail);
+    Descent(List<Trail> starts, Arrivals arrivals, long maxTrails) {
+        this.arrivals = arrivals;
+        this.maxTrails = maxTrails;
+        starts.forEach(trail -> byLegs.get(trail.legs).add(trail));
+    }
+
+    /** Takes from the list the trails that are not needed. */
+    void admit(List<Trail> trails) {
+        if (arrivals.size() > maxTrails) {
+            arrivals.forgetAllBut(maxTrails / 2);
+        }
+        arrivals.admit(trails);
+        trails.forEach(trail -> byLegs.get(trail.legs).add(trail));
     }
 
     /** Trails stay until they close, or {@code worthwhile} turns them down. */

@@ -62,11 +62,15 @@ final class Dominance {
         return byKind != 0 ? byKind : a.time != b.time ? Long.compare(a.time, b.time) : BY_LEGS.compare(a, b);
     }
 
-    /** Only trails of one kind are compared. Amounts fall in four classes a doubling, so within a factor of 1.25. */
+    /** There are four classes to a doubling, so the amounts of one lie within a factor of 1.25. */
+    static int amountClass(long amount) {
+        int zeros = Long.numberOfLeadingZeros(amount);
+        return zeros << 2 | (int) (amount << (zeros + 1) >>> (Long.SIZE - 2));
+    }
+
+    /** Only trails of one kind are compared. */
     private int kind(Trail trail) {
-        int zeros = Long.numberOfLeadingZeros(trail.amount);
-        int amountClass = zeros << 2 | (int) (trail.amount << (zeros + 1) >>> (Long.SIZE - 2));
-        return amountClass << 5 | trail.stage.ordinal() << 3 | (shorterCovers ? 0 : trail.legs);
+        return amountClass(trail.amount) << 5 | trail.stage.ordinal() << 3 | (shorterCovers ? 0 : trail.legs);
     }
 
     /** Adds the newcomer to a family unless those ranked above cover it, and drops those that are covered then. */

@@ -67,7 +67,7 @@ public final class FlowCheck implements Check {
                         subject,
                         reader,
                         graph -> new ChainSearch(
-                                Scope.of(subject.transfer(), rules.flowWindowMicros(), List.of(), graph),
+                                Scope.of(subject, rules.flowWindowMicros(), List.of(), graph),
                                 rules.flowMinLegs(),
                                 maxTrails),
                         Witness::isPath,

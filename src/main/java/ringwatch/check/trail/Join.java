@@ -1,7 +1,8 @@
 package ringwatch.check.trail;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.check.trail.Trail.Stage;
 import ringwatch.model.Rules;
@@ -19,9 +20,10 @@ record Join(Trail forward, Trail backward) {
     }
 
     /** The ring's other legs, from the judged transfer's payee round to its payer. */
-    long[] refs() {
-        return LongStream.concat(LongStream.of(forward.refs()), LongStream.of(backward.refs()))
-                .toArray();
+    List<Leg> legs() {
+        var legs = new ArrayList<>(forward.path());
+        legs.addAll(backward.path());
+        return legs;
     }
 
     private static boolean fit(Trail a, Trail b, Scope scope) {

@@ -18,7 +18,8 @@ record KeyedGraph(Keys keys, Reader reader, boolean skipExempt) implements Graph
     public void list(List<Probe> probes, Consumer<List<Edges.Slice>> then) {
         var wanted = new ArrayList<Shards.Wanted>(probes.size());
         for (var probe : probes) {
-            wanted.add(new Shards.Wanted(probe.trail().band(probe.trail().account), probe.limit()));
+            var trail = probe.trail();
+            wanted.add(new Shards.Wanted(trail.band(trail.account), probe.limit(), trail.mustBeFollowed()));
         }
         reader.list(wanted, skipExempt, then);
     }

@@ -35,7 +35,7 @@ record Probe(Trail trail, int limit) {
         trail.onListed(slice);
         long[] edges = slice.edges();
         for (int i = 0; i < edges.length; i += Edges.Slice.STRIDE) {
-            if (!trail.visits(edges[i]) && !scope.barred().contains(edges[i])) {
+            if (trail.mayEnter(edges[i], scope)) {
                 longer.add(trail.then(edges[i], edges[i + 1], edges[i + 2], edges[i + 3], scope));
             }
         }

@@ -1,6 +1,7 @@
 package ringwatch.check.trail;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,8 +19,8 @@ record Pursuit(
         Predicate<Witness> confirms,
         Consumer<Optional<Witness>> done) {
 
-    /** How many trails one search may remember: about 150 MB of them. */
-    static final long MAX_TRAILS = 1_000_000;
+    /** How many trails one search may remember: about 60 MB of them, and up to twice that once it has reached the limit. */
+    static final long MAX_TRAILS = 500_000;
 
     void start(boolean skipExempt) {
         var transfer = subject.transfer();
@@ -34,7 +35,7 @@ record Pursuit(
     private void advance(Search search, Graph graph) {
         var probes = search.nextRound();
         if (probes.isEmpty()) {
-            search.witness().ifPresentOrElse(refs -> confirm(refs, graph), () -> done.accept(Optional.empty()));
+            search.witness().ifPresentOrElse(found -> confirm(found, graph), () -> done.accept(Optional.empty()));
             return;
         }
         long work = 0;
@@ -49,8 +50,8 @@ record Pursuit(
                 }));
     }
 
-    private void confirm(long[] refs, Graph graph) {
-        reader.transfers(refs, others -> {
+    private void confirm(List<Leg> found, Graph graph) {
+        reader.transfers(found.stream().mapToLong(Leg::ref).toArray(), others -> {
             var legs = new ArrayList<>(others);
             legs.add(subject.transfer());
             var witness = new Witness(legs, subject.position());

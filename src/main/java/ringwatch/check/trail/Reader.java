@@ -58,8 +58,13 @@ final class Reader {
         int[] missing = {slotsByShard.size()};
         slotsByShard.forEach((shard, slots) -> {
             var share = new ArrayList<Shards.Wanted>(slots.size());
-            slots.forEach(slot -> share.add(wanted.get(slot)));
-            reads.ask(shard, new Shards.Listing(position, skipExempt, share, lane), listed -> {
+            boolean onward = false;
+            for (int i = 0; i < slots.size(); i++) {
+                share.add(wanted.get(slots.getInt(i)));
+                onward |= share.getLast().onwardOnly();
+            }
+            var listing = new Shards.Listing(position, skipExempt, share, lane);
+            reads.ask(shard, onward ? new Shards.OnwardListing(listing) : listing, listed -> {
                 for (int i = 0; i < slots.size(); i++) {
                     slices[slots.getInt(i)] = listed.slices().get(i);
                 }

@@ -3,6 +3,7 @@ package ringwatch.check.trail;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.check.Check;
@@ -13,28 +14,40 @@ import ringwatch.graph.Facts;
 import ringwatch.model.Evidence;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
+import ringwatch.model.Rules;
+import ringwatch.model.Saved;
 import ringwatch.model.Subject;
 
 /** Tells whether a transfer is a leg of a ring. */
 public final class RingCheck implements Check {
     private final Keys keys;
     private final Shards shards;
+    private final DeadEnds deadEnds;
     private final long maxTrails;
+    private final KnownLegs known = new KnownLegs();
+    private final KnownLegs knownAroundExempt = new KnownLegs();
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
     public RingCheck(Keys keys, Edges edges, Facts facts) {
-        this(keys, edges, facts, Pursuit.MAX_TRAILS);
+        this(keys, edges, facts, Pursuit.MAX_TRAILS, DeadEnds.Limits.DEFAULT);
     }
 
-    RingCheck(Keys keys, Edges edges, Facts facts, long maxTrails) {
+    RingCheck(Keys keys, Edges edges, Facts facts, long maxTrails, DeadEnds.Limits limits) {
         this.keys = keys;
         this.shards = new Shards(keys, edges, facts);
         this.maxTrails = maxTrails;
+        this.deadEnds = new DeadEnds(keys, edges, limits);
     }
 
     @Override
     public void serve(Answers answers) {
         shards.serve(answers);
+        shards.serveOnward(answers, deadEnds);
+    }
+
+    @Override
+    public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        deadEnds.onAnnounced(through, events, background);
     }
 
     @Override
@@ -56,14 +69,14 @@ public final class RingCheck implements Check {
                 done.accept(found.map(Witness::asRing));
             }
         };
-        new Pursuit(
-                        keys,
-                        subject,
-                        reader,
-                        graph -> new RingSearch(Scope.of(transfer, rules.ringWindowMicros(), barred, graph), maxTrails),
-                        Witness::isRing,
-                        onEnd)
-                .start(rules.ringSkipsExempt());
+        Function<Graph, Search> searchIn = graph -> new RingSearch(
+                Scope.of(subject, rules.ringWindowMicros(), barred, graph), knownLegs(graph, rules), maxTrails);
+        new Pursuit(keys, subject, reader, searchIn, Witness::isRing, onEnd).start(rules.ringSkipsExempt());
+    }
+
+    /** Known legs join keys. Those learnt under the default rules would mostly lead through exempt hubs. */
+    private KnownLegs knownLegs(Graph graph, Rules rules) {
+        return graph instanceof NamedGraph ? new KnownLegs() : rules.ringSkipsExempt() ? knownAroundExempt : known;
     }
 
     /** Shards lead no trail through an exempt account, but two trails may meet at one. Then the search starts again. */

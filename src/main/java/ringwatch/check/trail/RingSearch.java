@@ -14,19 +14,26 @@ import ringwatch.graph.Edges;
  * out before a join.
  */
 final class RingSearch implements Search {
+    /** A ring that took more work than this has legs worth remembering. */
+    private static final int HARD_WORK = 500;
+
     private final Scope scope;
+    private final KnownLegs known;
     private final long maxTrails;
     private final Side forward;
     private final Side backward;
     private final Schedule schedule = new Schedule();
+    private @Nullable Shortcuts shortcuts;
     private @Nullable Overflow overflow;
     private Optional<Join> join = Optional.empty();
+    private long work;
 
-    /** A search that holds all the trails it may. One side goes on depth first and forgets; the other stands still. */
+    /** A search that holds all the trails it may. One side goes on in bounded memory; the other stands still. */
     private record Overflow(Descent descent, Bounds standing) {}
 
-    RingSearch(Scope scope, long maxTrails) {
+    RingSearch(Scope scope, KnownLegs known, long maxTrails) {
         this.scope = scope;
+        this.known = known;
         this.maxTrails = maxTrails;
         this.forward = new Side(Heading.FORWARD, scope);
         this.backward = new Side(Heading.BACKWARD, scope);
@@ -34,21 +41,9 @@ final class RingSearch implements Search {
 
     @Override
     public List<Probe> nextRound() {
-        if (join.isPresent()) {
-            return List.of();
-        }
-        if (overflow == null && forward.trailsHeld() + backward.trailsHeld() > maxTrails) {
-            overflow = startOverflow();
-        }
-        if (overflow != null) {
-            return overflow.descent.nextRound(overflow.standing::narrow);
-        }
-        var round = schedule.nextRound();
-        if (round.isEmpty() && narrowSides()) {
-            schedule.plan(forward, backward);
-            return schedule.nextRound();
-        }
-        return round;
+        var round = join.isEmpty() ? plannedRound() : List.<Probe>of();
+        join.ifPresent(ring -> known.learn(ring, work > HARD_WORK));
+        return join.isEmpty() ? round : List.of();
     }
 
     @Override
@@ -57,6 +52,7 @@ final class RingSearch implements Search {
         var behind = new ArrayList<Trail>();
         for (int i = 0; i < probes.size(); i++) {
             var probe = probes.get(i);
+            work += probe.likelyWork();
             probe.extend(slices.get(i), scope, probe.trail().heading == Heading.FORWARD ? ahead : behind);
         }
         advance(forward, ahead, backward);
@@ -64,8 +60,26 @@ final class RingSearch implements Search {
     }
 
     @Override
-    public Optional<long[]> witness() {
-        return join.map(Join::refs);
+    public Optional<List<Leg>> witness() {
+        return join.map(Join::legs);
+    }
+
+    private List<Probe> plannedRound() {
+        if (overflow == null && forward.trailsHeld() + backward.trailsHeld() > maxTrails) {
+            overflow = startOverflow();
+        }
+        if (overflow != null) {
+            return overflow.descent.nextRound(overflow.standing::narrow);
+        }
+        var round = schedule.nextRound();
+        if (!round.isEmpty() || !narrowSides()) {
+            return round;
+        }
+        if (schedule.plan(forward, backward)) {
+            shortcuts = shortcuts == null ? new Shortcuts(known, scope, forward, backward) : shortcuts;
+            join = shortcuts.hunt(schedule.budget());
+        }
+        return schedule.nextRound();
     }
 
     /** Returns whether both sides still have open trails. The larger side is narrowed first, by the finer bounds. */
@@ -89,8 +103,8 @@ final class RingSearch implements Search {
         if (overflow == null) {
             side.admit(goingOn);
         } else {
-            goingOn.forEach(overflow.descent::add);
-            side.twinsOf(goingOn).forEach(overflow.descent::add);
+            overflow.descent.admit(goingOn);
+            overflow.descent.admit(side.twinsOf(goingOn));
         }
         goingOn.forEach(trail -> tryToJoin(trail, opposite));
     }
@@ -102,11 +116,10 @@ final class RingSearch implements Search {
     }
 
     private Overflow startOverflow() {
+        shortcuts = null;
         narrowSides();
         var moving = forward.workLeft() <= backward.workLeft() ? forward : backward;
-        var descent = new Descent();
-        moving.open.forEach(descent::add);
-        return new Overflow(descent, opposite(moving).bounds());
+        return new Overflow(moving.descend(maxTrails), opposite(moving).bounds());
     }
 
     private Side opposite(Side side) {

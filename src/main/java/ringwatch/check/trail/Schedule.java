@@ -26,18 +26,28 @@ final class Schedule {
     private long budget = FIRST_BUDGET;
     private int plans;
 
-    void plan(Side forward, Side backward) {
+    long budget() {
+        return budget;
+    }
+
+    /** Returns whether both sides are too dear to finish. */
+    boolean plan(Side forward, Side backward) {
         long forwardWork = forward.workLeft();
         long backwardWork = backward.workLeft();
         long cheapest = Math.min(forwardWork, backwardWork);
         plan(forward.open, forwardWork, cheapest);
         plan(backward.open, backwardWork, cheapest);
-        plans++;
-        if (cheapest > budget) {
+        if (plans++ == 0) {
+            // Nearly every transfer is the latest of its payee's, so the next plan mostly drops this twin unasked.
+            granted.removeIf(grant -> grant.trail.heading == Heading.BACKWARD && grant.trail.stage == Trail.Stage.SEAM);
+        }
+        boolean tight = cheapest > budget;
+        if (tight) {
             budget *= 2;
         } else if (plans > PATIENT_PLANS) {
             budget = Math.min(budget + budget / 4, Integer.MAX_VALUE);
         }
+        return tight;
     }
 
     /** The next round of the plan, or nothing when the plan is carried out. */

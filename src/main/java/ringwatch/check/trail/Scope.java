@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.List;
 import ringwatch.model.Name;
+import ringwatch.model.Subject;
 import ringwatch.model.Transfer;
 
 /**
@@ -13,13 +14,15 @@ import ringwatch.model.Transfer;
  * @param window the most microseconds from a first leg to a last
  * @param barred accounts that no trail may enter
  */
-record Scope(long payer, long payee, long amount, long time, long window, LongSet barred) {
+record Scope(long position, long payer, long payee, long amount, long time, long window, LongSet barred) {
     Scope {
         window = Math.min(window, Transfer.MAX_TIME_MICROS);
     }
 
-    static Scope of(Transfer transfer, long window, List<Name> barred, Graph graph) {
+    static Scope of(Subject subject, long window, List<Name> barred, Graph graph) {
+        var transfer = subject.transfer();
         return new Scope(
+                subject.position(),
                 graph.number(transfer.payer()),
                 graph.number(transfer.payee()),
                 transfer.amountMinor(),

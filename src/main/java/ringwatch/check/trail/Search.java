@@ -13,8 +13,8 @@ interface Search {
     void absorb(List<Probe> probes, List<Edges.Slice> slices);
 
     /**
-     * What an ended search has found: the refs of the other legs, in an order that makes a path when the judged transfer
+     * What an ended search has found: the other legs, in an order that makes a path when the judged transfer
      * is put last.
      */
-    Optional<long[]> witness();
+    Optional<List<Leg>> witness();
 }

@@ -18,11 +18,20 @@ import ringwatch.model.Transfer;
 final class Shards {
     private static final Edges.Slice NOTHING = new Edges.Slice(new long[0], 0, 0);
 
-    record Wanted(Edges.Band band, int limit) {}
+    /** With {@code onwardOnly}, out-edges that no leg follows are of no use, and may be left out. */
+    record Wanted(Edges.Band band, int limit, boolean onwardOnly) {}
 
     /** All of one round's probes for one shard. With {@code skipExempt}, an exempt account has no edges. */
     record Listing(long position, boolean skipExempt, List<Wanted> wanted, Question.Lane lane)
             implements Question<Listed> {}
+
+    /** A listing for the ring check's {@link DeadEnds}. */
+    record OnwardListing(Listing listing) implements Question<Listed> {
+        @Override
+        public Lane lane() {
+            return listing.lane;
+        }
+    }
 
     record Listed(List<Edges.Slice> slices) {}
 
@@ -42,8 +51,9 @@ final class Shards {
         this.reference = new ReferenceData(keys, facts);
     }
 
+    /** Both checks serve these, in the same way. */
     void serve(Answers answers) {
-        answers.serve(Listing.class, Listed.class, (_, listing) -> list(listing));
+        answers.serve(Listing.class, Listed.class, (_, listing) -> list(listing, null));
         answers.serve(
                 TransferAt.class,
                 Transfer.class,
@@ -52,10 +62,16 @@ final class Shards {
         answers.serve(Describe.class, Description.class, (_, question) -> describe(question));
     }
 
-    private Listed list(Listing listing) {
+    void serveOnward(Answers answers, DeadEnds deadEnds) {
+        answers.serve(OnwardListing.class, Listed.class, (_, onward) -> list(onward.listing, deadEnds));
+    }
+
+    private Listed list(Listing listing, @Nullable DeadEnds deadEnds) {
         var slices = new ArrayList<Edges.Slice>(listing.wanted.size());
         for (var wanted : listing.wanted) {
-            var slice = edges.slice(wanted.band, wanted.limit, listing.position);
+            var slice = wanted.onwardOnly && deadEnds != null
+                    ? deadEnds.slice(wanted.band, wanted.limit, listing.position)
+                    : edges.slice(wanted.band, wanted.limit, listing.position);
             boolean skip = listing.skipExempt
                     && (slice.edges().length > 0 || slice.remaining() > 0)
                     && !reference

@@ -3,6 +3,7 @@ package ringwatch.check.trail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import ringwatch.check.trail.Trail.Stage;
 import ringwatch.model.Rules;
 
@@ -20,6 +21,7 @@ final class Side {
     private final Arrivals arrivals;
     private final Arrivals seams;
     private boolean mayCrossSeam = true;
+    private @Nullable Bounds allowed;
 
     Side(Heading heading, Scope scope) {
         this.heading = heading;
@@ -63,6 +65,13 @@ final class Side {
         return twins;
     }
 
+    /** Hands the open trails and their rivals over. This side can then no longer be joined against. */
+    Descent descend(long maxTrails) {
+        var descent = new Descent(open, arrivals, maxTrails);
+        open.clear();
+        return descent;
+    }
+
     Bounds bounds() {
         open.removeIf(trail -> !trail.isOpen());
         return new Bounds(open);
@@ -71,6 +80,12 @@ final class Side {
     void narrow(Bounds opposite) {
         open.removeIf(trail -> !trail.isOpen() || !opposite.narrow(trail));
         mayCrossSeam &= opposite.allowsSeam();
+        allowed = opposite;
+    }
+
+    /** Narrows one trail as the open ones last were, and returns whether it is still open. */
+    boolean allows(Trail trail) {
+        return allowed == null || allowed.narrow(trail);
     }
 
     /** The likely work of listing the next legs of every open trail. */

@@ -1,5 +1,7 @@
 package ringwatch.check.trail;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import ringwatch.graph.Edges;
@@ -58,6 +60,12 @@ final class Trail {
     /** Others could stand in for it from the start, so it need be neither extended nor joined. */
     boolean covered;
 
+    /** One probe did not give all its next legs. */
+    boolean busy;
+
+    /** {@link Shortcuts} has started from it. */
+    boolean recalled;
+
     private long remaining = UNPROBED;
 
     private Trail(
@@ -110,21 +118,40 @@ final class Trail {
         return false;
     }
 
-    /** The trail of one leg fewer. */
-    Trail shorter() {
-        var previous = Objects.requireNonNull(parent);
-        return stage == Stage.SEAM ? previous.shorter() : previous;
+    boolean mayEnter(long other, Scope scope) {
+        return !visits(other) && !scope.barred().contains(other);
     }
 
-    /** The refs of the legs, in the order that money runs through them. */
-    long[] refs() {
-        var refs = new long[legs];
-        for (var step = this; step.parent != null; step = step.parent) {
-            if (step.stage != Stage.SEAM) {
-                refs[heading == Heading.FORWARD ? step.legs - 1 : legs - step.legs] = step.ref;
-            }
+    /** The trail of one leg fewer, never a twin. */
+    Trail shorter() {
+        var previous = Objects.requireNonNull(parent);
+        while (previous.legs == legs || previous.stage == Stage.SEAM) {
+            previous = Objects.requireNonNull(previous.parent);
         }
-        return refs;
+        return previous;
+    }
+
+    /** In the order that money runs through them. */
+    List<Leg> path() {
+        var path = new ArrayList<Leg>(legs);
+        for (var step = this; step.legs > 0; step = step.shorter()) {
+            long from = step.shorter().account;
+            long timeMicros = heading.time(step.time);
+            path.add(
+                    heading == Heading.FORWARD
+                            ? new Leg(from, step.account, step.amount, timeMicros, step.ref)
+                            : new Leg(step.account, from, step.amount, timeMicros, step.ref));
+        }
+        return heading == Heading.FORWARD ? path.reversed() : path;
+    }
+
+    boolean wasBusyAt(long other) {
+        return (busy && account == other) || (parent != null && parent.wasBusyAt(other));
+    }
+
+    /** Past the seam, money must run on from every leg until it comes to the judged transfer. */
+    boolean mustBeFollowed() {
+        return heading == Heading.FORWARD && stage != Stage.NEAR;
     }
 
     boolean isOpen() {
@@ -149,6 +176,7 @@ final class Trail {
         remaining = slice.remaining();
         if (remaining > 0) {
             cursor = heading.time(slice.cutTime());
+            busy = true;
             gateway = gateway == null && legs > 0 ? this : gateway;
         }
     }

@@ -95,7 +95,7 @@ final class AgreementTest {
             int mostEdges = random.nextInt(3) == 0 ? Integer.MAX_VALUE : random.nextInt(1, 3);
             int exaggeration = random.nextBoolean() ? 1 : 1000;
             long maxTrails = random.nextInt(4) == 0 ? random.nextInt(30) : Pursuit.MAX_TRAILS;
-            bank = new Bank(keys, mostEdges, exaggeration, maxTrails);
+            bank = new Bank(keys, mostEdges, exaggeration, maxTrails, DeadEnds.Limits.DEFAULT);
             save(new Event.HighRisk(Bank.RISKY, false));
         }
 

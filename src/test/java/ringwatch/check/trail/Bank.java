@@ -27,14 +27,15 @@ final class Bank {
     private long transfers;
 
     Bank() {
-        this(new Keys(1, 8), Integer.MAX_VALUE, 1, Pursuit.MAX_TRAILS);
+        this(new Keys(1, 8), Integer.MAX_VALUE, 1, Pursuit.MAX_TRAILS, DeadEnds.Limits.DEFAULT);
     }
 
-    Bank(Keys keys, int mostEdges, int exaggeration, long maxTrails) {
+    Bank(Keys keys, int mostEdges, int exaggeration, long maxTrails, DeadEnds.Limits limits) {
         graph = new OneProcessGraph(keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), new MemoryFacts(), 1);
         edges = new CountedEdges(graph.edges(), mostEdges, exaggeration);
-        rings = graph.start(new RingCheck(keys, edges, graph.facts(), maxTrails));
-        flows = graph.start(new FlowCheck(keys, edges, graph.facts(), maxTrails));
+        rings = graph.start(new RingCheck(keys, edges, graph.facts(), maxTrails, limits));
+        // The ring check's node answers all that the flow check asks.
+        flows = new FlowCheck(keys, edges, graph.facts(), maxTrails);
     }
 
     static Event rules(long ringWindow, long flowWindow, int flowMinLegs, boolean ringSkipsExempt) {

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import ringwatch.model.Event;
+import ringwatch.model.Keys;
 import ringwatch.model.Rules;
 import ringwatch.model.Subject;
 
@@ -14,7 +15,7 @@ final class HostileShapesTest {
     private static final long AMOUNT = 100_000;
     private static final long NOW = 4_000_000;
 
-    private final Bank bank = new Bank();
+    private Bank bank = new Bank();
     private final SplittableRandom random = new SplittableRandom(5);
 
     @Test
@@ -94,6 +95,32 @@ final class HostileShapesTest {
 
         assertThat(bank.ring(judged())).isPresent();
         assertWorkBelow(200);
+    }
+
+    @Test
+    void legsThatWereHardToFindAreNotSoughtTwice() {
+        for (int i = 0; i < 20_000; i++) {
+            bank.pay("V", "PAYEE" + i, AMOUNT, i);
+            bank.pay("PAYER" + i, "U", AMOUNT, 2_000_000 - i);
+        }
+        bank.pay("PAYEE10000", "PAYER10000", AMOUNT, 1_000_000);
+        assertThat(bank.ring(judged())).isPresent();
+        long first = bank.work();
+
+        assertThat(bank.ring(judged())).isPresent();
+        assertThat(first).isGreaterThan(20_000);
+        assertWorkBelow(first + 200);
+    }
+
+    @Test
+    void searchThatRunsOutOfRoomStillEndsWithTheRightAnswer() {
+        bank = new Bank(new Keys(1, 8), Integer.MAX_VALUE, 1, 4000, DeadEnds.Limits.DEFAULT);
+        layers(14, 7, 10_000, _ -> AMOUNT + random.nextInt(30_000));
+        assertNoRingWithin(1_000_000);
+
+        bank.pay("V", "BRIDGE", 125_000, 1);
+        bank.pay("BRIDGE", "R3-0", 125_000, 2);
+        assertThat(bank.ring(judged())).isPresent();
     }
 
     @Test

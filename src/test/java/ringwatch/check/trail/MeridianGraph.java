@@ -68,7 +68,7 @@ final class MeridianGraph implements Edges, Facts {
             var transfer = ((Event.Live) event.event()).transfer();
             long payer = keys.key(transfer.payer());
             long payee = keys.key(transfer.payee());
-            long ref = Ref.of(event.position(), 0);
+            long ref = Ref.of(event.position(), keys.shard(transfer.id()));
             storeOf(payer).add(payer, Direction.OUT, payee, transfer.amountMinor(), transfer.timeMicros(), ref);
             storeOf(payee).add(payee, Direction.IN, payer, transfer.amountMinor(), transfer.timeMicros(), ref);
         }

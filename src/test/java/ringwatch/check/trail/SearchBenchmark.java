@@ -5,12 +5,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import ringwatch.check.OneProcessReads;
+import ringwatch.cluster.Question;
+import ringwatch.cluster.Reads;
 import ringwatch.generate.Meridian;
+import ringwatch.graph.Edges;
 import ringwatch.model.Event;
 import ringwatch.model.Evidence;
 import ringwatch.model.Policy;
@@ -23,33 +30,48 @@ import ringwatch.model.Subject;
  * the search, the stores and the codecs. docs/search.md gives the command and the properties.
  */
 public final class SearchBenchmark {
-    private static final int BLOCK = 20_000;
+    private static final int NOTICE = 500;
     private static final int THREADS = Integer.getInteger("threads", 8);
 
     private record Cost(long edges, long probes, long rounds, long bytes, long cpuNanos, boolean ring) {}
 
-    /** One node's ring check, with counters of its own. */
-    private static final class Judge {
-        final CountedEdges edges;
-        final RingCheck check;
-        final OneProcessReads reads;
+    /** One thread's way to the shards. It counts what passes. */
+    private static final class Judge implements Reads {
+        private final OneProcessReads reads;
+        private long edges;
+        private long probes;
+        private long turns;
 
-        Judge(MeridianGraph graph) {
-            edges = new CountedEdges(graph);
-            check = new RingCheck(graph.keys, edges, graph);
-            var node = new OneProcessReads.Node();
-            check.serve(node);
+        Judge(OneProcessReads.Node node) {
             reads = new OneProcessReads(List.of(node), new SplittableRandom(1));
         }
 
-        Cost judge(Subject subject) {
+        @Override
+        public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
+            reads.ask(shard, question, answer -> {
+                if (answer instanceof Shards.Listed(var slices)) {
+                    probes += slices.size();
+                    slices.forEach(slice -> edges += slice.edges().length / Edges.Slice.STRIDE);
+                }
+                then.accept(answer);
+            });
+        }
+
+        @Override
+        public void slowly(Consumer<Reads> rest) {
+            turns++;
+            reads.slowly(_ -> rest.accept(this));
+        }
+
+        /** Runs work to its end. */
+        Cost measure(Runnable start, BooleanSupplier ring) {
             var before = total(false);
-            var verdict = new ArrayList<Optional<Evidence>>();
-            check.judge(subject, reads, verdict::add);
-            while (verdict.isEmpty()) {
-                reads.runRound();
+            start.run();
+            boolean busy = true;
+            while (busy) {
+                busy = reads.runRound();
             }
-            var after = total(verdict.getFirst().isPresent());
+            var after = total(ring.getAsBoolean());
             return new Cost(
                     after.edges - before.edges,
                     after.probes - before.probes,
@@ -61,7 +83,7 @@ public final class SearchBenchmark {
 
         private Cost total(boolean ring) {
             long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            return new Cost(edges.listed, edges.probes, reads.rounds(), reads.bytes(), cpuNanos, ring);
+            return new Cost(edges, probes, reads.rounds() - turns, reads.bytes(), cpuNanos, ring);
         }
     }
 
@@ -70,10 +92,15 @@ public final class SearchBenchmark {
     private final Policy policy = new Policy(
             new Rules(0, Long.getLong("windowMicros", Rules.NO_WINDOW), Rules.NO_WINDOW, 2, false), List.of());
 
+    private final RingCheck check;
+    private long upkeepNanos;
+
     private SearchBenchmark(MeridianGraph graph) {
         this.graph = graph;
-        this.judges =
-                IntStream.range(0, THREADS).mapToObj(_ -> new Judge(graph)).toList();
+        this.check = new RingCheck(graph.keys, graph, graph);
+        var node = new OneProcessReads.Node();
+        check.serve(node);
+        this.judges = Stream.generate(() -> new Judge(node)).limit(THREADS).toList();
     }
 
     /** Takes a folder for the graph, a seed, a scale, and then the number of checks in each stage to report. */
@@ -81,30 +108,38 @@ public final class SearchBenchmark {
         var meridian = new Meridian(Long.parseLong(args[1]), Double.parseDouble(args[2]));
         var benchmark = new SearchBenchmark(new MeridianGraph(meridian, Path.of(args[0])));
         for (int stage = 3; stage < args.length; stage++) {
-            report(benchmark.run(Integer.parseInt(args[stage])));
+            benchmark.upkeepNanos = 0;
+            var costs = benchmark.run(Integer.parseInt(args[stage]));
+            System.out.printf(
+                    "Notices and surveys took %.4f ms of CPU a check%n", benchmark.upkeepNanos / 1e6 / costs.size());
+            report(costs);
         }
     }
 
     private List<Cost> run(int checks) {
         var costs = new ArrayList<Cost>();
-        for (int done = 0; done < checks; done += BLOCK) {
-            var block = graph.saveLive(BLOCK);
-            costs.addAll(IntStream.range(0, THREADS)
-                    .parallel()
-                    .mapToObj(thread -> judgeShare(thread, block))
-                    .flatMap(List::stream)
+        for (int done = 0; done < checks; done += NOTICE) {
+            var notice = graph.saveLive(NOTICE);
+            var upkeep = judges.getFirst();
+            upkeepNanos += upkeep.measure(
+                            () -> check.onAnnounced(graph.announced(), notice, upkeep::slowly), () -> false)
+                    .cpuNanos;
+            var waiting = new ConcurrentLinkedQueue<>(notice);
+            costs.addAll(judges.parallelStream()
+                    .flatMap(judge -> Stream.generate(waiting::poll)
+                            .takeWhile(Objects::nonNull)
+                            .map(saved -> judge(judge, saved)))
                     .toList());
         }
         return costs;
     }
 
-    private List<Cost> judgeShare(int thread, List<Saved> block) {
-        var costs = new ArrayList<Cost>();
-        for (int i = thread; i < block.size(); i += THREADS) {
-            var transfer = ((Event.Live) block.get(i).event()).transfer();
-            costs.add(judges.get(thread).judge(new Subject(block.get(i).position(), transfer, policy)));
-        }
-        return costs;
+    private Cost judge(Judge judge, Saved saved) {
+        var subject = new Subject(saved.position(), ((Event.Live) saved.event()).transfer(), policy);
+        var verdict = new ArrayList<Optional<Evidence>>();
+        return judge.measure(
+                () -> check.judge(subject, judge, verdict::add),
+                () -> verdict.getFirst().isPresent());
     }
 
     private static void report(List<Cost> costs) {
@@ -123,6 +158,7 @@ public final class SearchBenchmark {
         row("edges", costs, Cost::edges);
         row("probes", costs, Cost::probes);
         row("rounds", costs, Cost::rounds);
+
         row("kB", costs, cost -> cost.bytes / 1e3);
         row("CPU ms", costs, cost -> cost.cpuNanos / 1e6);
     }

@@ -1,0 +1,168 @@
+package ringwatch.check.trail;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.Reads;
+import ringwatch.graph.Edges;
+import ringwatch.graph.Ref;
+import ringwatch.model.Event;
+import ringwatch.model.Keys;
+import ringwatch.model.Saved;
+
+/**
+ * Spares searches the payments of a hub that lead nowhere. A payroll hub pays hundreds of thousands of people of whom
+ * few pass a salary on, and a search would ask about each of them every time.
+ *
+ * <p>When searches have listed much of one hub here, this node surveys it once in the background, stretch by stretch,
+ * and then keeps the result true from the notices. The thinned list may hold too much but never too little, so it
+ * serves any position. It lives in memory only.
+ */
+final class DeadEnds {
+    /**
+     * @param busyEdges a slice with this many more behind it counts toward a survey
+     * @param listedEdges how many must have been listed in such slices
+     * @param stretchEdges how many one survey takes
+     * @param maxEdges how many this node keeps track of in all, at about 50 bytes each. Later ones are not thinned
+     * @param thinning a list that keeps more than one edge in this many is given up
+     */
+    record Limits(int busyEdges, int listedEdges, int stretchEdges, int maxEdges, int thinning) {
+        static final Limits DEFAULT = new Limits(8192, 16_384, 8192, 4_000_000, 12);
+    }
+
+    /** After a hub is given up, it takes this many times the usual listing to try it again. */
+    private static final int PATIENCE = 256;
+
+    private static final int MAX_COUNTED_HUBS = 1024;
+    private static final int MAX_THINNED_HUBS = 16;
+
+    /** A survey that falls this many legs behind the notices is thrown away. */
+    private static final int MAX_MISSED_LEGS = 500_000;
+
+    private record Underway(Thinning thinning, List<Leg> missed, AtomicReference<@Nullable Survey> result) {}
+
+    private final Keys keys;
+    private final Edges edges;
+    private final Limits limits;
+
+    // Shared with the threads that answer.
+    private final Map<Long, Long> listed = new ConcurrentSkipListMap<>();
+    private final Map<Long, ThinnedList> lists = new ConcurrentHashMap<>();
+    private volatile boolean surveyWanted;
+
+    // The writer's thread owns these.
+    private final List<Thinning> thinnings = new ArrayList<>();
+    private @Nullable Underway underway;
+
+    DeadEnds(Keys keys, Edges edges, Limits limits) {
+        this.keys = keys;
+        this.edges = edges;
+        this.limits = limits;
+    }
+
+    /** As {@link Edges#slice} of an out-list, but it may leave out edges that no leg follows. From any thread. */
+    Edges.Slice slice(Edges.Band band, int limit, long position) {
+        var list = lists.getOrDefault(band.account(), ThinnedList.EMPTY);
+        var slice = band.minTime() <= list.throughMicros()
+                ? list.slice(band, limit, position, edges)
+                : edges.slice(band, limit, position);
+        boolean busy = slice.remaining() >= limits.busyEdges || list.throughMicros() >= 0;
+        if (busy && slice.remaining() > 0 && slice.cutTime() > list.throughMicros()) {
+            long size = slice.edges().length / Edges.Slice.STRIDE;
+            if (listed.merge(band.account(), size, Long::sum) >= limits.listedEdges) {
+                surveyWanted = true;
+            } else if (listed.size() > MAX_COUNTED_HUBS) {
+                listed.clear();
+            }
+        }
+        return slice;
+    }
+
+    void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        if (!thinnings.isEmpty()) {
+            events.forEach(this::follow);
+        }
+        if (underway != null) {
+            collect(underway);
+        }
+        List.copyOf(thinnings).forEach(this::publish);
+        if (underway == null && surveyWanted) {
+            startSurvey(through, background);
+        }
+    }
+
+    private void follow(Saved saved) {
+        if (saved.event() instanceof Event.Payment payment && payment.transfer().isLeg()) {
+            var transfer = payment.transfer();
+            var leg = new Leg(
+                    keys.key(transfer.payer()),
+                    keys.key(transfer.payee()),
+                    transfer.amountMinor(),
+                    transfer.timeMicros(),
+                    Ref.of(saved.position(), keys.shard(transfer.id())));
+            thinnings.forEach(thinning -> thinning.onAnnounced(leg));
+            if (underway != null) {
+                underway.missed.add(leg);
+            }
+        }
+    }
+
+    private void collect(Underway current) {
+        var survey = current.result.get();
+        if (survey != null && survey.reachedTheEnd()) {
+            listed.remove(current.thinning.hub);
+        } else if (survey != null) {
+            current.thinning.extend(survey, current.missed);
+        }
+        if (survey != null || current.missed.size() > MAX_MISSED_LEGS) {
+            underway = null;
+        }
+    }
+
+    private void publish(Thinning thinning) {
+        var list = thinning.list();
+        boolean surveying = underway != null && underway.thinning.hub == thinning.hub;
+        if ((long) list.size() * limits.thinning < thinning.surveyed()) {
+            lists.put(thinning.hub, list);
+        } else if (!surveying || thinning.surveyed() > 0) {
+            thinnings.remove(thinning);
+            lists.remove(thinning.hub);
+            listed.put(thinning.hub, (long) -PATIENCE * limits.listedEdges);
+            underway = surveying ? null : underway;
+        }
+    }
+
+    private void startSurvey(long through, Consumer<Consumer<Reads>> background) {
+        var thinning = listed.entrySet().stream()
+                .filter(hub -> hub.getValue() >= limits.listedEdges)
+                .findFirst()
+                .map(hub -> thinningOf(hub.getKey()));
+        surveyWanted = thinning.isPresent();
+        thinning.ifPresent(chosen -> {
+            var result = new AtomicReference<@Nullable Survey>();
+            long afterMicros = chosen.list().throughMicros();
+            underway = new Underway(chosen, new ArrayList<>(), result);
+            background.accept(reads -> Survey.take(
+                    chosen.hub, afterMicros, limits.stretchEdges, new Reader(keys, through, reads), result::set));
+        });
+    }
+
+    /** Null if there is no room for more. */
+    private @Nullable Thinning thinningOf(long hub) {
+        var known = thinnings.stream().filter(thinning -> thinning.hub == hub).findFirst();
+        if (thinnings.stream().mapToLong(Thinning::surveyed).sum() >= limits.maxEdges
+                || (known.isEmpty() && thinnings.size() == MAX_THINNED_HUBS)) {
+            listed.remove(hub);
+            return null;
+        }
+        if (known.isEmpty()) {
+            thinnings.add(new Thinning(hub));
+        }
+        return known.orElseGet(thinnings::getLast);
+    }
+}

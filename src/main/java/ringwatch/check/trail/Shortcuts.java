@@ -1,0 +1,123 @@
+package ringwatch.check.trail;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import ringwatch.graph.Ref;
+
+/**
+ * Tries to finish one search along {@link KnownLegs}, without asking any shard. It may miss a ring, because the real
+ * search goes on as if it were not there. What it finds is a ring like any other.
+ */
+final class Shortcuts {
+    /** Looking at a known leg is this many times cheaper than listing an edge. */
+    private static final int LEGS_PER_WORK = 4;
+
+    /** Amounts that differ by at most one part in this many count as the same. */
+    private static final int ALIKE_AMOUNTS = 16;
+
+    private final KnownLegs known;
+    private final Scope scope;
+    private final Half ahead;
+    private final Half behind;
+    private Optional<Join> join = Optional.empty();
+
+    Shortcuts(KnownLegs known, Scope scope, Side forward, Side backward) {
+        this.known = known;
+        this.scope = scope;
+        this.ahead = new Half(forward);
+        this.behind = new Half(backward);
+    }
+
+    /** Goes on where it last stopped, and from the open trails that are new since. */
+    Optional<Join> hunt(long work) {
+        ahead.start(behind);
+        behind.start(ahead);
+        long left = work * LEGS_PER_WORK;
+        while (left > 0 && join.isEmpty() && !(ahead.waiting.isEmpty() && behind.waiting.isEmpty())) {
+            left -= ahead.step(behind) + behind.step(ahead);
+        }
+        return join;
+    }
+
+    /** The trails of one heading that end in known legs. */
+    private final class Half {
+        private final Side side;
+        private final Long2ObjectOpenHashMap<Trail> reached = new Long2ObjectOpenHashMap<>();
+        private final ArrayDeque<Trail> waiting = new ArrayDeque<>();
+
+        Half(Side side) {
+            this.side = side;
+        }
+
+        void start(Half opposite) {
+            for (var trail : side.open) {
+                if (!trail.recalled && join.isEmpty()) {
+                    trail.recalled = true;
+                    if (trail.stage != Trail.Stage.SEAM) {
+                        join = opposite.join(trail);
+                    }
+                    if (known.shelf(side.heading, trail.account).size() > 0) {
+                        waiting.add(trail);
+                    }
+                }
+            }
+        }
+
+        /** Extends the oldest waiting trail, and returns about how many legs it looked at. */
+        int step(Half opposite) {
+            var trail = waiting.poll();
+            if (trail == null || !side.allows(trail)) {
+                return 1;
+            }
+            var shelf = known.shelf(side.heading, trail.account);
+            int from = shelf.from(trail.minAmount);
+            int end = shelf.from(trail.maxAmount + 1);
+            for (int i = from; i < end && join.isEmpty(); i++) {
+                var leg = shelf.leg(i);
+                long time = side.heading.time(leg.timeMicros());
+                long next = leg.to(side.heading);
+                if (time > trail.cursor
+                        && time <= trail.until
+                        && Ref.position(leg.ref()) <= scope.position()
+                        && trail.mayEnter(next, scope)) {
+                    arrive(trail.then(next, leg.amount(), leg.timeMicros(), leg.ref(), scope), opposite);
+                }
+            }
+            return 1 + end - from;
+        }
+
+        private Optional<Join> join(Trail opposite) {
+            return Join.find(opposite, reached.get(opposite.account), scope);
+        }
+
+        private void arrive(Trail trail, Half opposite) {
+            var rivals = reached.get(trail.account);
+            if (isOutdone(trail, rivals)) {
+                return;
+            }
+            join = opposite.side.join(trail).or(() -> opposite.join(trail));
+            if (side.canGoOn(trail)) {
+                trail.sameAccount = rivals;
+                reached.put(trail.account, trail);
+                waiting.add(trail);
+                waiting.addAll(side.twinsOf(List.of(trail)));
+            }
+        }
+
+        /** Rougher than {@link Dominance}, and far cheaper. */
+        private static boolean isOutdone(Trail trail, @Nullable Trail first) {
+            for (var rival = first; rival != null; rival = rival.sameAccount) {
+                if (rival.time <= trail.time
+                        && rival.legs <= trail.legs
+                        && rival.stage == trail.stage
+                        && Math.abs(rival.amount - trail.amount) <= trail.amount / ALIKE_AMOUNTS) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+}

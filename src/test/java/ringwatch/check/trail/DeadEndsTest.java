@@ -1,0 +1,98 @@
+package ringwatch.check.trail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import ringwatch.model.Event;
+import ringwatch.model.Keys;
+import ringwatch.model.Reason;
+import ringwatch.model.Saved;
+import ringwatch.model.Subject;
+import ringwatch.oracle.Oracle;
+
+final class DeadEndsTest {
+    private static final int EMPLOYEES = 40_000;
+    private static final long NOW = 1_000_000;
+
+    @Test
+    void salariesThatLeadNowhereAreAskedAboutOnlyOnce() {
+        var bank = payrollAfterItsSurvey();
+        long before = bank.work();
+
+        assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isEmpty();
+        assertThat(bank.work() - before).isLessThan(1000);
+    }
+
+    @Test
+    void salaryThatIsPassedOnAfterTheSurveyClosesARing() {
+        var bank = payrollAfterItsSurvey();
+        bank.pay("EMPLOYEE7", "CUSTOMER0", 1000, 500);
+
+        assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isPresent();
+    }
+
+    @Test
+    void salaryThatArrivesAfterTheSurveyOfItsTimeClosesARing() {
+        var bank = payrollAfterItsSurvey();
+        bank.pay("LATECOMER", "CUSTOMER0", 1000, 500);
+        bank.pay("PAYROLL", "LATECOMER", 1000, 7);
+
+        assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isPresent();
+    }
+
+    /** Surveys of a few edges each, which finish some notices after they start, while legs arrive in any order of time. */
+    @Test
+    void agreesWithTheOracleWhileSurveysAreUnderway() {
+        long rings = IntStream.range(0, 300)
+                .parallel()
+                .mapToLong(DeadEndsTest::ringsAmongSurveys)
+                .sum();
+
+        assertThat(rings).isGreaterThan(1000);
+    }
+
+    private static long ringsAmongSurveys(int seed) {
+        var random = new SplittableRandom(seed);
+        var limits = new DeadEnds.Limits(1, 2, random.nextInt(1, 6), 1000, 1);
+        var bank = new Bank(new Keys(seed, 4), random.nextInt(1, 6), 1, Pursuit.MAX_TRAILS, limits);
+        var oracle = new Oracle();
+        var subjects = new ArrayList<Subject>();
+        long rings = 0;
+        for (int i = 0; i < 200; i++) {
+            var payer = "A" + random.nextInt(random.nextBoolean() ? 2 : 40);
+            var payee = "A" + random.nextInt(random.nextInt(4) == 0 ? 2 : 40);
+            var newest = bank.pay(payer, payee, random.nextInt(8, 13), random.nextInt(50));
+            oracle.add(new Saved(newest.position(), new Event.Live(newest.transfer())));
+            subjects.add(newest);
+            if (random.nextInt(3) == 0) {
+                var subject = subjects.get(random.nextBoolean() ? i : random.nextInt(i + 1));
+                var ring = bank.ring(subject);
+                assertThat(ring.isPresent())
+                        .as("seed %s, %s", seed, subject)
+                        .isEqualTo(oracle.reasons(subject.position()).contains(Reason.RING));
+                assertThat(ring.flatMap(evidence -> oracle.fault(subject.position(), evidence)))
+                        .isEmpty();
+                rings += ring.isPresent() ? 1 : 0;
+            }
+        }
+        return rings;
+    }
+
+    /** A payroll hub and a shop, each with a crowd of its own, and nothing between them. */
+    private static Bank payrollAfterItsSurvey() {
+        var bank = new Bank();
+        for (int i = 0; i < EMPLOYEES; i++) {
+            bank.pay("PAYROLL", "EMPLOYEE" + i, 1000, i);
+            bank.pay("CUSTOMER" + i, "SHOP", 1000, 1000 + i / 2);
+        }
+        for (int notice = 0; notice < 12; notice++) {
+            var subject = bank.pay("SHOP", "PAYROLL", 1000, NOW);
+            assertThat(bank.ring(subject)).isEmpty();
+            bank.graph.settle();
+        }
+        return bank;
+    }
+}
