@@ -20,6 +20,9 @@ final class Appender extends GrpcLogAppender {
 
     private final Consumer<Throwable> fatal;
 
+    /** Lowering the match index takes the next index through zero, which the stream's thread must not see. */
+    private final Object rewinding = new Object();
+
     /** The highest commit that was sent. Owned by the stream's thread. */
     private long told = RaftLog.INVALID_LOG_INDEX;
 
@@ -61,14 +64,17 @@ final class Appender extends GrpcLogAppender {
     }
 
     private @Nullable AppendEntriesRequestProto nextRequest(long callId, boolean heartbeat) throws RaftLogIOException {
-        long next = getFollower().getNextIndex();
-        try {
-            return super.newAppendEntriesRequest(callId, heartbeat);
-        } catch (RaftLogIOException e) {
-            if (next > getRaftLog().getSnapshotIndex() && isRunning()) {
-                fatal.accept(e);
+        synchronized (rewinding) {
+            long next = getFollower().getNextIndex();
+            try {
+                return super.newAppendEntriesRequest(callId, heartbeat);
+            } catch (RaftLogIOException e) {
+                // Without a cause the entry was merely gone, not unreadable.
+                if (e.getCause() != null && next > getRaftLog().getSnapshotIndex() && isRunning()) {
+                    fatal.accept(e);
+                }
+                throw e;
             }
-            throw e;
         }
     }
 
@@ -79,8 +85,11 @@ final class Appender extends GrpcLogAppender {
     /** Ratis never believes that a follower holds less than it has acknowledged, and would skip the gap for ever. */
     @Override
     protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
-        if (replyNextIndex <= getFollower().getMatchIndex()) {
-            getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        synchronized (rewinding) {
+            if (replyNextIndex <= getFollower().getMatchIndex()) {
+                getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+                getFollower().setNextIndex(replyNextIndex);
+            }
         }
         return super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
     }
@@ -88,8 +97,10 @@ final class Appender extends GrpcLogAppender {
     /** What is left below a trim point that came from another leader may never have been committed. None is sent. */
     @Override
     public boolean shouldInstallSnapshot(boolean hasSnapshot) {
-        return super.shouldInstallSnapshot(hasSnapshot)
-                || getFollower().getNextIndex() <= getRaftLog().getSnapshotIndex();
+        synchronized (rewinding) {
+            return super.shouldInstallSnapshot(hasSnapshot)
+                    || getFollower().getNextIndex() <= getRaftLog().getSnapshotIndex();
+        }
     }
 
     @Override
