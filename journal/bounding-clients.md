@@ -25,3 +25,7 @@ otherwise see a reset and not the 413.
 
 **Left open.** A client that trickles the headers of one request holds a connection and 8 KiB for as long as it keeps
 trickling. The limit on connections is shared, not one for each sender, since a connection has no token.
+
+**What the limits missed.** 10,000 rows and 32 MiB were each harmless to the server, and the tests against a stand-in node
+passed. On a real cluster, 10,000 addresses of 500 two-byte letters became one log entry of 10 MB, and the leader stopped on
+its limit of 4 MiB. Reference rows are now saved in parts of about 1 MiB, one after another.

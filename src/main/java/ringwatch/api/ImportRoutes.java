@@ -28,7 +28,10 @@ final class ImportRoutes {
     private CompletionStage<Reply> load(Call call) {
         var chunk = new Chunk(
                 digest(call), Integer.parseInt(matching(call, "chunk", "[0-9]{1,9}", "a number of 1 to 9 digits")));
-        var events = ImportChunk.decodeChecked(call.body().take()).events();
+        var body = call.body().take();
+        // Whatever type the body claims, it has to fit in one entry of the log.
+        BodyType.BINARY.checkSize(body.length);
+        var events = ImportChunk.decodeChecked(body).events();
         return call.after(service.intake().load(chunk, events), receipt -> {
             if (receipt instanceof Receipt.Loaded(List<Integer> conflicts)) {
                 return numbers("conflicts", conflicts);

@@ -1,6 +1,10 @@
 package ringwatch.api;
 
+import static java.util.Collections.nCopies;
+
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -12,9 +16,13 @@ import ringwatch.input.Names;
 import ringwatch.model.Event;
 import ringwatch.model.Name;
 import ringwatch.node.Service;
+import ringwatch.wire.Codec;
 
 /** Accounts, identifiers, flags and high-risk countries. */
 final class ReferenceRoutes {
+    private static final int PART_BYTES = 1 << 20;
+    private static final Codec<Event> CODEC = Codec.of(Event.class);
+
     private final Service service;
     private final EventParser parser;
 
@@ -33,21 +41,45 @@ final class ReferenceRoutes {
 
     private CompletionStage<Reply> save(Call call, Function<Fields, Event> parse) {
         var batch = Batch.read(call.body().type(), call.body().take(), parse);
-        if (batch.values().isEmpty()) {
-            return batch.reply(List.of()).now();
-        }
-        return call.after(
-                service.intake().save(batch.values()),
-                receipt -> batch.reply(IntStream.range(0, batch.values().size())
-                        .mapToObj(index -> answer(receipt, index))
-                        .toList()));
+        return saveRest(call, batch.values(), new ArrayList<>()).thenApply(batch::reply);
     }
 
-    /** A refusal is thrown, as it answers the whole request. */
-    private static Answer answer(Receipt receipt, int index) {
-        return receipt instanceof Receipt.Unknown
-                ? Problem.unknown().answer()
-                : new Answer(200, Views.position(Outcomes.firstPosition(receipt) + index));
+    /**
+     * Saves the events that have no answer yet, one part after another, since a part has to fit in an entry of the log.
+     * After a part that failed no other is tried, so no row overtakes an earlier one.
+     */
+    private CompletionStage<List<Answer>> saveRest(Call call, List<Event> events, List<Answer> answers) {
+        if (answers.size() == events.size()) {
+            return CompletableFuture.completedFuture(answers);
+        }
+        var part = firstPart(events.subList(answers.size(), events.size()));
+        return service.intake()
+                .save(part)
+                .thenComposeAsync(
+                        receipt -> {
+                            if (receipt instanceof Receipt.Stored(long first)) {
+                                IntStream.range(0, part.size())
+                                        .forEach(row -> answers.add(new Answer(200, Views.position(first + row))));
+                            } else if (receipt instanceof Receipt.Refused && answers.isEmpty()) {
+                                throw Outcomes.failure(receipt);
+                            } else {
+                                answers.addAll(nCopies(
+                                        part.size(), Outcomes.failure(receipt).answer()));
+                                var notTried = Problem.refused("an earlier row may not be saved")
+                                        .answer();
+                                answers.addAll(nCopies(events.size() - answers.size(), notTried));
+                            }
+                            return saveRest(call, events, answers);
+                        },
+                        call.executor());
+    }
+
+    private static List<Event> firstPart(List<Event> events) {
+        int rows = 0;
+        for (int bytes = 0; bytes < PART_BYTES && rows < events.size(); rows++) {
+            bytes += CODEC.encode(events.get(rows)).length;
+        }
+        return List.copyOf(events.subList(0, rows));
     }
 
     private CompletionStage<Reply> show(Call call) {

@@ -136,6 +136,14 @@ class ApiIT {
     }
 
     @Test
+    void referenceRowsOfMoreBytesThanALogEntryHoldsAreAllSaved() {
+        var row = quoted("{'account':'wordy','bank':'" + "銀".repeat(512) + "'}\n");
+        assertThat(admin.post("/v1/accounts", Reply.NDJSON, row.repeat(4000)).statuses())
+                .hasSize(4000)
+                .containsOnly(200);
+    }
+
+    @Test
     void aChangeToTheRulesShowsOnEveryNodeAndInLaterRows() {
         admin.post("/v1/high-risk", "{'country':'kp'}").ok();
         var version = admin.post("/v1/rules", "{'flow_window':'PT36H'}").ok().get("position");

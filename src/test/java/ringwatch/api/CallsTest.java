@@ -77,6 +77,19 @@ class CallsTest {
     }
 
     @Test
+    void longReferenceRowsAreSavedInPartsAndNoneAfterAPartThatFailed() {
+        var receipts = List.of(new Receipt.Stored(1), new Receipt.Unknown()).iterator();
+        node.receipt = receipts::next;
+        var row = quoted("{'customer':'c','kind':'address','value':'" + "é".repeat(500) + "'}\n");
+
+        var statuses =
+                admin.post("/v1/identifiers", Reply.NDJSON, row.repeat(5000)).statuses();
+
+        assertThat(statuses).hasSize(5000).startsWith(200).contains(504).endsWith(429);
+        assertThat(node.saved).hasSize(statuses.indexOf(429));
+    }
+
+    @Test
     void aChangeToTheRulesNamesOnlyTheFieldsGiven() {
         admin.post("/v1/rules", "{'ring_window':'P2DT1S','flow_window':null,'flow_min_legs':null}")
                 .ok();
@@ -126,6 +139,8 @@ class CallsTest {
         node.receipt = () -> new Receipt.Loaded(List.of(3));
         put(new byte[] {5, 100, 1}).isProblem(400, "not a chunk");
         put(new byte[ImportChunk.MAX_BYTES + 1]).isProblem(413, "2 MiB");
+        admin.send("PUT", "/v1/imports/abc/0", new byte[5 << 20], request -> request.header("Content-Type", Reply.XML))
+                .isProblem(413, "2 MiB");
         put(chunk(new Event.TokenRevoked("hash"))).isProblem(400, "row 0");
         put(chunk(new Event.Flagged(Name.of("lower"), Flag.MULE, false))).isProblem(400, "row 0");
         put(chunk(new Event.Flagged(new Name(new byte[] {9}), Flag.MULE, false)))
