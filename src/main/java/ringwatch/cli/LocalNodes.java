@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import ringwatch.config.ClusterFolder;
@@ -106,10 +107,7 @@ public final class LocalNodes {
                     throw died(node);
                 }
             }
-            var waiting = survey.take(ANSWER_PATIENCE).stream()
-                    .filter(node -> !node.ready())
-                    .map(node -> "\n  node " + node.id() + ": " + node.problem())
-                    .collect(Collectors.joining());
+            var waiting = problems(survey.take(ANSWER_PATIENCE));
             if (waiting.isEmpty()) {
                 return;
             }
@@ -124,6 +122,17 @@ public final class LocalNodes {
                 remindAt = remindAt.plus(REMIND_EVERY);
             }
         }
+    }
+
+    /** A line for each problem, with the nodes that have it. */
+    private static String problems(List<NodeReport> nodes) {
+        var byProblem = new TreeMap<String, List<Integer>>();
+        nodes.stream().filter(node -> !node.ready()).forEach(node -> byProblem
+                .computeIfAbsent(String.valueOf(node.problem()), _ -> new ArrayList<>())
+                .add(node.id()));
+        return byProblem.entrySet().stream()
+                .map(problem -> "\n  nodes " + problem.getValue() + ": " + problem.getKey())
+                .collect(Collectors.joining());
     }
 
     private Failure died(Started node) throws IOException {

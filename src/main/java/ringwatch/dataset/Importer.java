@@ -132,11 +132,12 @@ public final class Importer {
     private void add(ChunkLoader loader, Table table, List<Table.Row> chunk) {
         var rows = List.copyOf(chunk);
         chunk.clear();
-        loader.add(() -> parse(table, rows));
+        long readBytes = table.file().readBytes();
+        loader.add(() -> parse(table, rows, readBytes));
     }
 
     /** Runs on any thread. */
-    private ChunkLoader.Part parse(Table table, List<Table.Row> rows) {
+    private ChunkLoader.Part parse(Table table, List<Table.Row> rows, long readBytes) {
         var events = new ArrayList<Event>(rows.size());
         var lines = new long[rows.size()];
         var problems = new TreeMap<Long, String>();
@@ -156,7 +157,7 @@ public final class Importer {
                     tally.saved() + (loaded.earlier() ? 0 : good),
                     tally.earlier() + (loaded.earlier() ? good : 0),
                     tally.bad() + problems.size());
-            listener.progress(tally, table.file().readBytes());
+            listener.progress(tally, readBytes);
         });
     }
 
