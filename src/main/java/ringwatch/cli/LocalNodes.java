@@ -127,9 +127,11 @@ public final class LocalNodes {
     /** A line for each problem, with the nodes that have it. */
     private static String problems(List<NodeReport> nodes) {
         var byProblem = new TreeMap<String, List<Integer>>();
-        nodes.stream().filter(node -> !node.ready()).forEach(node -> byProblem
-                .computeIfAbsent(String.valueOf(node.problem()), _ -> new ArrayList<>())
-                .add(node.id()));
+        nodes.stream()
+                .filter(node -> !node.ready())
+                .forEach(node -> byProblem
+                        .computeIfAbsent(String.valueOf(node.problem()), _ -> new ArrayList<>())
+                        .add(node.id()));
         return byProblem.entrySet().stream()
                 .map(problem -> "\n  nodes " + problem.getValue() + ": " + problem.getKey())
                 .collect(Collectors.joining());

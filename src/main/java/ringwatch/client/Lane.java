@@ -130,8 +130,8 @@ final class Lane extends VerticleBase {
         }
 
         @Override
-        public boolean mayMove() {
-            return call.repeatable() && inTime() && anyTrusted();
+        public boolean mayMove(boolean sent) {
+            return (!sent || call.repeatable()) && inTime() && anyTrusted();
         }
 
         private boolean inTime() {

@@ -39,7 +39,7 @@ final class Link {
         void lost(Link link, boolean sent, String cause);
 
         /** Whether the call may go to another node while this one seems frozen. */
-        boolean mayMove();
+        boolean mayMove(boolean sent);
     }
 
     private final HttpClient http;
@@ -87,7 +87,7 @@ final class Link {
         if (silent && probing && nowNanos - Math.max(probedNanos, heardNanos) > patience) {
             shunned = true;
             List.copyOf(attempts).stream()
-                    .filter(attempt -> attempt.listener.mayMove())
+                    .filter(attempt -> attempt.listener.mayMove(attempt.request != null))
                     .forEach(attempt -> attempt.lose("it is silent"));
         }
     }

@@ -21,7 +21,7 @@ import ringwatch.iso.Pacs008Reader;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Submits a file of transfers: CSV, NDJSON or pacs.008, told apart by its first character.
+ * Submits a file of transfers: CSV, NDJSON or pacs.008, told apart by its name or first character.
  *
  * <p>Only one request is under way at a time, and its lines are settled before the next is sent. So positions follow the
  * file's order, and the file cannot flood the cluster.
@@ -31,6 +31,7 @@ public final class Submitter {
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int MAX_LINE_BYTES = 1 << 20;
     private static final int SNIFF_BYTES = 1024;
+    private static final String JSON_LINES_NAME = "(?is).*\\.(ndjson|jsonl)(\\.gz)?";
     private static final byte[] UTF8_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     /** Hears the answers in the file's order. */
@@ -61,7 +62,7 @@ public final class Submitter {
     /** Tells whether every transfer was saved. */
     public boolean submit(ReadOptions options) throws IOException {
         try {
-            switch (firstCharacter()) {
+            switch (file.path().toString().matches(JSON_LINES_NAME) ? '{' : firstCharacter()) {
                 case '<' -> submitMessage();
                 case '{' -> submitJsonLines();
                 default -> submitTable(options);

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.vertx.core.http.HttpVersion;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -79,6 +83,20 @@ class RingwatchClientTest {
             sleeper.frozen = false;
             assertThat(Stream.generate(() -> answerers(client)).anyMatch(names -> names.contains("sleeper")))
                     .isTrue();
+        }
+    }
+
+    @Test
+    void movesEvenAChangeAwayFromANodeThatNeverTookTheConnection() throws IOException {
+        try (var deaf = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+                var other = new FakeNode(call -> call.answer(200, "other"))) {
+            var settings = FakeNode.settings(other);
+            var nodes = List.of(URI.create("http://127.0.0.1:" + deaf.getLocalPort()), settings.nodes().getFirst());
+            try (var client = new RingwatchClient(settings.withNodes(nodes))) {
+                assertThat(List.of(client.post("/v1/flags", "{}"), client.post("/v1/flags", "{}")))
+                        .map(reply -> reply.join().text())
+                        .containsExactly("other", "other");
+            }
         }
     }
 
