@@ -91,7 +91,9 @@ class RingwatchClientTest {
         try (var deaf = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
                 var other = new FakeNode(call -> call.answer(200, "other"))) {
             var settings = FakeNode.settings(other);
-            var nodes = List.of(URI.create("http://127.0.0.1:" + deaf.getLocalPort()), settings.nodes().getFirst());
+            var nodes = List.of(
+                    URI.create("http://127.0.0.1:" + deaf.getLocalPort()),
+                    settings.nodes().getFirst());
             try (var client = new RingwatchClient(settings.withNodes(nodes))) {
                 assertThat(List.of(client.post("/v1/flags", "{}"), client.post("/v1/flags", "{}")))
                         .map(reply -> reply.join().text())
