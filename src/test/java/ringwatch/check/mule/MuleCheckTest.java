@@ -121,7 +121,10 @@ class MuleCheckTest {
         pay("P", "SHOP");
         share("P", "phone:1");
         share("Q", "phone:1");
-        settleTwice();
+        graph.settle();
+        // The first filter is older than the exemption, and is replaced at the next notice.
+        pay("Y", "Z");
+        graph.settle();
 
         assertThat(questionsToJudge(pay("A", "P"), false)).isOne();
     }
@@ -169,7 +172,7 @@ class MuleCheckTest {
     }
 
     @Test
-    void aCrowdIsNotWalkedJustAfterOneOfItIsFlaggedOrCleared() {
+    void aFlagInACrowdIsFoundAtOnceAndShedAfterItsRemoval() {
         for (int i = 0; i < CROWD; i++) {
             share("S" + i, "device:KIOSK");
         }
@@ -208,12 +211,6 @@ class MuleCheckTest {
 
         assertThat(judge(pay("C", "S1")).map(Evidence::accounts)).contains(names("S1", "S999", "HUB"));
         assertThat(judge(pay("D", "T1")).map(Evidence::accounts)).contains(names("T1", "T999", "HUB"));
-    }
-
-    private void settleTwice() {
-        graph.settle();
-        pay("Y", "Z");
-        graph.settle();
     }
 
     private long questionsToJudge(Subject subject, boolean near) {
