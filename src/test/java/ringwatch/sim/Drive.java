@@ -23,6 +23,9 @@ final class Drive {
     /** Each read or flush of the facts fails a checksum, until they are wiped. */
     boolean factsAreRotten;
 
+    /** A fault has emptied, rolled back or corrupted it at some time. */
+    boolean wasSpoilt;
+
     void crash(RandomGenerator random) {
         disk.crash(random);
         facts.crash(random);

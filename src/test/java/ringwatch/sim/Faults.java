@@ -179,6 +179,7 @@ final class Faults {
         if (disksAreGood() || badDisks.size() < MAX_BAD_DISKS || badDisks.containsKey(host.id)) {
             scheduler.trace(how + " disk", host.id);
             badDisks.put(host.id, log.lastIndex());
+            host.drive.wasSpoilt = true;
             damage.accept(host.drive);
         }
         return cure;

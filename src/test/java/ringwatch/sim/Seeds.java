@@ -1,33 +1,24 @@
 package ringwatch.sim;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 
 /** Random runs: a seed chooses the cluster, the workload, the faults and every delay. */
-public final class Seeds {
+final class Seeds {
+    private static final int PROGRESS_EVERY = 1000;
+
     private Seeds() {}
 
-    /** Runs the seeds from the first argument up to the second on all cores, and names each that fails. */
-    public static void main(String[] args) {
-        long first = Long.parseLong(args[0]);
-        long end = args.length > 1 ? Long.parseLong(args[1]) : first + 1;
+    /** Runs seeds in order on all cores. It prints each failure as it comes, since a long search takes a while. */
+    static List<AssertionError> failuresAmong(long first, long count) {
         var next = new AtomicLong(first);
-        var failed = new LongAdder();
-        LongStream.range(first, end).parallel().forEach(_ -> {
-            long seed = next.getAndIncrement();
-            try {
-                run(seed);
-            } catch (AssertionError e) {
-                failed.increment();
-                report(e, end - first == 1);
-            }
-            if (seed % 1000 == 0) {
-                System.out.println("At seed " + seed);
-            }
-        });
-        System.out.println(failed + " of " + (end - first) + " seeds failed");
-        System.exit(failed.sum() == 0 ? 0 : 1);
+        return LongStream.range(0, count)
+                .parallel()
+                .mapToObj(_ -> failureOf(next.getAndIncrement()))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** Gives the run's fingerprint. */
@@ -38,21 +29,21 @@ public final class Seeds {
             cluster.healAndCheck();
             return cluster.scheduler.fingerprint();
         } catch (AssertionError | RuntimeException e) {
-            throw new AssertionError(
-                    "Seed " + seed + " at " + cluster.scheduler.now() / 1_000_000 + " ms: " + e.getMessage(), e);
+            long millis = cluster.scheduler.now() / 1_000_000;
+            throw new AssertionError("Seed " + seed + " at " + millis + " ms: " + e.getMessage(), e);
         }
     }
 
-    private static void report(AssertionError failure, boolean inFull) {
-        if (inFull) {
-            failure.printStackTrace(System.out);
-            return;
+    private static Optional<AssertionError> failureOf(long seed) {
+        if (seed > 0 && seed % PROGRESS_EVERY == 0) {
+            System.out.println("At seed " + seed);
         }
-        Throwable root = failure;
-        while (root.getCause() != null) {
-            root = root.getCause();
+        try {
+            run(seed);
+            return Optional.empty();
+        } catch (AssertionError e) {
+            System.out.println(e.getMessage());
+            return Optional.of(e);
         }
-        var text = failure.getMessage() + (root instanceof AssertionError ? "" : ": " + root);
-        System.out.println(text.lines().findFirst().orElseThrow());
     }
 }

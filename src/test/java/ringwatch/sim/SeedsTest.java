@@ -3,16 +3,16 @@ package ringwatch.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedsTest {
+    /** A longer search sets {@code -DfirstSeed} and {@code -Dseeds}. */
     @Test
-    void aFixedSetOfSeedsKeepsEveryPromise() {
-        assertThat(LongStream.range(0, 100).parallel().map(Seeds::run).boxed().toList())
-                .doesNotHaveDuplicates();
+    void randomRunsKeepEveryPromise() {
+        assertThat(Seeds.failuresAmong(Long.getLong("firstSeed", 0), Long.getLong("seeds", 100)))
+                .isEmpty();
     }
 
     /** The journal says what each of these found. */
@@ -25,6 +25,6 @@ class SeedsTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aSeedReplaysExactly(long seed) {
-        assertThat(Seeds.run(seed)).isEqualTo(Seeds.run(seed));
+        assertThat(Seeds.run(seed)).isEqualTo(Seeds.run(seed)).isNotEqualTo(Seeds.run(seed + 1));
     }
 }

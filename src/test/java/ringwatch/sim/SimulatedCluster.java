@@ -63,6 +63,7 @@ final class SimulatedCluster {
                 new OneSoundAlert(witness),
                 new NoticesComeFirst(scheduler, witness),
                 new AlertsAreInTime(scheduler, witness, health, hosts),
+                new ThreeDisksHoldEachShard(witness, hosts, config),
                 new CalmIsPrompt(scheduler, witness, health),
                 new CopiesAgree(witness, hosts, new Keys(config.keySeed(), config.shards())),
                 new RecordsAreReadable(scheduler, witness, hosts));

@@ -125,7 +125,7 @@ final class SimulatedMachine implements Machine, Transport {
         } catch (Damaged damage) {
             host.onDamaged(damage);
         } catch (RuntimeException e) {
-            throw new AssertionError("Node " + host.id + " failed on its loop " + loop.name, e);
+            throw new AssertionError("Node " + host.id + " failed on its loop " + loop.name + ": " + e, e);
         } finally {
             running = null;
         }

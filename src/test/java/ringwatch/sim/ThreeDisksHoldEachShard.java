@@ -1,0 +1,55 @@
+package ringwatch.sim;
+
+import static ringwatch.sim.Checker.require;
+
+import java.util.BitSet;
+import java.util.List;
+import ringwatch.config.ClusterConfig;
+import ringwatch.ledger.Placement;
+import ringwatch.write.Checkpoint;
+
+/** Whenever the log is trimmed or a shard moves, three of each shard's nodes could restart from their disks and the log. */
+final class ThreeDisksHoldEachShard implements Checker {
+    private final Witness witness;
+    private final List<Host> hosts;
+    private final ClusterConfig config;
+    private long trimmedThrough;
+    private long placementVersion;
+
+    ThreeDisksHoldEachShard(Witness witness, List<Host> hosts, ClusterConfig config) {
+        this.witness = witness;
+        this.hosts = hosts;
+        this.config = config;
+    }
+
+    @Override
+    public void look() {
+        var placement = witness.placement();
+        if (trimmedThrough == witness.trimmedThrough && placementVersion == placement.version()) {
+            return;
+        }
+        trimmedThrough = witness.trimmedThrough;
+        placementVersion = placement.version();
+        var onDisk = hosts.stream().map(this::shardsOnDisk).toList();
+        for (int i = 0; i < config.shards(); i++) {
+            int shard = i;
+            var holders = placement.copies().get(shard).stream()
+                    .filter(node -> onDisk.get(node).get(shard))
+                    .toList();
+            require(
+                    holders.size() >= Placement.COPIES,
+                    "Three disks hold each shard as far as the log is trimmed",
+                    shard,
+                    holders);
+        }
+    }
+
+    /** A disk that was spoilt counts as holding all, since nobody may have noticed yet. */
+    private BitSet shardsOnDisk(Host host) {
+        if (host.drive.wasSpoilt) {
+            return witness.placement().shardsOf(host.id);
+        }
+        var checkpoint = Checkpoint.readOrFirst(host.drive.disk, config, host.id);
+        return checkpoint.ledger().index() >= trimmedThrough ? checkpoint.whole() : new BitSet();
+    }
+}
