@@ -39,7 +39,7 @@ its stable API, so an upgrade means reading its source again. [Old disks](old-di
 ## Measurements
 
 `LogBench` runs five JVMs on loopback (G1, 512 MB, told of two cores, no TLS), appends on a fixed schedule, and times each
-entry from when it was due until a member reads it. **Other work kept the 32-core machine at a load of 25 to 100
+entry from when it was due until a member reads it. **Other work kept the 32-core machine at a load of 25 to 140
 throughout.** So these show that nothing is badly wrong, and cannot rank close settings. Each row is 10 s after warm-up.
 
 | Entries a second, size | Machine's load | Leader p50 / p99 | Follower p50 / p99 | CPU % of a core, leader / follower |
@@ -73,6 +73,13 @@ With election time-outs of 200 to 300 ms, at 500 entries a second and a load of 
 | One member restarted | It counts after 2.2 to 3.1 s, with the start of its JVM |
 | A follower frozen for 70 s while 3.5 GB passed | No election, and no heap of 512 MB ran out |
 | All five restarted with 566 MB of log each | 11 s. The log was read twice with a checksum in plain Java, so our own pass now uses the CPU's. |
+
+Two later runs met a load of 75 to 140. Their 19 gaps ran from 354 to 1,016 ms, and a restarted member took 3 to 20 s. In
+the one that finished, the follower that was frozen for 70 s came back by itself, and all five restarted in 5.4 s.
+
+The other found a bug of ours. Lowering a follower's match index takes its next index through zero. The leader's stream
+saw the zero, missed a trimmed entry, and we stopped the node as if its disk had failed. The rewind is now one step under
+a lock, and a missing entry is no longer taken for an unreadable one. No test stages that race.
 
 Five cold JVMs pinned to two cores, which other work shared, went through two terms in one run and five in another. In the
 second, which we logged, a new leader needed over 300 ms to get its first heartbeat out. Once one held, no election
