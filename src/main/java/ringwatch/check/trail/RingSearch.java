@@ -14,8 +14,8 @@ import ringwatch.graph.Edges;
  * out before a join.
  */
 final class RingSearch implements Search {
-    /** A ring that took more work than this has legs worth remembering. */
-    private static final int HARD_WORK = 500;
+    /** A ring for which the budget had to grow this far has legs worth remembering. */
+    private static final int HARD_BUDGET = 512;
 
     private final Scope scope;
     private final KnownLegs known;
@@ -26,7 +26,6 @@ final class RingSearch implements Search {
     private @Nullable Shortcuts shortcuts;
     private @Nullable Overflow overflow;
     private Optional<Join> join = Optional.empty();
-    private long work;
 
     /** A search that holds all the trails it may. One side goes on in bounded memory; the other stands still. */
     private record Overflow(Descent descent, Bounds standing) {}
@@ -42,7 +41,7 @@ final class RingSearch implements Search {
     @Override
     public List<Probe> nextRound() {
         var round = join.isEmpty() ? plannedRound() : List.<Probe>of();
-        join.ifPresent(ring -> known.learn(ring, work > HARD_WORK));
+        join.ifPresent(ring -> known.learn(ring, schedule.budget() >= HARD_BUDGET));
         return join.isEmpty() ? round : List.of();
     }
 
@@ -52,7 +51,7 @@ final class RingSearch implements Search {
         var behind = new ArrayList<Trail>();
         for (int i = 0; i < probes.size(); i++) {
             var probe = probes.get(i);
-            work += probe.likelyWork();
+
             probe.extend(slices.get(i), scope, probe.trail().heading == Heading.FORWARD ? ahead : behind);
         }
         advance(forward, ahead, backward);

@@ -3,6 +3,7 @@ package ringwatch.check.trail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -117,8 +118,9 @@ final class AgreementTest {
             }
         }
 
-        /** Judges only now, so that each check must also ignore all that was saved after its transfer. */
+        /** Judges only now and in any order, so that a check must ignore later transfers, stored or remembered. */
         void compare(Predicate<Subject> mustBeExact) {
+            Collections.shuffle(subjects, random);
             for (var subject : subjects) {
                 seen.merge("checks", 1L, Long::sum);
                 var reasons = oracle.reasons(subject.position());

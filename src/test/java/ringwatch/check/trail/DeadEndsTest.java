@@ -43,6 +43,16 @@ final class DeadEndsTest {
         assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isPresent();
     }
 
+    @Test
+    void thinnedListIsListedToItsEndOverManySlices() {
+        var bank = payrollAfterItsSurvey();
+        for (int i = 0; i < 300; i++) {
+            bank.pay("EMPLOYEE" + i, i < 299 ? "LANDLORD" : "CUSTOMER0", 1000, 500);
+        }
+
+        assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isPresent();
+    }
+
     /** Surveys of a few edges each, which finish some notices after they start, while legs arrive in any order of time. */
     @Test
     void agreesWithTheOracleWhileSurveysAreUnderway() {

@@ -103,6 +103,7 @@ final class HostileShapesTest {
             bank.pay("V", "PAYEE" + i, AMOUNT, i);
             bank.pay("PAYER" + i, "U", AMOUNT, 2_000_000 - i);
         }
+        var tooEarly = judged();
         bank.pay("PAYEE10000", "PAYER10000", AMOUNT, 1_000_000);
         assertThat(bank.ring(judged())).isPresent();
         long first = bank.work();
@@ -110,6 +111,7 @@ final class HostileShapesTest {
         assertThat(bank.ring(judged())).isPresent();
         assertThat(first).isGreaterThan(20_000);
         assertWorkBelow(first + 200);
+        assertThat(bank.ring(tooEarly)).isEmpty();
     }
 
     @Test
