@@ -16,6 +16,10 @@ one excludes a twin, and the other, taken after the pid is written, is the one t
 
 ## Keeping `status` within two seconds
 
-It waits 0.8 s for silent nodes, so its own start must be short. It uses the JDK's HTTP connection, not the client, and an
+It waits 0.7 s for silent nodes, so its own start must be short. It uses the JDK's HTTP connection, not the client, and an
 archive of loaded classes that `up` leaves behind. On a machine with a load average of 80, three runs took 1.43 to 1.67 s
 without the archive and 0.98 to 1.40 s with it. The argument parser's classes are too old a format to be archived.
+
+The nodes were first asked on virtual threads. With one node frozen and a load average of 90, `status` then took 2.1 to
+2.4 s. An exiting JVM waits up to 300 ms for threads in native code, and the virtual threads' poller is always there. Plain
+threads, and a wait of 0.7 s in place of 0.8, gave 1.8 to 1.9 s.

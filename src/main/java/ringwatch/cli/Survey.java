@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -29,6 +30,10 @@ import tools.jackson.databind.json.JsonMapper;
  * in all and must ask each node once, where the client would load a network stack and try other nodes.
  */
 final class Survey {
+    /** Not virtual threads: their poller never leaves native code, for which an exiting JVM waits 300 ms. */
+    private static final Executor THREAD_EACH =
+            task -> Thread.ofPlatform().daemon().start(task);
+
     private final ClusterFolder folder;
     private final String token;
     private final Optional<SSLSocketFactory> tls;
@@ -42,7 +47,7 @@ final class Survey {
     List<NodeReport> take(Duration patience) {
         var members = folder.config().members();
         var asked = members.stream()
-                .map(member -> CompletableFuture.supplyAsync(() -> ask(member, patience), Thread::startVirtualThread)
+                .map(member -> CompletableFuture.supplyAsync(() -> ask(member, patience), THREAD_EACH)
                         .completeOnTimeout(silence("no answer"), patience.toMillis(), MILLISECONDS))
                 .toList();
         var answers = asked.stream().map(CompletableFuture::join).toList();
