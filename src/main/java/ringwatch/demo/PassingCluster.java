@@ -1,8 +1,12 @@
 package ringwatch.demo;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -10,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import ringwatch.cli.Failure;
@@ -21,6 +26,7 @@ import ringwatch.config.ClusterFolder;
 /** Five nodes in a temporary folder. Both go when this is closed, or when the process is told to end. */
 final class PassingCluster implements AutoCloseable {
     private static final Duration START_PATIENCE = Duration.ofMinutes(3);
+    private static final long REMIND_SECONDS = 5;
     private static final Duration PAUSE = Duration.ofMillis(200);
     private static final int PORTS = ClusterConfig.LOG_SEATS * Blueprint.PORTS_PER_NODE;
 
@@ -41,7 +47,17 @@ final class PassingCluster implements AutoCloseable {
 
     ClusterFolder start() throws IOException, InterruptedException {
         folder.create(Blueprint.loopback(ClusterConfig.LOG_SEATS, freeBasePort()));
-        new LocalNodes(folder, out).up(START_PATIENCE);
+        long startNanos = System.nanoTime();
+        try (var clock = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = clock.scheduleAtFixedRate(
+                    () -> out.printf(
+                            "  starting and warming up, %d s%n", NANOSECONDS.toSeconds(System.nanoTime() - startNanos)),
+                    REMIND_SECONDS,
+                    REMIND_SECONDS,
+                    SECONDS);
+            // Each node's state is of interest only if the start fails, and the failure then gives it.
+            new LocalNodes(folder, new PrintWriter(Writer.nullWriter())).up(START_PATIENCE);
+        }
         return folder;
     }
 
