@@ -34,7 +34,8 @@ public final class Dispatcher {
     /** A sweep puts off the next by this much for each check that it looked at, so a backlog cannot eat the loop. */
     private static final long REST_NANOS_PER_CHECK = Nanos.micros(2);
 
-    private static final int MAX_VERDICTS_PER_PROPOSAL = 500;
+    /** So many fit an entry of the log even if each cites the longest ids that there can be. */
+    private static final int MAX_VERDICTS_PER_PROPOSAL = 200;
 
     private record Offered(List<Verdict> verdicts, Resend resend) {}
 

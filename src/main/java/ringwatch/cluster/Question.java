@@ -16,6 +16,11 @@ public interface Question<A> {
         return Lane.QUICK;
     }
 
+    /** How long to wait before asking. A question that polls sets it, or it would spin when the shard is on this node. */
+    default long delayNanos() {
+        return 0;
+    }
+
     /** A question for a person, an exporter or a rebuild, which must not delay checks. */
     interface Query<A> extends Question<A> {
         @Override

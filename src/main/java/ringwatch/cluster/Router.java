@@ -81,8 +81,11 @@ public final class Router {
             public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
                 var ask = new Ask(nextId++, shard, shards.questions().kindOf(question), question);
                 var waiting = new Pending(ask, question.lane(), job, (Consumer<Object>) then);
-                pending.put(ask.id(), waiting);
-                send(waiting);
+                if (question.delayNanos() > 0) {
+                    loop.after(question.delayNanos(), () -> begin(waiting));
+                } else {
+                    begin(waiting);
+                }
             }
 
             @Override
@@ -119,6 +122,11 @@ public final class Router {
                 waiting.turnedAway = true;
             }
         }
+    }
+
+    private void begin(Pending waiting) {
+        pending.put(waiting.ask.id(), waiting);
+        send(waiting);
     }
 
     private void send(Pending waiting) {

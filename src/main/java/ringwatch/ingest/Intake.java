@@ -21,7 +21,7 @@ public interface Intake {
      */
     CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long arrivedNanos);
 
-    /** Saves reference data, rules or tokens. */
+    /** Saves reference data, rules or tokens. They go in one entry of the log, so they must pack into 2 MB, as must a chunk. */
     CompletableFuture<Receipt> save(List<Event> events);
 
     /** Saves a chunk of reference data or history unless it was saved before, at a pace that spares live traffic. */

@@ -93,7 +93,7 @@ public final class Node implements Service {
 
         var stores = storage.stores;
         var keys = stores.keys();
-        var accounts = new AccountLookup(keys, stores.facts());
+        var accounts = new AccountLookup(keys, stores.edges(), stores.facts());
         checks = List.of(
                 new RingCheck(keys, stores.edges(), stores.facts()),
                 new MuleCheck(keys, stores.edges(), stores.facts()),

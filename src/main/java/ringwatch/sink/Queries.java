@@ -101,8 +101,15 @@ public final class Queries implements Results {
     /** Reference data is never void, so it can be read as soon as it is saved. */
     @Override
     public CompletableFuture<Read<AccountView>> account(Name account) {
-        return inquiries.ofShards((moment, reads, done) ->
-                accounts.find(account, moment.lastPosition(), reads, view -> done.accept(new Read.Found<>(view))));
+        return inquiries.ofShards((moment, reads, done) -> accounts.find(
+                account,
+                moment.lastPosition(),
+                reads,
+                view -> accounts.exists(
+                        view,
+                        moment.announcedThrough(),
+                        reads,
+                        exists -> done.accept(exists ? new Read.Found<>(view) : new Read.Missing<>()))));
     }
 
     @Override

@@ -32,7 +32,7 @@ final class Holdings {
         if (fromCheckpoint) {
             durable.or(wholeAtStart);
         }
-        IntStream.range(0, shards).filter(shard -> !whole.get(shard)).forEach(edges::drop);
+        IntStream.range(0, shards).filter(shard -> !whole.get(shard)).forEach(this::drop);
     }
 
     /** A new shard is written from the next position on, while all up to there is fetched from another copy. */
@@ -48,8 +48,7 @@ final class Holdings {
         beforeDropping.run();
         leaving.stream().forEach(shard -> {
             rebuilder.cancel(shard);
-            edges.drop(shard);
-            facts.drop(shard);
+            drop(shard);
         });
     }
 
@@ -86,5 +85,10 @@ final class Holdings {
 
     int[] durable() {
         return durable.stream().toArray();
+    }
+
+    private void drop(int shard) {
+        edges.drop(shard);
+        facts.drop(shard);
     }
 }

@@ -9,6 +9,7 @@ import ringwatch.graph.reference.AccountState;
 import ringwatch.graph.reference.FlagState;
 import ringwatch.graph.reference.Names;
 import ringwatch.graph.reference.Span;
+import ringwatch.loop.Nanos;
 import ringwatch.model.Name;
 import ringwatch.model.Transfer;
 
@@ -54,6 +55,11 @@ final class Ask {
         @Override
         public Lane lane() {
             return retries > QUICK_RETRIES ? Lane.SLOW : Lane.QUICK;
+        }
+
+        @Override
+        public long delayNanos() {
+            return retries > 0 ? Nanos.micros(300) : 0;
         }
     }
 
@@ -111,7 +117,12 @@ final class Ask {
     }
 
     /** Lets a round go by. */
-    record Pause() implements Question<Boolean> {}
+    record Pause() implements Question<Boolean> {
+        @Override
+        public long delayNanos() {
+            return Nanos.millis(1);
+        }
+    }
 
     /** A question that only filters ask. */
     interface Background<A> extends Question<A> {

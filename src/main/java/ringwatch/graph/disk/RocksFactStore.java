@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +39,9 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     private interface Step {
         void run() throws RocksDBException;
     }
+
+    private static final Comparator<Fact> BY_PLACE =
+            Comparator.comparing(Fact::table).thenComparingInt(Fact::shard);
 
     private final Path folder;
     private final RocksSettings settings;
@@ -110,7 +114,8 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     public void write(List<Fact> batch) {
         step(() -> {
             try (var puts = new WriteBatch()) {
-                for (var fact : batch) {
+                // Facts of one shard and table mostly lie side by side, and RocksDB then finds their place only once.
+                for (var fact : batch.stream().sorted(BY_PLACE).toList()) {
                     puts.put(familyOf(fact.table()), stored(fact.shard(), fact.table(), fact.key()), fact.value());
                 }
                 db.write(unlogged, puts);

@@ -1,6 +1,7 @@
 package ringwatch.graph.reference;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,8 @@ import ringwatch.cluster.Answers;
 import ringwatch.cluster.Question;
 import ringwatch.cluster.Reads;
 import ringwatch.graph.AccountView;
+import ringwatch.graph.Direction;
+import ringwatch.graph.Edges;
 import ringwatch.graph.Facts;
 import ringwatch.model.Flag;
 import ringwatch.model.Keys;
@@ -15,32 +18,43 @@ import ringwatch.model.Name;
 
 /** Shows an account to people, from its own shard and its customer's. */
 public final class AccountLookup {
-    interface Query<A> extends Question<A> {
-        @Override
-        default Lane lane() {
-            return Lane.QUERY;
-        }
-    }
+    record StateOf(Name account, long position) implements Question.Query<AccountState> {}
 
-    record StateOf(Name account, long position) implements Query<AccountState> {}
+    record IdentifiersOf(Name customer, @Nullable Name from, long position) implements Question.Query<Names> {}
 
-    record IdentifiersOf(Name customer, @Nullable Name from, long position) implements Query<Names> {}
+    record HasEdges(long account, long position) implements Question.Query<Boolean> {}
 
     private final Keys keys;
+    private final Edges edges;
     private final ReferenceData reference;
 
-    public AccountLookup(Keys keys, Facts facts) {
+    public AccountLookup(Keys keys, Edges edges, Facts facts) {
+        this.edges = edges;
         this.keys = keys;
         this.reference = new ReferenceData(keys, facts);
     }
 
     public void serve(Answers answers) {
         answers.serve(
+                HasEdges.class,
+                Boolean.class,
+                (_, q) -> Arrays.stream(Direction.values())
+                        .anyMatch(list -> !edges.scan(q.account(), list, q.position(), (_, _, _, _) -> false)));
+        answers.serve(
                 StateOf.class, AccountState.class, (_, q) -> reference.account(q.account(), Span.at(q.position())));
         answers.serve(
                 IdentifiersOf.class,
                 Names.class,
                 (_, q) -> reference.identifiersOf(q.customer(), q.from(), Span.at(q.position())));
+    }
+
+    /** Whether anything is known of the account in a view: from the view itself, or from a leg that is announced. */
+    public void exists(AccountView view, long announcedThrough, Reads reads, Consumer<Boolean> then) {
+        if (view.row() != null || !view.flags().isEmpty()) {
+            then.accept(true);
+        } else {
+            reads.ask(keys.shard(view.account()), new HasEdges(keys.key(view.account()), announcedThrough), then);
+        }
     }
 
     /** An account of which nothing was saved gives a view with no row, flags or identifiers. */

@@ -90,7 +90,7 @@ class ReferenceDataTest {
     }
 
     private AccountView lookUp(Name account, long position) {
-        var lookup = new AccountLookup(keys, graph.facts());
+        var lookup = new AccountLookup(keys, graph.edges(), graph.facts());
         graph.serve(lookup::serve);
         var views = new ArrayList<AccountView>();
         lookup.find(account, position, graph.reads(), views::add);
