@@ -40,12 +40,13 @@ class BadDisksTest {
     }
 
     @Test
-    void aMemberThatHasNotTrimmedDoesNotLeadAnEmptyNodeAstray() {
-        cluster.hosts.subList(0, 4).forEach(faults::hoardLog);
+    void anOldDiskIsKeptIfSomeMemberStillHasTheEntriesThatItLacks() {
+        cluster.hosts.stream().filter(host -> !host.equals(second)).forEach(faults::hoardLog);
+        var backup = faults.backUp(first);
         var ring = cluster.openRing(8);
-        cluster.runUntil("one member has trimmed", () -> cluster.hosts.getLast().logMember.floor > 0);
+        cluster.runUntil("one member has trimmed", () -> second.logMember.floor > 0);
 
-        faults.emptyDisk(first).run();
+        faults.rollBack(first, backup).run();
         cluster.runUntil("it is ready", first::isReady);
 
         assertTheRingCloses(ring);

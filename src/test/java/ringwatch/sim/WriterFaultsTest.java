@@ -4,16 +4,19 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.graph.AccountView;
 import ringwatch.ingest.Outcome;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Decision;
 import ringwatch.model.Reason;
 import ringwatch.model.Row;
+import ringwatch.sink.Read;
 
 /** Writers and checkers crash and stall. Besides what each story asserts, every checker watches it. */
 class WriterFaultsTest {
@@ -24,6 +27,7 @@ class WriterFaultsTest {
     @EnumSource(names = {"BEFORE_FACTS_ARE_WRITTEN", "AFTER_FACTS_ARE_WRITTEN"})
     void aRingAlertsOnceWhenEveryWriterOfItsLastLegCrashesBeforeAnnouncing(CrashPoint point) {
         var leg = cluster.openRing(5).closingLeg();
+        cluster.runFor(ofMillis(100));
 
         cluster.hosts.forEach(host -> faults.crashAt(host, point, 0));
         cluster.clients.submit(cluster.leader(), List.of(leg));
@@ -84,6 +88,21 @@ class WriterFaultsTest {
 
         cluster.healAndCheck();
         assertThat(cluster.rows()).isNotEmpty().noneMatch(Row::timedOut);
+    }
+
+    @Test
+    void aQuestionInASlowLaneLeavesAStalledWriterAsSoonAsThatIsKnown() {
+        var legs = cluster.openRing(8).legs();
+        var stalled = cluster.followers().getFirst();
+        var answers = new ArrayList<Read<AccountView>>();
+
+        faults.stall(stalled, "write", Nanos.seconds(2));
+        legs.forEach(leg ->
+                stalled.call(node -> node.results().account(leg.payer()), answer -> answer.ifPresent(answers::add)));
+        cluster.runFor(ofMillis(90));
+
+        assertThat(answers).hasSameSizeAs(legs).allMatch(Read.Found.class::isInstance);
+        cluster.healAndCheck();
     }
 
     @Test
