@@ -5,5 +5,7 @@
     <encoder><pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level [%thread] %logger{0}: %msg%n</pattern></encoder>
   </appender>
   <logger name="ringwatch" level="${ringwatch.log.level:-WARN}"/>
+  <!-- Ratis warns of every append that a starting member turns away. -->
+  <logger name="org.apache.ratis" level="ERROR"/>
   <root level="WARN"><appender-ref ref="stderr"/></root>
 </configuration>

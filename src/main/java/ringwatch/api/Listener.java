@@ -1,8 +1,5 @@
 package ringwatch.api;
 
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
@@ -20,12 +17,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import ringwatch.client.GatheredWrites;
 
 /** One event loop's share of the connections. As an executor it runs a task on that loop, at once if it is there already. */
 final class Listener extends VerticleBase implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
     private static final int SWEEPS_PER_PATIENCE = 10;
-    private static final int MAX_GATHERED_WRITES = 256;
 
     /** What all listeners of a server have in common. */
     record Shared(
@@ -86,17 +83,9 @@ final class Listener extends VerticleBase implements Executor {
         connection.exceptionHandler(Listener::onBrokenConnection);
         if (shared.connections().tryAcquire()) {
             connection.closeHandler(_ -> shared.connections().release());
-            gatherHttp2Writes(((ConnectionBase) connection).channelHandlerContext());
+            GatheredWrites.enable(connection);
         } else {
             drop(connection);
-        }
-    }
-
-    /** Decisions come in batches, so those for one connection can share a system call and a TLS record. */
-    private static void gatherHttp2Writes(ChannelHandlerContext codec) {
-        if (codec.handler() instanceof Http2ConnectionHandler) {
-            codec.pipeline()
-                    .addBefore(codec.name(), "gather", new FlushConsolidationHandler(MAX_GATHERED_WRITES, true));
         }
     }
 

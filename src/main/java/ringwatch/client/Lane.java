@@ -47,7 +47,7 @@ final class Lane extends VerticleBase {
         // A connection's failure reaches each of its calls, and need not be logged as well.
         var http = vertx.httpClientBuilder()
                 .with(options)
-                .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
+                .withConnectHandler(connection -> GatheredWrites.enable(connection.exceptionHandler(_ -> {})))
                 .build();
         settings.nodes().forEach(url -> links.add(new Link(http, url, settings.token())));
         vertx.setPeriodic(TICK_MILLIS, _ -> links.forEach(link -> link.tick(System.nanoTime())));

@@ -167,7 +167,7 @@ public final class Ingest implements Intake {
                 outbox.wake();
             }
         } else {
-            admission.onAnswered(ticket.submission.sender, tookNanos, tookNanos < CHECK_BUDGET_NANOS);
+            admission.onAnswered(ticket.submission.sender, tookNanos);
         }
         ticket.submission.answer(ticket.line, outcome);
     }

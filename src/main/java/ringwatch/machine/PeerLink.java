@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import ringwatch.loop.Nanos;
@@ -15,11 +16,16 @@ import ringwatch.loop.Nanos;
 final class PeerLink {
     private static final long RECONNECT_NANOS = Nanos.millis(20);
 
+    /** A packet costs ten times what a frame in it does, so a busy link sends no more than one in this time. */
+    private static final long GAP_NANOS = Nanos.micros(Integer.getInteger("link", 500));
+
     private final Bootstrap bootstrap;
     private final EventLoop loop;
     private final byte[] hello;
     private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean writing = new AtomicBoolean();
+
+    private volatile long wroteNanos = System.nanoTime() - GAP_NANOS;
 
     // Owned by the event loop.
     private @Nullable Channel channel;
@@ -31,15 +37,16 @@ final class PeerLink {
         this.hello = hello;
     }
 
-    /** Frames that gather while the event loop is busy leave in one packet. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Any frame may be lost.
     void send(byte[] frame) {
         frames.add(frame);
         if (!writing.getAndSet(true) && !loop.isShuttingDown()) {
-            loop.execute(this::write);
+            loop.schedule(this::write, wroteNanos + GAP_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }
 
     private void write() {
+        wroteNanos = System.nanoTime();
         writing.set(false);
         if ((channel == null || !channel.isOpen()) && System.nanoTime() - attemptNanos >= RECONNECT_NANOS) {
             connect();
