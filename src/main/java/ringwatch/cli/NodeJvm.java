@@ -75,7 +75,9 @@ public final class NodeJvm {
                 // Otherwise a busy disk can stall a garbage collection that writes the JVM's counters to a file.
                 "-XX:+PerfDisableSharedMem",
                 "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=20"));
+                "-XX:MaxGCPauseMillis=20",
+                // Deleted edge files are unmapped by asking for a collection, which must not stop the node.
+                "-XX:+ExplicitGCInvokesConcurrent"));
         if (sharing > CROWDED_NODES_PER_CORE * cores) {
             // So many optimising compilers would take the cores for minutes.
             flags.add("-XX:TieredStopAtLevel=1");
