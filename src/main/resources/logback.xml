@@ -7,5 +7,7 @@
   <logger name="ringwatch" level="${ringwatch.log.level:-WARN}"/>
   <!-- Ratis warns of every append that a starting member turns away. -->
   <logger name="org.apache.ratis" level="ERROR"/>
+  <!-- It warns of every failed attempt to connect. The exporter reports an outage itself. -->
+  <logger name="org.apache.kafka" level="ERROR"/>
   <root level="WARN"><appender-ref ref="stderr"/></root>
 </configuration>

@@ -16,6 +16,7 @@ import ringwatch.audit.AuditCommand;
 import ringwatch.bench.BenchCommand;
 import ringwatch.client.CallFailed;
 import ringwatch.demo.DemoCommand;
+import ringwatch.export.ExportCommand;
 import ringwatch.generate.GenerateCommand;
 import ringwatch.input.BadInput;
 
@@ -39,6 +40,7 @@ import ringwatch.input.BadInput;
             GenerateCommand.class,
             BenchCommand.class,
             AuditCommand.class,
+            ExportCommand.class,
             HelpCommand.class,
         })
 public final class Main {

@@ -1,0 +1,99 @@
+package ringwatch.export;
+
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Moves pages from the cluster to a target, one transaction for a page of each feed. Runs on its caller's thread. */
+final class Exporter {
+    /** Every read costs the cluster a barrier through its log, so short pages are not asked for more often. */
+    private static final Duration ROUND = Duration.ofMillis(200);
+
+    /** Also how long a rival exporter is left in peace. */
+    private static final Duration PAUSE_AFTER_SETBACK = Duration.ofSeconds(2);
+
+    private static final Duration REPORT_EVERY = Duration.ofMinutes(1);
+
+    private final Source source;
+    private final Target target;
+    private final PrintWriter log;
+    private long reportedNanos;
+
+    Exporter(Source source, Target target, PrintWriter log) {
+        this.source = source;
+        this.target = target;
+        this.log = log;
+    }
+
+    /** Returns only if {@code once}, when no feed has anything newer. */
+    void run(boolean once) throws InterruptedException {
+        while (true) {
+            try (var session = target.open()) {
+                source.confirm(session.bookmark());
+                report("Starting after", session.bookmark());
+                report("Caught up with", follow(session, once));
+                return;
+            } catch (Setback setback) {
+                say(setback.getMessage() + " (trying again)");
+                Thread.sleep(PAUSE_AFTER_SETBACK);
+            }
+        }
+    }
+
+    private Bookmark follow(Target.Session session, boolean once) throws InterruptedException {
+        var bookmark = session.bookmark();
+        var asked = askAfter(bookmark);
+        while (true) {
+            long startNanos = System.nanoTime();
+            var pages = asked.stream()
+                    .map(Source.Pending::await)
+                    .filter(page -> !page.items().isEmpty())
+                    .toList();
+            if (once && pages.isEmpty()) {
+                return bookmark;
+            }
+            bookmark = bookmark.after(pages);
+            if (pages.stream().anyMatch(Page::isFull)) {
+                // Behind: the cluster gathers the next pages while the target takes these.
+                asked = askAfter(bookmark);
+                write(session, pages, bookmark);
+            } else {
+                write(session, pages, bookmark);
+                Thread.sleep(ROUND.minusNanos(System.nanoTime() - startNanos));
+                asked = askAfter(bookmark);
+            }
+        }
+    }
+
+    private List<Source.Pending> askAfter(Bookmark bookmark) {
+        return Stream.of(Feed.values())
+                .map(feed -> source.ask(feed, bookmark.cursor(feed), feed.pageSize()))
+                .toList();
+    }
+
+    private void write(Target.Session session, List<Page> pages, Bookmark after) {
+        if (pages.isEmpty()) {
+            return;
+        }
+        session.write(pages, after);
+        if (System.nanoTime() - reportedNanos > REPORT_EVERY.toNanos()) {
+            report("Written", after);
+        }
+    }
+
+    private void report(String what, Bookmark bookmark) {
+        reportedNanos = System.nanoTime();
+        say(Stream.of(Feed.values())
+                .map(feed -> bookmark.written(feed) + " " + feed.label())
+                .collect(Collectors.joining(", ", what + " ", "")));
+    }
+
+    private void say(String line) {
+        log.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + line);
+        log.flush();
+    }
+}

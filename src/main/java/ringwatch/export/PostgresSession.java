@@ -1,0 +1,149 @@
+package ringwatch.export;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cli.Failure;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The tables. A page goes to the server as one JSON parameter, so users' text never becomes part of a statement. */
+final class PostgresSession implements Target.Session {
+    /** No IF NOT EXISTS: tables of these names without a bookmark are someone else's. */
+    private static final String TABLES = """
+            CREATE TABLE decisions (
+                id text COLLATE "C" PRIMARY KEY, position bigint NOT NULL, decision text NOT NULL,
+                reasons text[] NOT NULL, decided_at timestamptz NOT NULL, rules_version bigint NOT NULL);
+            CREATE TABLE alerts (
+                id text COLLATE "C" PRIMARY KEY, kind text NOT NULL, transfer text COLLATE "C" NOT NULL,
+                transfers text[] NOT NULL, accounts text[] NOT NULL, links text[], case_id text COLLATE "C" NOT NULL,
+                announced_through bigint NOT NULL, made_at timestamptz NOT NULL);
+            CREATE INDEX ON alerts (case_id);
+            CREATE TABLE cases (
+                id text COLLATE "C" PRIMARY KEY, kind text NOT NULL, accounts text[] NOT NULL,
+                opened_at timestamptz NOT NULL);
+            CREATE TABLE bookmark (one boolean PRIMARY KEY DEFAULT true CHECK (one), value text NOT NULL)""";
+
+    private static final String INSERT_DECISIONS = """
+            INSERT INTO decisions (id, position, decision, reasons, decided_at, rules_version)
+            SELECT * FROM json_to_recordset(?::json) AS item(
+                id text, position bigint, decision text, reasons text[], decided_at timestamptz, rules_version bigint)""";
+
+    private static final String INSERT_ALERTS = """
+            INSERT INTO alerts (id, kind, transfer, transfers, accounts, links, case_id, announced_through, made_at)
+            SELECT * FROM json_to_recordset(?::json) AS item(
+                id text, kind text, transfer text, transfers text[], accounts text[], links text[], "case" text,
+                announced_through bigint, made_at timestamptz)""";
+
+    private static final String INSERT_CASES = """
+            INSERT INTO cases (id, kind, accounts, opened_at)
+            SELECT * FROM json_to_recordset(?::json) AS item(id text, kind text, accounts text[], opened_at timestamptz)""";
+
+    private final Connection connection;
+    private Bookmark first = Bookmark.START;
+    private String stored = "";
+
+    private PostgresSession(Connection connection) {
+        this.connection = connection;
+    }
+
+    /** Takes over the connection. The schema's name needs no escapes. */
+    static PostgresSession over(Connection connection, String schema) throws SQLException {
+        var session = new PostgresSession(connection);
+        try {
+            session.begin('"' + schema + '"');
+            return session;
+        } catch (SQLException | RuntimeException e) {
+            session.close();
+            throw e;
+        }
+    }
+
+    private void begin(String schema) throws SQLException {
+        connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+        connection.setAutoCommit(false);
+        // An exporter that freezes in a transaction must not lock out the others for good.
+        execute("SET idle_in_transaction_session_timeout = '30s'; SET search_path = " + schema);
+        if (!"UTF8".equals(query("SHOW server_encoding"))) {
+            throw new Failure("PostgreSQL: the database's encoding must be UTF8, or some ids could not be stored");
+        }
+        var _ = query("SELECT pg_advisory_xact_lock(hashtext(?))", "ringwatch " + schema);
+        if (query("SELECT to_regnamespace(?)", schema) == null) {
+            execute("CREATE SCHEMA " + schema);
+        }
+        if (query("SELECT to_regclass('bookmark')") == null) {
+            execute(TABLES);
+            update("INSERT INTO bookmark (value) VALUES (?)", Bookmark.START.json());
+        }
+        stored = String.valueOf(query("SELECT min(value) FROM bookmark"));
+        first = Bookmark.parse(stored);
+        connection.commit();
+    }
+
+    @Override
+    public Bookmark bookmark() {
+        return first;
+    }
+
+    @Override
+    public void write(List<Page> pages, Bookmark after) {
+        try {
+            // The row's lock makes a rival wait here, and then find the value changed.
+            if (update("UPDATE bookmark SET value = ? WHERE value = ?", after.json(), stored) != 1) {
+                throw new Setback("Another exporter is writing to this schema");
+            }
+            for (var page : pages) {
+                update(insertInto(page.feed()), JsonMapper.shared().writeValueAsString(page.items()));
+            }
+            connection.commit();
+            stored = after.json();
+        } catch (SQLException e) {
+            throw PostgresTarget.explain(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            connection.close();
+        } catch (SQLException _) {
+            // The server rolls back whatever is open when it finds the connection gone.
+        }
+    }
+
+    private static String insertInto(Feed feed) {
+        return switch (feed) {
+            case DECISIONS -> INSERT_DECISIONS;
+            case ALERTS -> INSERT_ALERTS;
+            case CASES -> INSERT_CASES;
+        };
+    }
+
+    private void execute(String sql) throws SQLException {
+        try (var statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    private int update(String sql, String... parameters) throws SQLException {
+        try (var statement = prepare(sql, parameters)) {
+            return statement.executeUpdate();
+        }
+    }
+
+    private @Nullable String query(String sql, String... parameters) throws SQLException {
+        try (var statement = prepare(sql, parameters);
+                var rows = statement.executeQuery()) {
+            return rows.next() ? rows.getString(1) : null;
+        }
+    }
+
+    private PreparedStatement prepare(String sql, String... parameters) throws SQLException {
+        var statement = connection.prepareStatement(sql);
+        for (int i = 0; i < parameters.length; i++) {
+            statement.setString(i + 1, parameters[i]);
+        }
+        return statement;
+    }
+}

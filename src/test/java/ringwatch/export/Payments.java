@@ -1,0 +1,54 @@
+package ringwatch.export;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import ringwatch.client.RingwatchClient;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Steady traffic with rings, a mule and awkward ids, until it is closed. */
+final class Payments implements AutoCloseable {
+    private static final List<String> AWKWARD =
+            List.of("'); DROP TABLE decisions; --", "\"{a,b}\"\\N\\", "NULL", "=1+1 $$ ? %s", "żółć 支付 \uD83D\uDCB6");
+    private static final int MAX_ROUNDS = 5_000;
+
+    private final AtomicBoolean stop = new AtomicBoolean();
+    private final CompletableFuture<Void> done;
+
+    Payments(RingwatchClient client, String series) {
+        done = CompletableFuture.runAsync(
+                () -> {
+                    for (int round = 0; round < MAX_ROUNDS && !stop.get(); round++) {
+                        send(client, series + round);
+                        LockSupport.parkNanos(50_000_000);
+                    }
+                },
+                Thread.ofPlatform().daemon()::start);
+    }
+
+    /** For each awkward text, a ring of three and a payment to the account {@code MULE}. */
+    static void send(RingwatchClient client, String series) {
+        var lines = new ArrayList<byte[]>();
+        for (var text : AWKWARD) {
+            var name = text + series;
+            for (int leg = 0; leg < 3; leg++) {
+                lines.add(transfer(name + "/" + leg, leg + name, (leg + 1) % 3 + name));
+            }
+            lines.add(transfer(name, text, "MULE"));
+        }
+        client.submitLines(lines).join().orThrow();
+    }
+
+    @Override
+    public void close() {
+        stop.set(true);
+        done.join();
+    }
+
+    private static byte[] transfer(String id, String payer, String payee) {
+        return JsonMapper.shared().writeValueAsBytes(Map.of("id", id, "payer", payer, "payee", payee, "amount", "10"));
+    }
+}
