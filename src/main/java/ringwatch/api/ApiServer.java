@@ -90,6 +90,10 @@ public final class ApiServer implements AutoCloseable {
         new RuleRoutes(service).addTo(routes);
         new TokenRoutes(service).addTo(routes);
         new ImportRoutes(service).addTo(routes);
+        new CaseRoutes(service, config.currency()).addTo(routes);
+        new ActionRoutes(service).addTo(routes);
+        new LookRoutes(service, config.currency()).addTo(routes);
+        new ConsoleRoutes(service, config.currency()).addTo(routes);
         new NodeRoutes(service, config, metrics).addTo(routes);
         return routes;
     }

@@ -17,5 +17,13 @@ public enum Table {
     /** The number of an alert that may be its case's first, to the case. */
     CASE_FEED,
     /** Versions of reference data: accounts, customers, identifiers and flags. */
-    REFERENCE
+    REFERENCE,
+    /** A case, transfer or account and a position, to an analyst's action on it. */
+    ACTIONS,
+    /** Lists for analysts: alerts by value, cases by their last action, and releases and rejections. */
+    WORKLISTS,
+    /** A transfer's position and the number of one of its alerts, to that alert's kind and case. */
+    TRANSFER_ALERTS,
+    /** The number of a timeout in the feed of decisions, to its position. */
+    TIMEOUTS
 }

@@ -37,4 +37,6 @@ public sealed interface Event {
     record TokenGranted(Grant grant) implements Event {}
 
     record TokenRevoked(String tokenHash) implements Event {}
+
+    record Acted(Action action) implements Event {}
 }

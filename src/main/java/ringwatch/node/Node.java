@@ -7,6 +7,9 @@ import java.util.stream.IntStream;
 import ringwatch.announce.Reporter;
 import ringwatch.announce.Sequencer;
 import ringwatch.announce.Steward;
+import ringwatch.casework.Casework;
+import ringwatch.casework.Pulse;
+import ringwatch.casework.Readers;
 import ringwatch.check.Check;
 import ringwatch.check.Dispatcher;
 import ringwatch.check.mule.MuleCheck;
@@ -74,6 +77,8 @@ public final class Node implements Service {
     private final Dispatcher dispatcher;
     private final Ingest ingest;
     private final Queries queries;
+    private final Casework casework;
+    private final Pulse pulse = new Pulse();
     private final Follower follower;
     private final FeedServer feedServer;
     private final Readiness readiness;
@@ -94,6 +99,7 @@ public final class Node implements Service {
         var stores = storage.stores;
         var keys = stores.keys();
         var accounts = new AccountLookup(keys, stores.edges(), stores.facts());
+        var readers = new Readers(keys, stores.edges(), stores.facts());
         checks = List.of(
                 new RingCheck(keys, stores.edges(), stores.facts()),
                 new MuleCheck(keys, stores.edges(), stores.facts()),
@@ -108,7 +114,7 @@ public final class Node implements Service {
                 ledger,
                 presence,
                 storage.copies,
-                questions(stores, checks, accounts),
+                questions(stores, checks, accounts, readers),
                 machine.incarnation());
 
         var uplink = new Uplink(front, mesh, leadership, config.members().size());
@@ -131,7 +137,9 @@ public final class Node implements Service {
 
         var lookup = new TransferLookup(keys, ledger, shards.front());
         ingest = new Ingest(front, ledger, outbox, new Headroom(id, ledger, presence, outbox), lookup);
-        queries = new Queries(keys, new Inquiries(front, ledger, outbox, shards.query()), lookup, accounts);
+        var inquiries = new Inquiries(front, ledger, outbox, shards.query());
+        queries = new Queries(keys, inquiries, lookup, accounts);
+        casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
         readiness = new Readiness(id, machine, ledger, outbox, writer, checks);
 
         var serveLoop = machine.loop("serve");
@@ -172,6 +180,11 @@ public final class Node implements Service {
     }
 
     @Override
+    public Casework casework() {
+        return casework;
+    }
+
+    @Override
     public NodeStatus status() {
         return presence.lastStatus(id).orElseThrow();
     }
@@ -186,13 +199,15 @@ public final class Node implements Service {
         return tokenHash.equals(firstAdmin.tokenHash()) ? Optional.of(firstAdmin) : ledger.grant(tokenHash);
     }
 
-    private static Questions questions(GraphWriter.Stores stores, List<Check> checks, AccountLookup accounts) {
+    private static Questions questions(
+            GraphWriter.Stores stores, List<Check> checks, AccountLookup accounts, Readers readers) {
         var questions = new Questions();
         checks.forEach(check -> check.serve(questions));
         accounts.serve(questions);
         new RowSink(stores.facts()).serve(questions);
         new AlertSink(stores.facts()).serve(questions);
         new ShardPages(stores.edges(), stores.facts()).serve(questions);
+        readers.serve(questions);
         return questions;
     }
 
@@ -220,6 +235,7 @@ public final class Node implements Service {
         sequencer.onApplied(entry);
         steward.onApplied(entry);
         changes.forEach(this::pass);
+        pulse.onApplied(entry.wallMicros(), changes);
     }
 
     private void pass(Change change) {

@@ -2,6 +2,7 @@ package ringwatch.node;
 
 import java.util.List;
 import java.util.Optional;
+import ringwatch.casework.Casework;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.ingest.Intake;
 import ringwatch.model.Grant;
@@ -12,6 +13,8 @@ public interface Service {
     Intake intake();
 
     Results results();
+
+    Casework casework();
 
     NodeStatus status();
 

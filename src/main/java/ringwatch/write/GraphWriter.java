@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import ringwatch.casework.Indexes;
 import ringwatch.cluster.Copies;
 import ringwatch.cluster.Uplink;
 import ringwatch.graph.EdgeStore;
@@ -130,6 +131,10 @@ public final class GraphWriter {
             // Whether it is void is known only on its id's shard, so its edges go in now and the notice annuls them.
             Writes.addEdges(keys, edges, saved.position(), payment.transfer(), holdings::holds);
             rule(saved, holdings::isWhole);
+        } else if (saved.event() instanceof Event.Acted(var action)) {
+            if (holdings.holds(keys.shard(action.subject()))) {
+                batch.addAll(Indexes.factsOf(keys, saved.position(), action));
+            }
         } else {
             ReferenceData.factsOf(keys, saved).stream()
                     .filter(fact -> holdings.holds(fact.shard()))
@@ -175,6 +180,9 @@ public final class GraphWriter {
         int shard = keys.shard(decided.row().id());
         if (holdings.holds(shard)) {
             batch.addAll(RowSink.factsOf(shard, decided));
+            if (decided.row().timedOut()) {
+                batch.add(Indexes.ofTimeout(shard, decided));
+            }
         }
     }
 
@@ -183,6 +191,11 @@ public final class GraphWriter {
         int shard = AlertSink.shardOf(keys, caseId);
         if (holdings.holds(shard)) {
             batch.addAll(alerts.factsOf(shard, caseId, alert));
+            batch.add(Indexes.byValue(shard, caseId, alert));
+        }
+        int idShard = keys.shard(alert.transfer());
+        if (holdings.holds(idShard)) {
+            batch.add(Indexes.byTransfer(idShard, caseId, alert));
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import ringwatch.casework.Casework;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.graph.AccountView;
 import ringwatch.ingest.Intake;
@@ -73,6 +74,11 @@ class FakeService implements Service, Intake, Results {
     @Override
     public CompletableFuture<Receipt> load(Chunk chunk, List<Event> events) {
         return save(events);
+    }
+
+    @Override
+    public Casework casework() {
+        throw new UnsupportedOperationException("Casework is tested on real stores");
     }
 
     @Override

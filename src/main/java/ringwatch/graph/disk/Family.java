@@ -23,8 +23,8 @@ enum Family {
     static Family of(Table table) {
         return switch (table) {
             case IDS -> IDS;
-            case TRANSFERS, ROWS, ROW_FEED, ALERTS, CASE_FEED -> SEQUENCES;
-            case CASE_ALERTS, REFERENCE -> LOOKUPS;
+            case TRANSFERS, ROWS, ROW_FEED, ALERTS, CASE_FEED, TRANSFER_ALERTS, TIMEOUTS -> SEQUENCES;
+            case CASE_ALERTS, REFERENCE, ACTIONS, WORKLISTS -> LOOKUPS;
         };
     }
 

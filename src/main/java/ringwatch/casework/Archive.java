@@ -1,0 +1,121 @@
+package ringwatch.casework;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.Answers;
+import ringwatch.cluster.Question;
+import ringwatch.cluster.Reads;
+import ringwatch.graph.FactKey;
+import ringwatch.graph.Facts;
+import ringwatch.graph.Table;
+import ringwatch.graph.Transfers;
+import ringwatch.model.Action;
+import ringwatch.model.Alert;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+import ringwatch.model.Row;
+import ringwatch.sink.Results;
+import ringwatch.wire.Codec;
+
+/** Reads single things from this node's shards, and answers the questions that ask for one. Any thread may call. */
+final class Archive {
+    private static final Codec<Alert> ALERT = Codec.of(Alert.class);
+    private static final Codec<Row> ROW = Codec.of(Row.class);
+
+    record HistoryOf(Action.Target target, Name subject) implements Question.Query<History> {}
+
+    record TransferNamed(Name id) implements Question.Query<MaybeTransfer> {}
+
+    record MaybeTransfer(@Nullable TransferFile file) {}
+
+    record TransferAt(long position) implements Question.Query<TransferFile> {}
+
+    final Keys keys;
+    final Facts facts;
+
+    Archive(Keys keys, Facts facts) {
+        this.keys = keys;
+        this.facts = facts;
+    }
+
+    void serve(Answers answers) {
+        answers.serve(HistoryOf.class, History.class, (_, ask) -> history(ask.target, ask.subject));
+        answers.serve(TransferAt.class, TransferFile.class, (shard, ask) -> transfer(shard, ask.position));
+        answers.serve(TransferNamed.class, MaybeTransfer.class, (shard, ask) -> {
+            var position = Transfers.positionOf(facts, shard, ask.id);
+            return new MaybeTransfer(position.isEmpty() ? null : transfer(shard, position.getAsLong()));
+        });
+    }
+
+    /** Gives the files of those transfers that exist. */
+    void askTransfers(Reads reads, List<Name> ids, Consumer<List<TransferFile>> then) {
+        reads.<Name, MaybeTransfer>askAll(
+                ids,
+                keys::shard,
+                TransferNamed::new,
+                found -> then.accept(found.stream()
+                        .map(MaybeTransfer::file)
+                        .filter(Objects::nonNull)
+                        .toList()));
+    }
+
+    History history(Action.Target target, Name subject) {
+        History[] history = {History.EMPTY};
+        var prefix = Indexes.actionsPrefix(keys, target, subject);
+        facts.scan(keys.shard(subject), Table.ACTIONS, prefix, prefix, (key, value) -> {
+            history[0] = history[0].with(FactKey.number(key), Indexes.ACTION.decode(value));
+            return true;
+        });
+        return history[0];
+    }
+
+    TransferFile transfer(int shard, long position) {
+        var payment = Transfers.at(facts, shard, position);
+        var number = facts.get(shard, Table.ROWS, FactKey.of(position));
+        var row = number == null ? null : facts.get(shard, Table.ROW_FEED, number);
+        var findings = new ArrayList<TransferFile.Finding>();
+        facts.scan(
+                shard,
+                Table.TRANSFER_ALERTS,
+                FactKey.of(position),
+                FactKey.NONE,
+                (_, value) -> findings.add(TransferFile.Finding.CODEC.decode(value)));
+        return new TransferFile(
+                new Results.Stored(position, payment, row == null ? null : ROW.decode(row)),
+                findings,
+                history(Action.Target.TRANSFER, payment.transfer().id()));
+    }
+
+    Alert alert(int shard, long number) {
+        return ALERT.decode(Objects.requireNonNull(facts.get(shard, Table.ALERTS, FactKey.of(number))));
+    }
+
+    /** A shard's alerts with numbers above one and through another, for as long as the visitor returns true. */
+    void alerts(int shard, long after, long through, Predicate<Alert> visitor) {
+        facts.scanNumbers(
+                shard, Table.ALERTS, FactKey.NONE, after, through, (_, value) -> visitor.test(ALERT.decode(value)));
+    }
+
+    /** The first numbers of a case's alerts above one and through another. */
+    List<Long> alertNumbers(int shard, String caseId, long after, long through, int limit) {
+        var text = caseId.getBytes(UTF_8);
+        var prefix = Arrays.copyOf(text, text.length + 1);
+        prefix[text.length] = -1;
+        var numbers = new ArrayList<Long>();
+        facts.scanNumbers(
+                shard,
+                Table.CASE_ALERTS,
+                prefix,
+                after,
+                through,
+                (key, _) -> numbers.add(FactKey.number(key)) && numbers.size() < limit);
+        return numbers;
+    }
+}

@@ -1,0 +1,65 @@
+package ringwatch.casework;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import ringwatch.cluster.Answers;
+import ringwatch.cluster.Question;
+import ringwatch.cluster.Reads;
+import ringwatch.model.Alert;
+import ringwatch.model.Name;
+import ringwatch.sink.AlertSink;
+
+/**
+ * A case with a page of its alerts, oldest first, and the transfers that those cite.
+ *
+ * @param alertsThrough the number of the cluster's last alert when this was read
+ * @param next the cursor for its further alerts, or 0 if there are none
+ */
+public record CaseFile(CaseState state, List<Exhibit> exhibits, long alertsThrough, long next) {
+    /** An alert, its own transfer, and the transfers of its evidence in their order. */
+    public record Exhibit(Alert alert, TransferFile subject, List<TransferFile> legs) {}
+
+    record PageOf(String caseId, long after, long through, int limit) implements Question.Query<Page> {}
+
+    record Page(CaseState state, List<Alert> alerts, boolean more) {}
+
+    static void serve(Archive archive, Answers answers) {
+        answers.serve(PageOf.class, Page.class, (shard, ask) -> {
+            var numbers = archive.alertNumbers(shard, ask.caseId, ask.after, ask.through, ask.limit + 1);
+            var alerts = numbers.stream().limit(ask.limit).map(number -> archive.alert(shard, number));
+            var state = CaseState.read(archive, shard, ask.caseId, ask.through);
+            return new Page(state, alerts.toList(), numbers.size() > ask.limit);
+        });
+    }
+
+    static void read(Archive archive, Reads reads, PageOf question, Consumer<Optional<CaseFile>> done) {
+        reads.ask(AlertSink.shardOf(archive.keys, question.caseId), question, page -> {
+            var cited = page.alerts.stream()
+                    .flatMap(alert -> Stream.concat(Stream.of(alert.transfer()), alert.evidence().transfers().stream()))
+                    .distinct()
+                    .toList();
+            long next = page.more ? page.alerts.getLast().number() : 0;
+            archive.askTransfers(reads, cited, files -> {
+                var file = new CaseFile(page.state, exhibits(page.alerts, files), question.through, next);
+                done.accept(Optional.of(file).filter(_ -> page.state.alerts() > 0));
+            });
+        });
+    }
+
+    private static List<Exhibit> exhibits(List<Alert> alerts, List<TransferFile> files) {
+        var byId =
+                files.stream().collect(Collectors.toMap(file -> file.transfer().id(), file -> file));
+        Function<Name, TransferFile> fileOf = id -> Objects.requireNonNull(byId.get(id), "A cited transfer is stored");
+        return alerts.stream()
+                .map(alert -> new Exhibit(
+                        alert,
+                        fileOf.apply(alert.transfer()),
+                        alert.evidence().transfers().stream().map(fileOf).toList()))
+                .toList();
+    }
+}

@@ -1,0 +1,139 @@
+package ringwatch.casework;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import ringwatch.cluster.Reads;
+import ringwatch.ledger.Ledger;
+import ringwatch.loop.Loop;
+import ringwatch.model.Action;
+import ringwatch.model.Member;
+import ringwatch.model.Name;
+import ringwatch.sink.Inquiries;
+import ringwatch.sink.Read;
+import ringwatch.sink.Results;
+
+/** A node's answers to analysts. Any thread may call. Every future completes, and normally. */
+public final class Casework {
+    /** What a node knows without asking anyone, so it can be shown during an outage too. */
+    public record Overview(List<Pulse.Second> seconds, List<Member> members, long owedChecks) {}
+
+    /** The front loop, with the state that it owns. */
+    public record Front(Loop loop, Ledger ledger, Pulse pulse) {}
+
+    private final Readers readers;
+    private final Inquiries inquiries;
+    private final Front front;
+
+    public Casework(Readers readers, Inquiries inquiries, Front front) {
+        this.readers = readers;
+        this.inquiries = inquiries;
+        this.front = front;
+    }
+
+    public CompletableFuture<Overview> overview(long nowMicros) {
+        return CompletableFuture.supplyAsync(
+                () -> new Overview(
+                        front.pulse.before(nowMicros),
+                        front.ledger.placement().members(),
+                        front.ledger.owed().size()),
+                front.loop);
+    }
+
+    public CompletableFuture<Read<Listing<CaseQueue.Row>>> queue(CaseQueue.Filter filter, int limit) {
+        return inquiries.ofShards(
+                (moment, reads, done) -> readers.cases.list(reads, filter, moment.alerts(), limit, found(done)));
+    }
+
+    /** Asks the ledger first which checks have ended, so that the shards then have all that those found. */
+    public CompletableFuture<Read<Listing<TimeoutQueue.Row>>> timeouts(List<TimeoutQueue.LateCheck> checks, int limit) {
+        return inquiries.ofLedger(Casework::checkedThrough).thenCompose(read -> switch (read) {
+            case Read.Found<Long>(Long through) ->
+                inquiries.<Listing<TimeoutQueue.Row>>ofShards(
+                        (_, reads, done) -> readers.timeouts.list(reads, checks, through, limit, found(done)));
+            case Read.Missing<Long> _ -> throw new IllegalStateException("The ledger is always there");
+            case Read.Unavailable<Long>(String cause) ->
+                CompletableFuture.<Read<Listing<TimeoutQueue.Row>>>completedFuture(new Read.Unavailable<>(cause));
+        });
+    }
+
+    public CompletableFuture<Read<CaseFile>> caseFile(String id, long after, int limit) {
+        return inquiries.ofShards((moment, reads, done) -> CaseFile.read(
+                readers.archive,
+                reads,
+                new CaseFile.PageOf(id, after, moment.alerts(), limit),
+                file -> done.accept(Read.of(file))));
+    }
+
+    public CompletableFuture<Read<TransferFile>> transferFile(Name id) {
+        return inquiries.ofShards((_, reads, done) -> readers.archive.askTransfers(
+                reads, List.of(id), files -> done.accept(Read.of(files.stream().findFirst()))));
+    }
+
+    public CompletableFuture<Read<List<History>>> histories(Action.Target target, List<Name> subjects) {
+        return inquiries.ofShards((_, reads, done) -> reads.<Name, History>askAll(
+                subjects, readers.archive.keys::shard, subject -> new Archive.HistoryOf(target, subject), found(done)));
+    }
+
+    /** Of the transfers of one bank, or of all if its name is empty. */
+    public CompletableFuture<Read<Results.Page<History.Entry>>> resolutions(String bank, long after, int limit) {
+        return inquiries.ofShards((moment, reads, done) -> {
+            if (after > moment.lastPosition()) {
+                done.accept(new Read.Missing<>());
+            } else {
+                readers.resolutions.page(reads, bank, after, moment.lastPosition(), limit, found(done));
+            }
+        });
+    }
+
+    public CompletableFuture<Read<Surroundings>> around(Surroundings.Thing centre) {
+        return inquiries.ofShards((moment, reads, done) -> readers.neighbours.around(
+                centre,
+                moment,
+                reads,
+                around -> done.accept(around.isEmpty() ? new Read.Missing<>() : new Read.Found<>(around))));
+    }
+
+    /** Those of the candidates that exist, in the same order. */
+    public CompletableFuture<Read<List<Surroundings.Thing>>> existing(List<Surroundings.Thing> candidates) {
+        return inquiries.ofShards((moment, reads, done) -> {
+            var left = new ArrayList<>(candidates);
+            int[] unanswered = {candidates.size()};
+            candidates.forEach(thing -> exists(thing, moment, reads, exists -> {
+                if (!exists) {
+                    left.remove(thing);
+                }
+                if (--unanswered[0] == 0) {
+                    done.accept(new Read.Found<>(left));
+                }
+            }));
+        });
+    }
+
+    private void exists(Surroundings.Thing thing, Inquiries.Moment moment, Reads reads, Consumer<Boolean> then) {
+        switch (thing.kind()) {
+            case TRANSFER ->
+                readers.archive.askTransfers(reads, List.of(thing.name()), files -> then.accept(!files.isEmpty()));
+            case CASE ->
+                reads.ask(
+                        readers.archive.keys.shard(thing.name()),
+                        new CaseFile.PageOf(thing.name().toString(), 0, moment.alerts(), 1),
+                        page -> then.accept(page.state().alerts() > 0));
+            case ACCOUNT, CUSTOMER, IDENTIFIER ->
+                readers.neighbours.around(thing, moment, reads, around -> then.accept(!around.isEmpty()));
+        }
+    }
+
+    private static long checkedThrough(Ledger ledger) {
+        return ledger.owed()
+                .through(Long.MAX_VALUE)
+                .findFirst()
+                .map(oldest -> oldest.position() - 1)
+                .orElse(ledger.lastPosition());
+    }
+
+    private static <T> Consumer<T> found(Consumer<Read<T>> done) {
+        return value -> done.accept(new Read.Found<>(value));
+    }
+}

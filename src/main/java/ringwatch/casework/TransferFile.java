@@ -1,0 +1,26 @@
+package ringwatch.casework;
+
+import java.util.List;
+import ringwatch.model.Decision;
+import ringwatch.model.Reason;
+import ringwatch.model.Transfer;
+import ringwatch.sink.Results;
+import ringwatch.wire.Codec;
+
+/** A transfer with its row, the alerts that it raised, and what analysts did about it. */
+public record TransferFile(Results.Stored stored, List<Finding> findings, History history) {
+    /** One of its alerts. */
+    public record Finding(Reason kind, String caseId, long number) {
+        static final Codec<Finding> CODEC = Codec.of(Finding.class);
+    }
+
+    public Transfer transfer() {
+        return stored.payment().transfer();
+    }
+
+    /** Held or in review, whether or not someone has resolved it since. */
+    public boolean wasStopped() {
+        var row = stored.row();
+        return row != null && row.decision() != Decision.APPROVE;
+    }
+}

@@ -1,0 +1,46 @@
+package ringwatch.casework;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import ringwatch.model.Action;
+import ringwatch.model.Action.Target;
+import ringwatch.model.Action.Verb;
+import ringwatch.model.Name;
+
+class HistoryTest {
+    @Test
+    void ofTwoWhoTakeACaseAtOnceTheFirstHasIt() {
+        var history = History.EMPTY.with(1, onCase("ana", Verb.TAKE, 0)).with(2, onCase("ben", Verb.TAKE, 0));
+
+        assertThat(history.entries()).map(History.Entry::counts).containsExactly(true, false);
+        assertThat(history.owner()).contains("ana");
+    }
+
+    @Test
+    void aColleagueWhoHasSeenTheLastActionMayTakeOver() {
+        var history = History.EMPTY.with(1, onCase("ana", Verb.TAKE, 0)).with(2, onCase("ben", Verb.TAKE, 1));
+
+        assertThat(history.owner()).contains("ben");
+        assertThat(history.clashOf(onCase("ana", Verb.CONFIRM, 1))).isPresent();
+    }
+
+    @Test
+    void notesAndRefusedActionsGetInNobodysWay() {
+        var history = History.EMPTY
+                .with(1, onCase("ana", Verb.TAKE, 0))
+                .with(2, onCase("ben", Verb.NOTE, 0))
+                .with(3, onCase("ben", Verb.FALSE_ALARM, 0))
+                .with(4, onCase("ana", Verb.CONFIRM, 0));
+
+        assertThat(history.entries()).map(History.Entry::counts).containsExactly(true, true, false, true);
+        assertThat(history.closedThrough()).isEqualTo(7);
+        assertThat(history.owner()).isEmpty();
+        assertThat(history.with(5, onCase("ben", Verb.REOPEN, 4)).closedThrough())
+                .isZero();
+    }
+
+    private static Action onCase(String by, Verb verb, long seen) {
+        return new Action(Target.CASE, Name.of("case"), verb, by, 1, "why", seen, verb.closesCase() ? 7 : 0);
+    }
+}
