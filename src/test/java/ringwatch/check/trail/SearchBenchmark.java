@@ -33,7 +33,7 @@ public final class SearchBenchmark {
     private static final int NOTICE = 500;
     private static final int THREADS = Integer.getInteger("threads", 8);
 
-    private record Cost(long edges, long probes, long rounds, long bytes, long cpuNanos, boolean ring) {}
+    private record Cost(long edges, long probes, long rounds, long turns, long bytes, long cpuNanos, boolean ring) {}
 
     /** One thread's way to the shards. It counts what passes. */
     private static final class Judge implements Reads {
@@ -76,6 +76,7 @@ public final class SearchBenchmark {
                     after.edges - before.edges,
                     after.probes - before.probes,
                     after.rounds - before.rounds,
+                    after.turns - before.turns,
                     after.bytes - before.bytes,
                     after.cpuNanos - before.cpuNanos,
                     after.ring);
@@ -83,7 +84,7 @@ public final class SearchBenchmark {
 
         private Cost total(boolean ring) {
             long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            return new Cost(edges, probes, reads.rounds() - turns, reads.bytes(), cpuNanos, ring);
+            return new Cost(edges, probes, reads.rounds() - turns, turns, reads.bytes(), cpuNanos, ring);
         }
     }
 
@@ -154,6 +155,9 @@ public final class SearchBenchmark {
                 costs.stream()
                         .filter(cost -> cost.cpuNanos / 1e6 + 1.5 * cost.rounds > 100)
                         .count());
+        System.out.printf(
+                "%d checks moved to the long lane%n",
+                costs.stream().filter(cost -> cost.turns > 0).count());
         System.out.printf("%-8s%11s%11s%11s%11s%11s%11s%n", "", "mean", "p50", "p99", "p99.9", "p99.99", "max");
         row("edges", costs, Cost::edges);
         row("probes", costs, Cost::probes);
