@@ -88,6 +88,7 @@ public final class ApiServer implements AutoCloseable {
         new ReferenceRoutes(service, parser).addTo(routes);
         new ResultRoutes(service).addTo(routes);
         new RuleRoutes(service).addTo(routes);
+        new BacktestRoutes(service).addTo(routes);
         new TokenRoutes(service).addTo(routes);
         new ImportRoutes(service).addTo(routes);
         new CaseRoutes(service, config.currency()).addTo(routes);

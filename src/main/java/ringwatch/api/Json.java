@@ -64,6 +64,10 @@ final class Json {
         json.writeName(name).writeArray(numbers, 0, numbers.length);
     }
 
+    static void object(JsonGenerator json, String name, Members members) {
+        object(json.writeName(name), members);
+    }
+
     private static void object(JsonGenerator json, Members members) {
         json.writeStartObject();
         members.write(json);

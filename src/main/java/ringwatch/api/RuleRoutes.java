@@ -50,7 +50,7 @@ final class RuleRoutes {
     }
 
     /** For a window, null is a value: no window. */
-    private static Event parse(JsonRow row) {
+    static Event.RulesChanged parse(JsonRow row) {
         var fields = new ArrayList<Rules.Field>();
         var minLegs = row.get("flow_min_legs");
         var skipsExempt = row.bool("ring_skips_exempt");
@@ -103,11 +103,17 @@ final class RuleRoutes {
         var rules = policy.rules();
         return json -> {
             json.writeNumberProperty("version", rules.version());
+            settings(rules).write(json);
+            Json.strings(json, "high_risk_countries", policy.highRiskCountries(), country -> country);
+        };
+    }
+
+    static Json.Members settings(Rules rules) {
+        return json -> {
             json.writeStringProperty("ring_window", window(rules.ringWindowMicros()));
             json.writeStringProperty("flow_window", window(rules.flowWindowMicros()));
             json.writeNumberProperty("flow_min_legs", rules.flowMinLegs());
             json.writeBooleanProperty("ring_skips_exempt", rules.ringSkipsExempt());
-            Json.strings(json, "high_risk_countries", policy.highRiskCountries(), country -> country);
         };
     }
 

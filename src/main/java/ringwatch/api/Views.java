@@ -7,6 +7,7 @@ import ringwatch.input.Amounts;
 import ringwatch.input.Times;
 import ringwatch.model.Alert;
 import ringwatch.model.Event;
+import ringwatch.model.Evidence;
 import ringwatch.model.Flag;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
@@ -55,17 +56,22 @@ final class Views {
         };
     }
 
-    static Json.Members alert(Alert alert) {
-        var evidence = alert.evidence();
+    static Json.Members evidence(Evidence evidence) {
         return json -> {
-            json.writeStringProperty("id", alert.id());
             json.writeStringProperty("kind", evidence.kind().label());
-            json.writeStringProperty("transfer", alert.transfer().toString());
             Json.strings(json, "transfers", evidence.transfers(), Name::toString);
             Json.strings(json, "accounts", evidence.accounts(), Name::toString);
             if (evidence.kind() == Reason.MULE || evidence.kind() == Reason.NEAR_MULE) {
                 Json.strings(json, "links", evidence.links(), link -> link);
             }
+        };
+    }
+
+    static Json.Members alert(Alert alert) {
+        return json -> {
+            json.writeStringProperty("id", alert.id());
+            json.writeStringProperty("transfer", alert.transfer().toString());
+            evidence(alert.evidence()).write(json);
             json.writeStringProperty("case", alert.caseId());
             json.writeNumberProperty("announced_through", alert.announcedThrough());
             json.writeStringProperty("made_at", Times.format(alert.madeAtMicros()));

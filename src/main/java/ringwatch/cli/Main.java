@@ -19,6 +19,7 @@ import ringwatch.demo.DemoCommand;
 import ringwatch.export.ExportCommand;
 import ringwatch.generate.GenerateCommand;
 import ringwatch.input.BadInput;
+import ringwatch.tuning.BacktestCommand;
 
 /** The {@code ringwatch} command. Exit status 0 is success, 1 a failure and 2 a mistake in the arguments. */
 @Command(
@@ -41,6 +42,7 @@ import ringwatch.input.BadInput;
             BenchCommand.class,
             AuditCommand.class,
             ExportCommand.class,
+            BacktestCommand.class,
             HelpCommand.class,
         })
 public final class Main {

@@ -25,5 +25,7 @@ public enum Table {
     /** A transfer's position and the number of one of its alerts, to that alert's kind and case. */
     TRANSFER_ALERTS,
     /** The number of a timeout in the feed of decisions, to its position. */
-    TIMEOUTS
+    TIMEOUTS,
+    /** A position, to its change of the high-risk countries. */
+    COUNTRIES
 }

@@ -1,6 +1,7 @@
 package ringwatch.graph;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import ringwatch.model.Event;
 import ringwatch.model.Name;
@@ -27,10 +28,13 @@ public final class Transfers {
 
     /** The transfer at a position that an edge or an id leads to. */
     public static Event.Payment at(Facts facts, int shard, long position) {
-        var value = facts.get(shard, Table.TRANSFERS, FactKey.of(position));
-        if (value == null) {
-            throw new Damaged("Shard " + shard + " lacks the transfer at position " + position);
-        }
-        return PAYMENT.decode(value);
+        return ifAt(facts, shard, position)
+                .orElseThrow(() -> new Damaged("Shard " + shard + " lacks the transfer at position " + position));
+    }
+
+    /** Empty if the position has another kind of event, a void transfer, or a transfer of another shard. */
+    public static Optional<Event.Payment> ifAt(Facts facts, int shard, long position) {
+        return Optional.ofNullable(facts.get(shard, Table.TRANSFERS, FactKey.of(position)))
+                .map(PAYMENT::decode);
     }
 }

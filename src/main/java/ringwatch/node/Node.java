@@ -7,6 +7,8 @@ import java.util.stream.IntStream;
 import ringwatch.announce.Reporter;
 import ringwatch.announce.Sequencer;
 import ringwatch.announce.Steward;
+import ringwatch.backtest.Backtester;
+import ringwatch.backtest.Backtests;
 import ringwatch.casework.Casework;
 import ringwatch.casework.Pulse;
 import ringwatch.casework.Readers;
@@ -79,6 +81,7 @@ public final class Node implements Service {
     private final Queries queries;
     private final Casework casework;
     private final Pulse pulse = new Pulse();
+    private final Backtester backtester;
     private final Follower follower;
     private final FeedServer feedServer;
     private final Readiness readiness;
@@ -108,14 +111,8 @@ public final class Node implements Service {
                 .mapToObj(i -> machine.loop("check-" + i))
                 .toList();
         var readLoops = new Shards.Loops(front, quickLoops, machine.loop("slow"), machine.loop("query"));
-        shards = new Shards(
-                readLoops,
-                mesh,
-                ledger,
-                presence,
-                storage.copies,
-                questions(stores, checks, accounts, readers),
-                machine.incarnation());
+        var questions = questions(stores, checks, accounts, readers);
+        shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
 
         var uplink = new Uplink(front, mesh, leadership, config.members().size());
         outbox = new Outbox(front, uplink, machine.incarnation());
@@ -140,6 +137,8 @@ public final class Node implements Service {
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         queries = new Queries(keys, inquiries, lookup, accounts);
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
+        backtester = new Backtester(keys, stores.edges(), stores.facts(), inquiries, shards.query());
+        backtester.serve(questions);
         readiness = new Readiness(id, machine, ledger, outbox, writer, checks);
 
         var serveLoop = machine.loop("serve");
@@ -182,6 +181,11 @@ public final class Node implements Service {
     @Override
     public Casework casework() {
         return casework;
+    }
+
+    @Override
+    public Backtests backtests() {
+        return backtester;
     }
 
     @Override

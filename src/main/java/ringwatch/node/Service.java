@@ -2,6 +2,7 @@ package ringwatch.node;
 
 import java.util.List;
 import java.util.Optional;
+import ringwatch.backtest.Backtests;
 import ringwatch.casework.Casework;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.ingest.Intake;
@@ -15,6 +16,8 @@ public interface Service {
     Results results();
 
     Casework casework();
+
+    Backtests backtests();
 
     NodeStatus status();
 

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import ringwatch.backtest.Backtests;
 import ringwatch.casework.Casework;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.graph.AccountView;
@@ -89,6 +90,11 @@ class FakeService implements Service, Intake, Results {
     @Override
     public Results results() {
         return this;
+    }
+
+    @Override
+    public Backtests backtests() {
+        return (_, _) -> CompletableFuture.completedFuture(new Read.Missing<>());
     }
 
     @Override

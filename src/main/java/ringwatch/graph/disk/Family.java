@@ -23,7 +23,7 @@ enum Family {
     static Family of(Table table) {
         return switch (table) {
             case IDS -> IDS;
-            case TRANSFERS, ROWS, ROW_FEED, ALERTS, CASE_FEED, TRANSFER_ALERTS, TIMEOUTS -> SEQUENCES;
+            case TRANSFERS, ROWS, ROW_FEED, ALERTS, CASE_FEED, TRANSFER_ALERTS, TIMEOUTS, COUNTRIES -> SEQUENCES;
             case CASE_ALERTS, REFERENCE, ACTIONS, WORKLISTS -> LOOKUPS;
         };
     }

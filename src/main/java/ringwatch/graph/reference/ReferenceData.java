@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import ringwatch.graph.Countries;
 import ringwatch.graph.FactKey;
 import ringwatch.graph.FactStore.Fact;
 import ringwatch.graph.Facts;
@@ -49,6 +50,7 @@ public final class ReferenceData {
                         maker.ofCustomer(customer, new Topic(Kind.IDENTIFIER, identifier), valueOf(remove)),
                         maker.ofIdentifier(identifier, new Topic(Kind.HOLDER, customer), valueOf(remove)));
             case Event.Flagged flagged -> maker.flag(flagged);
+            case Event.HighRisk change -> List.of(Countries.factOf(saved.position(), change));
             default -> List.of();
         };
     }

@@ -1,0 +1,15 @@
+package ringwatch.backtest;
+
+import ringwatch.cluster.Question;
+
+/**
+ * A check's question in a wrapper that takes it to the query loop, and there to the workbench instead of the live checks.
+ *
+ * @param position the workbench that answers must reach this far
+ * @param notice one that does, should the node need a new workbench
+ * @param kind the name of the question's class
+ */
+record Errand(long position, Notice notice, String kind, byte[] question, long delayNanos)
+        implements Question.Query<Errand.Done> {
+    record Done(byte[] answer) {}
+}

@@ -1,0 +1,121 @@
+package ringwatch.backtest;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import ringwatch.check.Check;
+import ringwatch.check.mule.MuleCheck;
+import ringwatch.check.trail.FlowCheck;
+import ringwatch.check.trail.RingCheck;
+import ringwatch.cluster.Answers;
+import ringwatch.cluster.Job;
+import ringwatch.cluster.Question;
+import ringwatch.cluster.Reads;
+import ringwatch.cluster.Router;
+import ringwatch.graph.Edges;
+import ringwatch.graph.Facts;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Keys;
+import ringwatch.wire.Codec;
+
+/**
+ * A second set of the checks, for which the log stopped at one notice. It serves every position through that notice, and
+ * what it builds or learns stays out of the live checks. Owned by the query loop.
+ */
+final class Workbench {
+    /** Checks start their background work on a notice, so they hear the same one again and again. */
+    private static final long REPEAT_NOTICE_NANOS = Nanos.millis(20);
+
+    private record Kind<Q, A>(Codec<Q> question, Codec<A> answer, Answers.Handler<Q, A> handler) {
+        byte[] answer(int shard, byte[] asked) {
+            return answer.encode(handler.answer(shard, question.decode(asked)));
+        }
+    }
+
+    final Check ring;
+    final Check mule;
+    final Check flow;
+
+    private final Router router;
+    private final Notice notice;
+    private final Job background;
+    private final Map<String, Kind<?, ?>> kinds = new HashMap<>();
+
+    Workbench(Keys keys, Edges edges, Facts facts, Router router, Notice notice) {
+        this.ring = new RingCheck(keys, edges, facts);
+        this.mule = new MuleCheck(keys, edges, facts);
+        this.flow = new FlowCheck(keys, edges, facts);
+        this.router = router;
+        this.notice = notice;
+        this.background = new Job(notice.index());
+    }
+
+    void open() {
+        var answers = new Answers() {
+            @Override
+            public <A, Q extends Question<A>> void serve(Class<Q> kind, Class<A> answerKind, Handler<Q, A> handler) {
+                kinds.putIfAbsent(kind.getName(), new Kind<>(Codec.of(kind), Codec.of(answerKind), handler));
+            }
+        };
+        checks().forEach(check -> check.serve(answers));
+        repeatNotice();
+    }
+
+    void close() {
+        background.callOff();
+    }
+
+    boolean reaches(long position) {
+        return position <= notice.through();
+    }
+
+    /** A job that reads as of this bench's notice. */
+    Job newJob() {
+        return new Job(notice.index());
+    }
+
+    /** Runs work in a later turn of the query loop, with reads that stay on the query loops however they are used. */
+    void run(Job job, long position, Consumer<Reads> work) {
+        router.run(
+                job,
+                plain -> work.accept(new Reads() {
+                    @Override
+                    public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
+                        send(plain, position, shard, question, then);
+                    }
+
+                    @Override
+                    public void slowly(Consumer<Reads> rest) {
+                        run(job, position, rest);
+                    }
+                }));
+    }
+
+    Errand.Done answer(int shard, Errand errand) {
+        return new Errand.Done(Objects.requireNonNull(kinds.get(errand.kind())).answer(shard, errand.question()));
+    }
+
+    @SuppressWarnings("unchecked") // A kind is filed under its question's class.
+    private <A> void send(Reads plain, long position, int shard, Question<A> question, Consumer<A> then) {
+        var name = question.getClass().getName();
+        var kind = (Kind<Question<A>, A>) Objects.requireNonNull(kinds.get(name));
+        plain.ask(
+                shard,
+                new Errand(position, notice, name, kind.question.encode(question), question.delayNanos()),
+                done -> then.accept(kind.answer.decode(done.answer())));
+    }
+
+    private List<Check> checks() {
+        return List.of(ring, mule, flow);
+    }
+
+    private void repeatNotice() {
+        if (!background.isCalledOff()) {
+            // Background reads go to the stores alone, so any bench can answer them.
+            checks().forEach(check -> check.onAnnounced(notice.through(), List.of(), work -> run(background, 0, work)));
+            router.loop().after(REPEAT_NOTICE_NANOS, this::repeatNotice);
+        }
+    }
+}
