@@ -1,0 +1,125 @@
+"""Shows that every check can fail: each is given a true record with one lie told in it."""
+
+import json
+from collections.abc import Callable
+from dataclasses import replace
+
+import safety
+import timing
+from history import History
+from record import Call, Fault, Json, Record
+
+Lie = Callable[[History], Record]
+
+
+def _rewrite(history: History, path: str, change: Callable[[Call, Json], object]) -> Record:
+    """Lets `change` alter every item and line of the good replies under a path."""
+
+    def rewritten(call: Call) -> Call:
+        if call.status != 200 or not call.path.startswith(path):
+            return call
+        documents = [json.loads(line) for line in call.reply.splitlines()]
+        for document in documents:
+            for item in document.get("items", [document]):
+                change(call, item)
+        return call._replace(reply="\n".join(map(json.dumps, documents)))
+
+    return replace(history.record, calls=[rewritten(call) for call in history.record.calls])
+
+
+def _alter(history: History, path: str, victim: Json, **fields: object) -> Record:
+    return _rewrite(history, path, lambda _, item: item.get("id") == victim["id"] and item.update(fields))
+
+
+def _ring_alert(history: History, index: int = 0) -> Json:
+    return [alert for alert in history.alerts if alert["kind"] == "ring"][index]
+
+
+def _ring_row(history: History) -> Json:
+    return history.rows[_ring_alert(history)["transfer"]]
+
+
+def _with_call(history: History, path: str, status: int, reply: Json, sent: str = "") -> Record:
+    now = history.record.calls[-1].ended + 10
+    call = Call(0, path, sent, now, now, status, json.dumps(reply))
+    return replace(history.record, calls=[*history.record.calls, call])
+
+
+def _with_fault(history: History, fault: Fault) -> Record:
+    return replace(history.record, faults=[fault])
+
+
+def _silent_fault(history: History) -> Record:
+    now = history.record.swept_from
+    return _with_fault(history, Fault("made up", "tolerated", [0], now, now, now + 2, now + 2))
+
+
+def _three_down(history: History) -> Record:
+    end, nodes = history.record.swept_from, list(range(history.record.nodes - 2))
+    return _with_fault(history, Fault("made up", "outage", nodes, 0, 0, end, end))
+
+
+def _all_refused(history: History) -> Record:
+    id = json.dumps(_ring_row(history)["id"])
+    return replace(history.record, calls=[c._replace(status=429) if id in c.sent else c for c in history.record.calls])
+
+
+def _rival_accepted(history: History) -> Record:
+    row = _ring_row(history)
+    rival = json.dumps((history.content(row["id"]) or {}) | {"amount": "0.01"})
+    return _with_call(history, "/v1/transfers", 200, row, rival)
+
+
+def _slow_replies(history: History) -> Record:
+    return replace(history.record, calls=[c._replace(began=c.began - 0.2) for c in history.record.calls])
+
+
+def _many_timeouts(history: History) -> Record:
+    rows = [{"id": f"late{number}", "position": 0, "reasons": ["timeout"]} for number in range(20)]
+    calls = [Call(0, "/v1/transfers", json.dumps(row), 0, 0, 200, json.dumps(row)) for row in rows]
+    return replace(history.record, calls=calls + history.record.calls)
+
+
+def _early_end(feed: str) -> Lie:
+    return lambda history: _with_call(history, f"/v1/{feed}?limit=1", 200, {"items": [], "next": ""})
+
+
+def _one_node_differs(history: History) -> Record:
+    return _rewrite(history, "/v1/alerts", lambda call, alert: call.node == 1 and alert.update(made_at="never"))
+
+
+LIES: dict[safety.Check, Lie] = {
+    safety.saved_is_never_lost: lambda h: _alter(h, "/v1/decisions", _ring_row(h), id="gone"),
+    safety.saved_needs_three_nodes: _three_down,
+    safety.refused_is_not_saved: _all_refused,
+    safety.one_row_that_never_changes: lambda h: _alter(h, "/v1/transfers", _ring_row(h), decided_at="later"),
+    safety.an_id_has_one_content: _rival_accepted,
+    safety.positions_follow_real_time: lambda h: _alter(h, "/v1/", _ring_row(h), position=0),
+    safety.stamps_rise_with_position: lambda h: _rewrite(
+        h, "/v1/transfers/", lambda _, transfer: transfer.update(time="2027-01-01T00:00:00Z")
+    ),
+    safety.decisions_are_right: lambda h: _alter(h, "/v1/", _ring_row(h), decision="approve", reasons=[]),
+    safety.one_alert_for_each_reason: lambda h: _alter(h, "/v1/alerts", _ring_alert(h, 1), **_ring_alert(h)),
+    safety.evidence_is_true: lambda h: _alter(
+        h, "/v1/alerts", _ring_alert(h), transfers=_ring_alert(h)["transfers"][::-1]
+    ),
+    safety.alerts_cite_only_the_announced: lambda h: _alter(
+        h, "/v1/alerts", _ring_alert(h), announced_through=_ring_row(h)["position"] - 1
+    ),
+    safety.committed_never_goes_back: lambda h: _with_call(h, "/v1/committed", 200, {"announced_through": 1}),
+    safety.one_case_for_each_key: lambda h: _alter(h, "/v1/alerts", _ring_alert(h), case="second"),
+    safety.feeds_agree_on_all_nodes: _one_node_differs,
+    safety.an_empty_page_means_nothing_newer: _early_end("decisions"),
+    safety.lookups_are_never_wrong: lambda h: _with_call(h, f"/v1/transfers/{_ring_row(h)['id']}", 404, {}),
+    safety.statuses_are_the_documented_ones: lambda h: _with_call(h, "/v1/committed", 500, {}),
+    safety.two_nodes_down_stop_nothing: _silent_fault,
+    safety.every_kind_of_answer_was_seen: lambda h: replace(h.record, calls=[]),
+    timing.decisions_take_150_ms_at_p99: _slow_replies,
+    timing.timeouts_are_one_in_a_thousand: _many_timeouts,
+    timing.alerts_take_five_seconds: _early_end("alerts"),
+    timing.failover_is_quick: _silent_fault,
+}
+
+
+def is_caught(check: safety.Check, history: History) -> bool:
+    return bool(set(check(History(LIES[check](history)))) - set(check(history)))

@@ -1,0 +1,156 @@
+"""Sorts a record's calls by what they say. It judges nothing."""
+
+import json
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import cached_property, lru_cache
+from itertools import accumulate
+from typing import NamedTuple
+from urllib.parse import parse_qs, unquote, urlsplit
+
+from bank import answers
+from judge import Change, World, leg_of
+from record import NOT_SENT, Call, Json, Record
+
+ROW_FIELDS = ("id", "position", "decision", "reasons", "decided_at", "rules_version")
+
+
+class Attempt(NamedTuple):
+    """One line of a write that was not refused outright."""
+
+    call: Call
+    sent: Json
+    answer: Json
+
+    @property
+    def acknowledged(self) -> bool:
+        return self.answer["status"] in (200, 202)
+
+
+class Page(NamedTuple):
+    call: Call
+    start: int
+    end: int
+
+
+class Feed:
+    """All pages of one feed, from all nodes, laid over each other. Cursors are taken as opaque."""
+
+    def __init__(self, stable_field: str | None = None) -> None:
+        self.items: list[Json] = []
+        self.pages: list[Page] = []
+        self.clashes: list[str] = []
+        self._stable_field = stable_field
+        self._offsets = {"": 0}
+
+    def add(self, call: Call) -> None:
+        page = json.loads(call.reply)
+        start = self._offsets[parse_qs(urlsplit(call.path).query).get("after", [""])[0]]
+        end = start + len(page["items"])
+        for index, item in enumerate(page["items"], start):
+            if index == len(self.items):
+                self.items.append(item)
+            elif self._stable(item) != self._stable(self.items[index]):
+                self.clashes.append(f"item {index} was {self.items[index]}, but is {item} in {describe(call)}")
+            else:
+                self.items[index] = item
+        if self._offsets.setdefault(page["next"], end) != end:
+            self.clashes.append(f"cursor {page['next']} stands for two places, in {describe(call)}")
+        self.pages.append(Page(call, start, end))
+
+    def _stable(self, item: Json) -> object:
+        return item[self._stable_field] if self._stable_field else item
+
+
+class HighWater:
+    """The highest value that had been seen before a given time."""
+
+    def __init__(self, seen: list[tuple[float, int]]) -> None:
+        seen.sort()
+        self._times = [time for time, _ in seen]
+        self._highest = [0, *accumulate((value for _, value in seen), max)]
+
+    def before(self, time: float) -> int:
+        return self._highest[bisect_left(self._times, time)]
+
+
+class History:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.attempts: dict[str, list[Attempt]] = defaultdict(list)
+        self.references: dict[str, list[Attempt]] = defaultdict(list)
+        self.lookups: list[Attempt] = []
+        self.feeds = {"decisions": Feed(), "alerts": Feed(), "cases": Feed(stable_field="id")}
+        for call in record.calls:
+            self._sort(call)
+        self.rows = {row["id"]: row for row in self.own("decisions", "id")}
+        self.alerts = self.own("alerts", "transfer")
+        self.acknowledged = {
+            id: first
+            for id, tries in self.attempts.items()
+            if (first := next((a for a in tries if a.acknowledged), None))
+        }
+
+    def own(self, feed: str, field: str) -> list[Json]:
+        """Leaves out what other runs put into the same cluster."""
+        return [item for item in self.feeds[feed].items if item[field].startswith(self.record.prefix)]
+
+    def writes(self) -> Iterator[Attempt]:
+        for tries in (*self.attempts.values(), *self.references.values()):
+            yield from tries
+
+    def replies(self, path: str) -> list[tuple[Call, Json]]:
+        return [
+            (call, json.loads(call.reply)) for call in self.record.calls if call.path == path and call.status == 200
+        ]
+
+    def content(self, id: str) -> Json | None:
+        """What stands under a saved id: what was acknowledged, or else what may have got through."""
+        if id in self.acknowledged:
+            return self.acknowledged[id].sent
+        return next((a.sent for a in self.attempts.get(id, []) if a.answer["status"] not in (400, 409)), None)
+
+    @cached_property
+    def positions(self) -> HighWater:
+        return HighWater([(a.call.ended, a.answer["position"]) for a in self.writes() if a.acknowledged])
+
+    @cached_property
+    def worlds(self) -> tuple[World, World]:
+        """A reference row whose reply was lost has no known position. One world has it earliest, the other latest."""
+        legs = [leg_of(sent, row["position"]) for id, row in self.rows.items() if (sent := self.content(id))]
+        earliest, latest = [], []
+        for tries in self.references.values():
+            first, last = tries[0], tries[-1]
+            if last.acknowledged:
+                latest.append(Change(last.answer["position"], last.call.path, last.sent))
+            position = first.answer["position"] if first.acknowledged else self.positions.before(first.call.began) + 0.5
+            earliest.append(Change(position, first.call.path, first.sent))
+        return World(legs, earliest), World(legs, latest)
+
+    def _sort(self, call: Call) -> None:
+        route = urlsplit(call.path).path.split("/")[2:]
+        if call.sent and call.status not in (NOT_SENT, 429):
+            for sent, answer in zip(_lines(call.sent), answers(call), strict=False):
+                if answer["status"] != 429:
+                    tries = self.attempts[sent["id"]] if route == ["transfers"] else self.references[call.sent]
+                    tries.append(Attempt(call, sent, answer))
+        elif route[:1] == ["transfers"] and not call.sent and call.status in (200, 202, 404):
+            self.lookups.append(
+                Attempt(call, {"id": unquote(route[1])}, json.loads(call.reply) | {"status": call.status})
+            )
+        elif route and route[0] in self.feeds and call.status == 200:
+            self.feeds[route[0]].add(call)
+
+
+@lru_cache(maxsize=4096)
+def _lines(body: str) -> list[Json]:
+    return [json.loads(line) for line in body.splitlines()]
+
+
+def row_of(answer: Json) -> Json:
+    return {field: answer.get(field) for field in ROW_FIELDS}
+
+
+def describe(call: Call) -> str:
+    return f"[node {call.node} {call.path} from {call.began:.3f} to {call.ended:.3f}: {call.status}]"

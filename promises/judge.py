@@ -1,0 +1,147 @@
+"""The rules of the manual by brute force: every path is tried, and nothing is indexed by amount or time."""
+
+from collections import defaultdict
+from datetime import datetime, timedelta
+from decimal import Decimal
+from typing import NamedTuple
+
+from record import Json
+
+MOST_LEGS = 8
+REASONS = ("ring", "mule", "near_mule", "high_risk_flow")
+
+
+class Leg(NamedTuple):
+    id: str
+    position: int
+    payer: str
+    payee: str
+    amount: Decimal
+    time: int
+    payee_country: str | None
+
+    def follows(self, earlier: "Leg") -> bool:
+        in_band = 4 * earlier.amount <= 5 * self.amount and self.amount <= earlier.amount
+        return self.payer == earlier.payee and self.time > earlier.time and in_band
+
+
+class Change(NamedTuple):
+    position: float
+    path: str
+    row: Json
+
+
+def micros(time: str) -> int:
+    return (datetime.fromisoformat(time) - datetime.fromisoformat("1970-01-01T00:00Z")) // timedelta(microseconds=1)
+
+
+def leg_of(sent: Json, position: int) -> Leg:
+    """Stamps rise with position and no story mixes them with given times, so the position stands in for a stamp."""
+    time = micros(sent["time"]) if "time" in sent else position
+    amount = Decimal(sent["amount"])
+    return Leg(sent["id"], position, sent["payer"], sent["payee"], amount, time, sent.get("payee_country"))
+
+
+def decision_for(reasons: list[str]) -> str:
+    if "timeout" not in reasons and ("ring" in reasons or "mule" in reasons):
+        return "hold"
+    return "review" if reasons else "approve"
+
+
+class World:
+    """Every saved event. Each question names the position at which it is asked."""
+
+    def __init__(self, legs: list[Leg], changes: list[Change]) -> None:
+        self.legs = {leg.id: leg for leg in legs}
+        self._out: dict[str, list[Leg]] = defaultdict(list)
+        self._in: dict[str, list[Leg]] = defaultdict(list)
+        for leg in legs:
+            if leg.payer != leg.payee:
+                self._out[leg.payer].append(leg)
+                self._in[leg.payee].append(leg)
+        self._versions: dict[tuple[str, str], list[Change]] = defaultdict(list)
+        self._ever: dict[tuple[str, str], set[str]] = defaultdict(set)
+        for change in sorted(changes, key=lambda c: c.position):
+            self._versions[self._file(change)].append(change)
+
+    def reasons(self, leg: Leg) -> list[str]:
+        holds = (
+            leg.payer != leg.payee and self._in_ring([leg], leg.position),
+            self.flagged(leg.payee, "mule", leg.position),
+            self._near_mule(leg.payee, leg.position),
+            leg.payer != leg.payee and self._high_risk(leg) and bool(self.extensions([leg], leg.position)),
+        )
+        return [reason for reason, found in zip(REASONS, holds, strict=True) if found]
+
+    def flagged(self, subject: str, flag: str, at: int) -> bool:
+        return bool(self._row((flag, subject), at))
+
+    def extensions(self, chain: list[Leg], at: int) -> list[Leg]:
+        """The legs that could stand before a chain and keep its accounts distinct."""
+        taken = {chain[-1].payee, *(leg.payer for leg in chain)}
+        return [leg for leg in self._before(chain[0], at) if leg.payer not in taken]
+
+    def links(self, account: str, at: int) -> set[str]:
+        """Two accounts with a link in common are one step apart."""
+        customer = self._row(("account", account), at).get("customer")
+        if not customer:
+            return set()
+        held = (i for i in self._ever["identifiers", customer] if self._row((i, customer), at))
+        return {f"customer:{customer}", *(i for i in held if not self.flagged(i, "exempt", at))}
+
+    def _in_ring(self, path: list[Leg], at: int) -> bool:
+        payers = {leg.payer for leg in path}
+        earlier = (leg for leg in self._before(path[0], at) if leg.payer not in payers)
+        return self._closes(path, at) or len(path) < MOST_LEGS and any(self._in_ring([e, *path], at) for e in earlier)
+
+    def _closes(self, path: list[Leg], at: int) -> bool:
+        end = path[-1].payee
+        if any(leg.payer == end for leg in path):
+            return end == path[0].payer and len(path) >= 3
+        later = (leg for leg in self._out.get(end, []) if leg.position <= at and leg.follows(path[-1]))
+        return len(path) < MOST_LEGS and any(self._closes([*path, leg], at) for leg in later)
+
+    def _near_mule(self, payee: str, at: int) -> bool:
+        if self.flagged(payee, "mule", at) or self.flagged(payee, "exempt", at):
+            return False
+        near = self._steps(payee, at)
+        far = (
+            account for middle in near if not self.flagged(middle, "exempt", at) for account in self._steps(middle, at)
+        )
+        return any(self.flagged(account, "mule", at) for account in (*near, *far))
+
+    def _steps(self, account: str, at: int) -> set[str]:
+        legs = self._out.get(account, []) + self._in.get(account, [])
+        paid = {end for leg in legs if leg.position <= at for end in (leg.payer, leg.payee)}
+        links = self.links(account, at)
+        customers = {customer for link in links for customer in self._ever["holders", link]}
+        linked = {other for c in customers for other in self._ever["accounts", c] if links & self.links(other, at)}
+        return (paid | linked) - {account}
+
+    def _high_risk(self, leg: Leg) -> bool:
+        countries = (leg.payee_country, self._row(("account", leg.payee), leg.position).get("country"))
+        return any(country and self._row(("high-risk", country), leg.position) for country in countries)
+
+    def _before(self, later: Leg, at: int) -> list[Leg]:
+        return [leg for leg in self._in.get(later.payer, []) if leg.position <= at and later.follows(leg)]
+
+    def _row(self, key: tuple[str, str], at: int) -> Json:
+        rows = [change.row for change in self._versions.get(key, []) if change.position <= at]
+        return rows[-1] if rows and not rows[-1].get("remove") else {}
+
+    def _file(self, change: Change) -> tuple[str, str]:
+        """Returns the key under which a later row replaces this one."""
+        row = change.row
+        if change.path == "/v1/flags":
+            return row["flag"], row["subject"]
+        if change.path == "/v1/high-risk":
+            return "high-risk", row["country"]
+        if change.path == "/v1/accounts":
+            if customer := row.get("customer"):
+                self._ever["accounts", customer].add(row["account"])
+                self._ever["holders", f"customer:{customer}"].add(customer)
+            return "account", row["account"]
+        identifier = f"{row['kind']}:{row['value']}"
+        self._ever["identifiers", row["customer"]].add(identifier)
+        self._ever["holders", identifier].add(row["customer"])
+        return identifier, row["customer"]

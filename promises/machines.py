@@ -1,0 +1,161 @@
+"""A cluster of real processes on this machine, each with a network namespace of its own and TLS.
+
+The launcher script has put this program into private namespaces, so its routes and mounts touch nothing else. Its own
+network namespace is the router between the nodes, and the clients live there.
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from record import Json
+from wire import Target
+
+ROOMY = "size=64g"
+
+
+class Stuck(Exception):
+    """The cluster did not do in time what a scenario waited for."""
+
+
+def shell(command: str) -> None:
+    subprocess.run(["sh", "-ec", command], check=True)
+
+
+class Machines:
+    def __init__(self, launcher: Path, folder: Path, count: int, options: list[str]) -> None:
+        self.nodes = list(range(count))
+        self.cluster = folder / "cluster"
+        # Nodes that ended by themselves, with their exit status. They are started again, as the systemd unit would.
+        self.exits: list[tuple[int, int]] = []
+        self._launcher, self._folder = launcher, folder
+        self._running: dict[int, subprocess.Popen[bytes]] = {}
+        self._cuts: list[str] = []
+        hosts = ",".join(map(_address, self.nodes))
+        init = [str(launcher), "init", "--dir", str(self.cluster), "--hosts", hosts, *options]
+        subprocess.run(init, check=True, capture_output=True)
+        self._target = Target(self.cluster)
+        shell("ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward")
+        self._networks = [_plug_in(node) for node in self.nodes]
+        # The last three disks can be filled.
+        self.fillable = self.nodes[-3:]
+        for node in self.nodes:
+            self.data(node).mkdir()
+            if node in self.fillable:
+                subprocess.run(["mount", "-t", "tmpfs", "-o", ROOMY, "disk", self.data(node)], check=True)
+
+    def data(self, node: int) -> Path:
+        return self._folder / f"data-{node}"
+
+    def start(self, *nodes: int) -> None:
+        for node in nodes:
+            enter = ["nsenter", "--net", "--target", str(self._networks[node].pid)]
+            run = [str(self._launcher), "node", f"--dir={self.cluster}", f"--id={node}", f"--data={self.data(node)}"]
+            with (self._folder / f"node-{node}.log").open("ab") as log:
+                self._running[node] = subprocess.Popen(enter + run, stdout=log, stderr=log, env=self._share())
+
+    def kill(self, *nodes: int) -> None:
+        self.signal(signal.SIGKILL, *nodes)
+        for node in nodes:
+            self._running.pop(node).wait()
+
+    def signal(self, number: signal.Signals, *nodes: int) -> None:
+        for node in nodes:
+            self._running[node].send_signal(number)
+
+    def cut(self, senders: Iterable[int], receivers: list[int]) -> None:
+        """Silently drops the packets that go one way. Clients still reach every node."""
+        rules = [f"from {_address(a)} to {_address(b)} blackhole" for a in senders for b in receivers if a != b]
+        self._cuts += rules
+        _ip_batch(f"rule add {rule}" for rule in rules)
+
+    def heal(self) -> None:
+        _ip_batch(f"rule del {rule}" for rule in self._cuts)
+        self._cuts = []
+
+    def fill(self, node: int) -> None:
+        """Shrinks the disk to what it holds, and takes what is left."""
+        self._resize(node, f"size={shutil.disk_usage(self.data(node)).used + 2**25}")
+        with (self.data(node) / "ballast").open("wb") as ballast:
+            subprocess.run(["cat", "/dev/zero"], stdout=ballast, stderr=subprocess.DEVNULL)
+
+    def make_room(self, node: int) -> None:
+        (self.data(node) / "ballast").unlink(missing_ok=True)
+        self._resize(node, ROOMY)
+
+    def ask(self, node: int, path: str, body: Json | None = None) -> Json:
+        """Empty if the node gives no good answer."""
+        host, port = self._target.addresses[node]
+        request = urllib.request.Request(f"https://{host}:{port}{path}", json.dumps(body).encode() if body else None)
+        request.add_header("Content-Type", "application/json")
+        request.add_header("Authorization", f"Bearer {self._target.token}")
+        direct = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self._target.tls)
+        )
+        try:
+            with direct.open(request, timeout=2) as reply:
+                return dict(json.load(reply))
+        except OSError:
+            return {}
+
+    def wait(self, what: str, seconds: float, done: Callable[[], object]) -> None:
+        deadline = time.monotonic() + seconds
+        while not done():
+            if time.monotonic() > deadline:
+                raise Stuck(f"waited {seconds:.0f} s for {what}")
+            for node, process in list(self._running.items()):
+                if process.poll() is not None:
+                    self.exits.append((node, process.returncode))
+                    self.start(node)
+            time.sleep(0.2)
+
+    def wait_until_ready(self) -> None:
+        self.wait("all nodes to be ready", 240, lambda: all(self.ask(node, "/readyz") for node in self._running))
+
+    def close(self) -> None:
+        self.kill(*self._running)
+        for node, network in enumerate(self._networks):
+            shell(f"ip link del node{node}")
+            network.kill()
+            network.wait()
+        for node in self.fillable:
+            subprocess.run(["umount", self.data(node)], check=True)
+
+    def _resize(self, node: int, size: str) -> None:
+        subprocess.run(["mount", "--options-mode=ignore", "-o", f"remount,{size}", self.data(node)], check=True)
+
+    def _share(self) -> dict[str, str]:
+        """Each node takes itself for the only one on its machine, so it is told its share."""
+        cores = max(2, len(os.sched_getaffinity(0)) // len(self.nodes))
+        return {"RINGWATCH_NODE_OPTS": f"-Xmx2g -XX:ActiveProcessorCount={min(cores, 4)}"} | os.environ
+
+
+def _address(node: int) -> str:
+    return f"10.0.{node}.2"
+
+
+def _ip_batch(commands: Iterable[str]) -> None:
+    subprocess.run(["ip", "-batch", "-"], input="".join(f"{c}\n" for c in commands), text=True, check=True)
+
+
+def _plug_in(node: int) -> subprocess.Popen[bytes]:
+    """Returns a process that keeps the node's namespace alive across restarts."""
+    holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
+    assert holder.stdout
+    holder.stdout.readline()
+    inside = f"nsenter --net --target {holder.pid} ip"
+    shell(f"""
+        ip link add name node{node} type veth peer name eth0 netns {holder.pid}
+        ip address add 10.0.{node}.1/24 dev node{node}
+        ip link set node{node} up
+        {inside} address add {_address(node)}/24 dev eth0
+        {inside} link set eth0 up
+        {inside} link set lo up
+        {inside} route add default via 10.0.{node}.1""")
+    return holder

@@ -1,0 +1,92 @@
+"""The record of a run: a folder that recorders and fault injectors write, and that the checks read."""
+
+import gzip
+import json
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, NamedTuple
+
+Json = dict[str, Any]
+
+FORMAT = 1
+NOT_SENT = -1
+NO_REPLY = 0
+
+
+class Call(NamedTuple):
+    """One HTTP exchange. Times are on the recording machine's monotonic clock."""
+
+    node: int
+    path: str
+    sent: str
+    began: float
+    ended: float
+    status: int
+    reply: str
+
+
+class Fault(NamedTuple):
+    """Surely in force from `applied` to `lifted`; possibly felt from `begun` to `recovered`.
+
+    A `tolerated` fault leaves the cluster owing full service. In an `outage` it may refuse or wait.
+    """
+
+    name: str
+    kind: Literal["tolerated", "outage", "overload"]
+    nodes: list[int]
+    begun: float
+    applied: float
+    lifted: float
+    recovered: float
+
+
+@dataclass(frozen=True)
+class Record:
+    prefix: str
+    nodes: int
+    swept_from: float
+    calls: list[Call]
+    faults: list[Fault]
+
+
+class CallLog:
+    """Each recording process writes one. Gzip supplies the checksum."""
+
+    def __init__(self, folder: Path, name: str) -> None:
+        self._file = gzip.open(folder / f"{name}.calls.gz", "wt", compresslevel=1)
+
+    def add(self, call: Call) -> None:
+        self._file.write(json.dumps(call) + "\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def write_summary(folder: Path, prefix: str, nodes: int, swept_from: float) -> None:
+    summary = {"format": FORMAT, "prefix": prefix, "nodes": nodes, "swept_from": swept_from}
+    (folder / "run.json").write_text(json.dumps(summary | {"unix_offset": time.time() - time.monotonic()}))
+
+
+def add_fault(folder: Path, fault: Fault) -> None:
+    """The file holds Unix times, so that another machine can write it."""
+    with (folder / "faults.jsonl").open("a") as file:
+        print(json.dumps(fault._asdict()), file=file)
+
+
+def load(folder: Path) -> Record:
+    run = json.loads((folder / "run.json").read_text())
+    if run["format"] != FORMAT:
+        raise SystemExit(f"{folder} has format {run['format']}, expected {FORMAT}")
+    calls: list[Call] = []
+    for log in folder.glob("*.calls.gz"):
+        with gzip.open(log, "rt") as lines:
+            calls.extend(Call(*json.loads(line)) for line in lines)
+    faults = []
+    if (folder / "faults.jsonl").exists():
+        for line in (folder / "faults.jsonl").read_text().splitlines():
+            fault = json.loads(line)
+            for moment in ("begun", "applied", "lifted", "recovered"):
+                fault[moment] -= run["unix_offset"]
+            faults.append(Fault(**fault))
+    return Record(run["prefix"], run["nodes"], run["swept_from"], sorted(calls, key=lambda c: c.ended), faults)

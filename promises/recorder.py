@@ -1,0 +1,150 @@
+"""Drives a cluster with writers and readers, then reads everything back. It knows nothing of faults or promises."""
+
+import asyncio
+import json
+import random
+import signal
+import time
+from collections.abc import Awaitable
+from contextlib import suppress
+from pathlib import Path
+from urllib.parse import quote
+
+from bank import Bank
+from record import CallLog, write_summary
+from stories import WEIGHTS, Stage
+from wire import Target, Wire
+
+FEEDS = ("decisions", "alerts", "cases")
+OPEN_STORIES = 400
+OPEN_PROBES = 100
+DRAIN_SECONDS = 120
+SWEPT_LOOKUPS = 2000
+
+
+class Tasks:
+    """Starts work without waiting for it, up to a bound beyond which the caller holds back."""
+
+    def __init__(self, bound: int) -> None:
+        self._bound = bound
+        self._open: set[asyncio.Future[object]] = set()
+
+    def has_room(self) -> bool:
+        return len(self._open) < self._bound
+
+    def start(self, work: Awaitable[object]) -> None:
+        task = asyncio.ensure_future(work)
+        self._open.add(task)
+        task.add_done_callback(self._open.discard)
+
+    async def finish(self, seconds: float) -> None:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(asyncio.gather(*self._open), seconds)
+
+
+class Recorder:
+    def __init__(self, wire: Wire, prefix: str, seed: int) -> None:
+        self._wire = wire
+        self._rng = random.Random(seed)
+        self._bank = Bank(wire, self._rng)
+        self._stage = Stage(self._bank, prefix, self._rng)
+        self._cursors = dict.fromkeys(FEEDS, "")
+        self._probes = Tasks(OPEN_PROBES * len(wire.nodes))
+
+    async def drive(self, stories_per_second: float, seconds: float, stop: asyncio.Event) -> None:
+        readers = [asyncio.create_task(self._read(node)) for node in self._wire.nodes]
+        stories = Tasks(OPEN_STORIES)
+        await asyncio.wait_for(self._stage.set_up(), DRAIN_SECONDS)
+        for story in list(WEIGHTS) * 3:
+            stories.start(story(self._stage))
+        due = time.monotonic()
+        asyncio.get_running_loop().call_later(seconds, stop.set)
+        while not stop.is_set():
+            if stories.has_room():
+                stories.start(self._rng.choices(list(WEIGHTS), list(WEIGHTS.values()))[0](self._stage))
+            due += 1 / stories_per_second
+            await asyncio.sleep(due - time.monotonic())
+        await stories.finish(DRAIN_SECONDS)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._settle(), DRAIN_SECONDS)
+        for reader in readers:
+            reader.cancel()
+        await self._probes.finish(1)
+
+    async def sweep(self) -> None:
+        """Every node gives every feed from its start, and its share of the lookups."""
+        saved = sorted(set(self._bank.acknowledged))
+        ids = self._rng.sample(saved, min(len(saved), SWEPT_LOOKUPS))
+
+        async def sweep_node(node: int) -> None:
+            for feed in FEEDS:
+                cursor, more = "", True
+                while more:
+                    cursor, more = await self._page(node, feed, cursor, 10_000)
+            for transfer in ids[node :: len(self._wire.nodes)]:
+                await self._wire.call(node, f"/v1/transfers/{quote(transfer)}")
+
+        with suppress(TimeoutError):
+            await asyncio.wait_for(asyncio.gather(*map(sweep_node, self._wire.nodes)), DRAIN_SECONDS)
+
+    async def _settle(self) -> None:
+        postponed = self._stage.postponed
+        for start in range(0, len(postponed), 20):
+            await self._bank.pay(*postponed[start : start + 20])
+        while True:
+            await asyncio.sleep(1)
+            call = await self._wire.call(self._rng.choice(self._wire.nodes), "/v1/totals")
+            if call.status == 200:
+                totals = json.loads(call.reply)
+                if totals["owed_checks"] == 0 and totals["decisions"] == totals["live_transfers"]:
+                    return await asyncio.sleep(1)
+
+    async def _read(self, node: int) -> None:
+        await asyncio.gather(self._bank.watch(node), self._probe(node), *(self._follow(node, f) for f in FEEDS))
+
+    async def _follow(self, node: int, feed: str) -> None:
+        cursor = ""
+        while True:
+            cursor, more = await self._page(node, feed, cursor, self._rng.choice([7, 1000, 1000]))
+            if not more:
+                self._cursors[feed] = cursor
+                await asyncio.sleep(0.25)
+
+    async def _page(self, node: int, feed: str, cursor: str, limit: int) -> tuple[str, bool]:
+        """Returns the next cursor, and whether the end of the feed is still to be seen."""
+        after = f"&after={quote(cursor)}" if cursor else ""
+        call = await self._wire.call(node, f"/v1/{feed}?limit={limit}{after}")
+        if call.status != 200:
+            await asyncio.sleep(0.25)
+            return cursor, True
+        page = json.loads(call.reply)
+        return page["next"], bool(page["items"])
+
+    async def _probe(self, node: int) -> None:
+        """Does not wait for replies, so a node that thaws or rejoins finds questions about what it has missed."""
+        bank, rng = self._bank, self._rng
+        while True:
+            await asyncio.sleep(0.07)
+            if not bank.recent or not self._probes.has_room():
+                continue
+            feed = rng.choice(FEEDS)
+            paths = [f"/v1/transfers/{quote(rng.choice(ids))}" for ids in (bank.recent, bank.recent, bank.acknowledged)]
+            path = rng.choice([*paths, "/v1/committed", "/v1/committed", "/v1/status", "another node's cursor"])
+            page = not path.startswith("/")
+            self._probes.start(self._page(node, feed, self._cursors[feed], 50) if page else self._wire.call(node, path))
+
+
+async def record(cluster: Path, folder: Path, prefix: str, seed: int, rate: float, seconds: float) -> None:
+    """Stops after the given time, or sooner on SIGTERM."""
+    folder.mkdir(parents=True, exist_ok=True)
+    stop = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
+    log = CallLog(folder, "clients")
+    wire = Wire(Target(cluster), log.add)
+    recorder = Recorder(wire, prefix, seed)
+    await recorder.drive(rate, seconds, stop)
+    swept_from = time.monotonic()
+    await recorder.sweep()
+    wire.close()
+    log.close()
+    write_summary(folder, prefix, len(wire.nodes), swept_from)

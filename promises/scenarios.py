@@ -1,0 +1,223 @@
+"""The faults. A scenario injects its fault, yields while it is in force, and lifts it."""
+
+import random
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import disks
+from machines import Machines
+
+MAIN = [sys.executable, str(Path(__file__).with_name("main.py"))]
+CHECKPOINT_SECONDS = 30
+
+
+class Scene(NamedTuple):
+    machines: Machines
+    record: Path
+    prefix: str
+    victims: list[int]
+
+
+class Scenario(NamedTuple):
+    name: str
+    kind: Literal["tolerated", "outage", "overload"]
+    # `leader`, `follower` and `last` each pick one more node; `all` picks the rest.
+    victims: str
+    fault: Callable[[Scene], Iterator[None]]
+    seconds: float = 3
+    # A node may stop itself when its disk fails it.
+    may_exit: bool = False
+
+
+def pick(machines: Machines, victims: str, rng: random.Random) -> list[int]:
+    statuses: dict[int, dict[str, object]] = {}
+
+    def leaders() -> list[int]:
+        statuses.update({node: machines.ask(node, "/v1/status") for node in machines.nodes})
+        return [node for node, status in statuses.items() if status.get("leader") == node]
+
+    machines.wait("a leader", 60, leaders)
+    leader = [node for node, status in statuses.items() if status.get("leader") == node]
+    followers = [node for node, status in statuses.items() if status.get("seated") and node not in leader]
+    pools = {"leader": leader, "follower": followers, "last": machines.nodes[-1:]}
+    picked: list[int] = []
+    for word in victims.split():
+        left = [node for node in pools.get(word, machines.nodes) if node not in picked]
+        picked += left if word == "all" else [rng.choice(left)]
+    return picked
+
+
+def kill(scene: Scene) -> Iterator[None]:
+    scene.machines.kill(*scene.victims)
+    yield
+    scene.machines.start(*scene.victims)
+
+
+def freeze(scene: Scene) -> Iterator[None]:
+    scene.machines.signal(signal.SIGSTOP, *scene.victims)
+    yield
+    scene.machines.signal(signal.SIGCONT, *scene.victims)
+
+
+def cut(scene: Scene, outward: bool = True, inward: bool = True) -> Iterator[None]:
+    rest = [node for node in scene.machines.nodes if node not in scene.victims]
+    scene.machines.cut(scene.victims if outward else [], rest)
+    scene.machines.cut(rest if inward else [], scene.victims)
+    yield
+    scene.machines.heal()
+
+
+def cut_one_link(scene: Scene) -> Iterator[None]:
+    scene.machines.cut(scene.victims, scene.victims)
+    yield
+    scene.machines.heal()
+
+
+def swap_disks(scene: Scene, disks_after: str) -> Iterator[None]:
+    """Kills the victims. The first of them come back with an `empty` disk, or the `old` one that was backed up."""
+    machines = scene.machines
+    fates = dict(zip(scene.victims, disks_after.split(), strict=False))
+    machines.kill(*scene.victims)
+    for node, fate in fates.items():
+        if fate == "old":
+            disks.copy(_backup(machines, node), machines.data(node))
+        else:
+            disks.empty(machines.data(node))
+    yield
+    machines.start(*scene.victims)
+
+
+def back_up(machines: Machines) -> None:
+    """Keeps each disk as a crash would have left it, to be copied back as an old one."""
+    for node in machines.nodes:
+        machines.signal(signal.SIGSTOP, node)
+        time.sleep(0.1)
+        disks.copy(machines.data(node), _backup(machines, node))
+        machines.signal(signal.SIGCONT, node)
+
+
+def _backup(machines: Machines, node: int) -> Path:
+    return machines.data(node).with_suffix(".old")
+
+
+def damage(scene: Scene, harm: Callable[[Path, str], None], patterns: list[str]) -> Iterator[None]:
+    data = scene.machines.data(scene.victims[0])
+    scene.machines.wait("files to damage", 90, lambda: all(any(data.glob(pattern)) for pattern in patterns))
+    scene.machines.kill(*scene.victims)
+    for pattern in patterns:
+        harm(data, pattern)
+    yield
+    scene.machines.start(*scene.victims)
+
+
+def fill(scene: Scene, count: int) -> Iterator[None]:
+    """Names no victims, since a full node is not a stopped one: it may still have room in a file."""
+    for node in scene.machines.fillable[-count:]:
+        scene.machines.fill(node)
+    yield
+    for node in scene.machines.fillable[-count:]:
+        scene.machines.make_room(node)
+
+
+def misbehave(scene: Scene, how: str, seconds: int) -> Iterator[None]:
+    places = [f"--dir={scene.machines.cluster}", f"--record={scene.record}", f"--prefix={scene.prefix}"]
+    with subprocess.Popen([*MAIN, how, *places, f"--seconds={seconds}"]) as clients:
+        yield
+    if clients.returncode:
+        raise subprocess.CalledProcessError(clients.returncode, clients.args)
+
+
+def replace_two_more(scene: Scene) -> Iterator[None]:
+    """The first victim stays away until its copies and its seat are elsewhere. Then it counts as gone, not down."""
+    machines, (away, *others) = scene.machines, scene.victims
+    machines.kill(away)
+    rest = [node for node in machines.nodes if node != away]
+
+    def rebuilt() -> bool:
+        statuses = [machines.ask(node, "/v1/status") for node in rest]
+        copies = [shard for status in statuses for shard in status.get("durable_shards", [])]
+        seats = sum(bool(status.get("seated") and status["ready"]) for status in statuses)
+        return seats >= 5 and all(copies.count(shard) >= 3 for shard in copies)
+
+    machines.wait("its copies and its seat to be rebuilt", 300, rebuilt)
+    machines.kill(*others)
+    for node in others:
+        disks.empty(machines.data(node))
+    yield
+    machines.start(away, *others)
+
+
+def _damaged(name: str, harm: Callable[[Path, str], None], *patterns: str) -> Scenario:
+    """Always the same node, since damage can lie unnoticed and three damaged disks are beyond the promise."""
+    return Scenario(name, "tolerated", "last", partial(damage, harm=harm, patterns=list(patterns)), 1, may_exit=True)
+
+
+def _swapped(name: str, victims: str, disks_after: str) -> Scenario:
+    kind: Literal["outage", "tolerated"] = "outage" if "all" in victims else "tolerated"
+    return Scenario(name, kind, victims, partial(swap_disks, disks_after=disks_after))
+
+
+SHORT = [
+    Scenario("freeze a follower", "tolerated", "follower", freeze, 2),
+    Scenario("freeze the leader and a follower", "tolerated", "leader follower", freeze),
+    Scenario("cut off the leader and a follower", "tolerated", "leader follower", cut),
+    Scenario("the leader is not heard", "tolerated", "leader", partial(cut, inward=False)),
+    Scenario("freeze three", "outage", "follower follower follower", freeze),
+    Scenario("slow and stuck clients", "tolerated", "", partial(misbehave, how="stall", seconds=3)),
+    _swapped("kill the leader and a follower; the leader loses its disk", "leader follower", "empty"),
+    Scenario("a full disk", "outage", "", partial(fill, count=1), may_exit=True),
+    _swapped("kill all; an old disk and an empty one", "leader follower all", "old empty"),
+    Scenario("flood", "overload", "", partial(misbehave, how="flood", seconds=3)),
+    _damaged("corrupt log, edges and facts", disks.corrupt, disks.LOG, disks.EDGES, disks.FACTS),
+]
+
+LONG = [
+    *SHORT[:-2],
+    Scenario("kill a follower", "tolerated", "follower", kill),
+    Scenario("kill the leader", "tolerated", "leader", kill),
+    Scenario("kill two followers", "tolerated", "follower follower", kill),
+    Scenario("freeze the leader", "tolerated", "leader", freeze),
+    Scenario("freeze two followers", "tolerated", "follower follower", freeze, 8),
+    Scenario("cut off a follower", "tolerated", "follower", cut, 8),
+    Scenario("cut off the leader", "tolerated", "leader", cut, 8),
+    Scenario("the leader hears nothing", "tolerated", "leader", partial(cut, outward=False)),
+    Scenario("two followers hear nothing", "tolerated", "follower follower", partial(cut, outward=False)),
+    Scenario("two followers are not heard", "tolerated", "follower follower", partial(cut, inward=False)),
+    Scenario("cut the link from the leader to a follower", "tolerated", "leader follower", cut_one_link, 8),
+    Scenario("cut the link between two followers", "tolerated", "follower follower", cut_one_link, 8),
+    Scenario("kill three", "outage", "leader follower follower", kill, 8),
+    Scenario("kill all", "outage", "all", kill),
+    Scenario("two away for three checkpoints", "tolerated", "leader follower", kill, 3 * CHECKPOINT_SECONDS),
+    _swapped("two old disks, behind the trimmed log", "leader follower", "old old"),
+    _swapped("two empty disks, behind the trimmed log", "leader follower", "empty empty"),
+    _swapped("kill all; two old disks", "leader follower all", "old old"),
+    _swapped("kill all; two empty disks", "leader follower all", "empty empty"),
+    Scenario("stuck clients, past their time limit", "tolerated", "", partial(misbehave, how="stall", seconds=35)),
+    Scenario("three full disks, across a checkpoint", "outage", "", partial(fill, count=3), 35, may_exit=True),
+    Scenario("flood", "overload", "", partial(misbehave, how="flood", seconds=10)),
+    _damaged("torn log", disks.tear, disks.LOG),
+    _damaged("torn checkpoint", disks.tear, disks.CHECKPOINT),
+    _damaged("corrupt log", disks.corrupt, disks.LOG),
+    _damaged("corrupt vote", disks.corrupt, disks.VOTE),
+    _damaged("corrupt edges", disks.corrupt, disks.EDGES),
+    _damaged("corrupt facts", disks.corrupt, disks.FACTS),
+]
+
+# For seven nodes that rebuild after 20 s.
+REBUILD = [
+    Scenario(
+        "the leader is rebuilt, two more lose disks, it returns",
+        "tolerated",
+        "leader follower follower",
+        replace_two_more,
+    ),
+    Scenario("a follower is cut off past the limit, and returns", "tolerated", "follower", cut, 60),
+    Scenario("a follower is frozen past the limit, and returns", "tolerated", "follower", freeze, 60),
+    Scenario("kill all seven", "outage", "all", kill),
+]

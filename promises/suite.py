@@ -1,0 +1,129 @@
+"""Puts the parts together on one machine: starts a cluster, records while faults come and go, and checks."""
+
+import random
+import subprocess
+import time
+from pathlib import Path
+
+import doctor
+import record
+import safety
+import scenarios
+import timing
+from history import History
+from machines import Machines, Stuck
+from scenarios import MAIN, Scenario, Scene
+
+EXAMPLES_SHOWN = 5
+SERVICE_SECONDS = 60
+
+
+class Report:
+    def __init__(self, timed: bool) -> None:
+        self.passed = self.failed = 0
+        self._timed = timed
+
+    def add(self, name: str, broken: list[str], binding: bool = True) -> None:
+        print(f"{('FAIL' if binding else 'slow') if broken else 'ok':4}  {name}", flush=True)
+        for example in broken[:EXAMPLES_SHOWN]:
+            print(f"        {example}")
+        if len(broken) > EXAMPLES_SHOWN:
+            print(f"        and {len(broken) - EXAMPLES_SHOWN} more")
+        if binding:
+            self.failed += bool(broken)
+            self.passed += not broken
+
+    def check(self, folder: Path) -> None:
+        history = History(record.load(folder))
+        print("", *timing.figures(history), "", sep="\n")
+        for check in safety.CHECKS + timing.CHECKS:
+            self.add(_title(check), list(check(history)), binding=self._timed or check in safety.CHECKS)
+
+    def doctor(self, folder: Path) -> None:
+        history = History(record.load(folder))
+        self.add("every promise holds without faults", [found for check in safety.CHECKS for found in check(history)])
+        missed = [_title(check) for check in safety.CHECKS + timing.CHECKS if not doctor.is_caught(check, history)]
+        self.add(f"each of the {len(doctor.LIES)} checks fails on a doctored record", missed)
+
+
+def _title(check: safety.Check) -> str:
+    return check.__name__.replace("_", " ")
+
+
+class Suite:
+    """One cluster and one record for all faults, which shows if a later fault loses what was saved earlier."""
+
+    def __init__(self, machines: Machines, folder: Path, report: Report, seed: int, rate: float) -> None:
+        self._machines, self._folder, self._report, self._seed, self._rate = machines, folder, report, seed, rate
+        self._rng = random.Random(seed)
+        self._excused: set[int] = set()
+
+    def run(self, plan: list[Scenario]) -> None:
+        machines, calm, faulty = self._machines, self._folder / "calm", self._folder / "faults"
+        machines.start(*machines.nodes)
+        machines.wait_until_ready()
+        self._record(calm, "C", "--rate=25", "--seconds=6").wait()
+        self._report.doctor(calm)
+        scenarios.back_up(machines)
+        machines.wait_until_ready()
+        faulty.mkdir()
+        with self._record(faulty, "F", f"--rate={self._rate}", "--seconds=7200") as recorder:
+            try:
+                time.sleep(2)
+                all(self._play(scenario, faulty) for scenario in plan)
+            finally:
+                recorder.terminate()
+            machines.wait("the last reads", 600, lambda: recorder.poll() is not None)
+        machines.close()
+        self._report.check(faulty)
+
+    def _record(self, folder: Path, prefix: str, *options: str) -> subprocess.Popen[bytes]:
+        places = [f"--dir={self._machines.cluster}", f"--record={folder}", f"--prefix={prefix}"]
+        return subprocess.Popen([*MAIN, "record", *places, f"--seed={self._seed}", *options])
+
+    def _play(self, scenario: Scenario, folder: Path) -> bool:
+        """Returns whether the cluster is fit for the next one."""
+        machines, victims = self._machines, []
+        try:
+            victims = scenarios.pick(machines, scenario.victims, self._rng)
+            steps = scenario.fault(Scene(machines, folder, "F", victims))
+            begun = time.time()
+            next(steps)
+            applied = time.time()
+            machines.wait("the fault's end", scenario.seconds + 5, lambda: time.time() > applied + scenario.seconds)
+            try:
+                if scenario.kind == "tolerated":
+                    self._await_service(victims)
+            finally:
+                lifted = time.time()
+                next(steps, None)
+            machines.wait_until_ready()
+            self._await_service([])
+        except Stuck as stuck:
+            problems = {node: machines.ask(node, "/v1/status").get("problem") for node in machines.nodes}
+            self._report.add(f"recovers: {scenario.name} {victims}", [f"{stuck}; the nodes say {problems}"])
+            return False
+        record.add_fault(
+            folder, record.Fault(scenario.name, scenario.kind, victims, begun, applied, lifted, time.time())
+        )
+        if scenario.may_exit:
+            self._excused.update(victims)
+        excused = machines.fillable if scenario.may_exit and not victims else self._excused
+        exits = [f"node {node} ended with status {status}" for node, status in machines.exits if node not in excused]
+        machines.exits.clear()
+        self._report.add(f"recovers: {scenario.name} {victims}", exits)
+        return True
+
+    def _await_service(self, victims: list[int]) -> None:
+        """Holds on until new decisions flow, so that a slow machine stretches a fault and does not fail it."""
+        witness = next(node for node in self._machines.nodes if node not in victims)
+        in_time = 0
+
+        def flowing() -> bool:
+            nonlocal in_time
+            name = f"PROBE{time.time_ns()}"
+            probe = {"id": name, "payer": f"{name}A", "payee": f"{name}B", "amount": 1}
+            in_time += self._machines.ask(witness, "/v1/transfers", probe).get("decision") == "approve"
+            return in_time >= 5
+
+        self._machines.wait("decisions that do not time out", SERVICE_SECONDS, flowing)

@@ -1,0 +1,138 @@
+"""The promises about time. They are always measured, and binding only on machines that do nothing else."""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from itertools import pairwise
+
+from history import Attempt, History
+from record import Call, Fault
+from safety import Check
+
+P99_SECONDS = 0.150
+TIMEOUT_SHARE = 0.001
+ALERT_SECONDS = 5.0
+# "About half a second" and "tens of milliseconds", each at its most generous.
+LEADER_GAP_SECONDS = 1.0
+FOLLOWER_GAP_SECONDS = 0.1
+
+
+def decisions_take_150_ms_at_p99(history: History) -> Iterator[str]:
+    for name, attempts in _owed_speed(history).items():
+        if _p99(attempts) > P99_SECONDS:
+            yield f"{name}: p99 is {_p99(attempts) * 1000:.0f} ms"
+
+
+def timeouts_are_one_in_a_thousand(history: History) -> Iterator[str]:
+    for name, attempts in _owed_speed(history).items():
+        if _timeouts(attempts) > TIMEOUT_SHARE * len(attempts):
+            yield f"{name}: {_timeouts(attempts)} of {len(attempts)} timed out"
+
+
+def alerts_take_five_seconds(history: History) -> Iterator[str]:
+    for id, (_, delay) in _alert_delays(history).items():
+        if delay > ALERT_SECONDS:
+            yield f"{id} was still missing after {delay:.1f} s"
+
+
+def failover_is_quick(history: History) -> Iterator[str]:
+    for fault in history.record.faults:
+        limit = LEADER_GAP_SECONDS if _hits_leader(history, fault) else FOLLOWER_GAP_SECONDS
+        if fault.kind == "tolerated" and (gap := _gap(history, fault)) > limit:
+            yield f"'{fault.name}' stopped decisions for {gap:.2f} s, over {limit} s"
+
+
+CHECKS: list[Check] = [
+    decisions_take_150_ms_at_p99,
+    timeouts_are_one_in_a_thousand,
+    alerts_take_five_seconds,
+    failover_is_quick,
+]
+
+
+def figures(history: History) -> Iterator[str]:
+    """A fault's line covers all of it, from its first moment until every node is ready, on the nodes it spared."""
+    delays, decided = _alert_delays(history).values(), _decided(history)
+    yield f"{'':58} {'decided':>8} {'p99 ms':>7} {'timeouts':>8} {'gap s':>6} {'alert s':>7} {'ready s':>7}"
+    for fault in history.record.faults:
+        during = [a for a in decided if _overlaps(a.call, fault) and a.call.node not in fault.nodes]
+        slowest = max((delay for saved, delay in delays if fault.begun - 1 <= saved <= fault.recovered), default=0)
+        recovery = fault.recovered - fault.lifted
+        yield f"{_line(fault.name, during)} {_gap(history, fault):6.2f} {slowest:7.1f} {recovery:7.1f}"
+    yield _line("between faults", [a for a in decided if not any(_overlaps(a.call, f) for f in history.record.faults)])
+    yield from (_line(f"judged: {name}", attempts) for name, attempts in _owed_speed(history).items())
+    yield _line("all", decided)
+    for fault in history.record.faults:
+        if fault.kind == "overload":
+            calls = [call for call in history.record.calls if call.sent and _overlaps(call, fault)]
+            offered, taken = sum(c.sent.count("\n") or 1 for c in calls), sum(_overlaps(a.call, fault) for a in decided)
+            yield f"{fault.name}: {offered} offered, {offered / max(taken, 1):.1f} times what was decided"
+    yield f"{len(history.rows)} transfers, {len(history.alerts)} alerts, {len(history.record.calls)} calls"
+
+
+def _line(name: str, attempts: list[Attempt]) -> str:
+    return f"{name:58} {len(attempts):8} {_p99(attempts) * 1000:7.0f} {_timeouts(attempts):8}"
+
+
+def _decided(history: History) -> list[Attempt]:
+    return [attempt for attempt in history.acknowledged.values() if attempt.answer["status"] == 200]
+
+
+def _overlaps(call: Call, fault: Fault) -> bool:
+    return fault.begun <= call.ended and call.began <= fault.recovered
+
+
+def _owed_speed(history: History) -> dict[str, list[Attempt]]:
+    """Leaves out outages, calls to a stricken node, and a fault's first second, for which the gap has its own limit."""
+    groups: dict[str, list[Attempt]] = {"ordinary load": [], "overload": []}
+    for attempt in _decided(history):
+        call = attempt.call
+        faults = [fault for fault in history.record.faults if _overlaps(call, fault)]
+        if any(fault.kind == "overload" for fault in faults):
+            groups["overload"].append(attempt)
+        elif not any(f.kind == "outage" or call.node in f.nodes or call.began < f.applied + 1 for f in faults):
+            groups["ordinary load"].append(attempt)
+    return groups
+
+
+def _p99(attempts: list[Attempt]) -> float:
+    seconds = sorted(attempt.call.ended - attempt.call.began for attempt in attempts)
+    return seconds[len(seconds) * 99 // 100] if seconds else 0
+
+
+def _timeouts(attempts: list[Attempt]) -> int:
+    return sum("timeout" in attempt.answer["reasons"] for attempt in attempts)
+
+
+def _gap(history: History, fault: Fault) -> float:
+    """The longest time in which no client was given a new decision."""
+    times = sorted(a.call.ended for a in _decided(history) if fault.begun < a.call.ended < fault.recovered)
+    return max(later - earlier for earlier, later in pairwise([fault.begun, *times, fault.recovered]))
+
+
+def _hits_leader(history: History, fault: Fault) -> bool:
+    leaders = [status["leader"] for call, status in history.replies("/v1/status") if call.ended < fault.begun]
+    return bool(leaders) and leaders[-1] in fault.nodes
+
+
+def _alert_delays(history: History) -> dict[str, tuple[float, float]]:
+    """When each alert's transfer was saved, and how long until it was first shown or some node last denied it."""
+    feed = history.feeds["alerts"]
+    shown: list[float] = []
+    denied = [0.0] * (len(feed.items) + 1)
+    for call, start, end in feed.pages:
+        shown += [call.ended] * (end - len(shown))
+        if start == end:
+            denied[start] = max(denied[start], call.began)
+    service = sorted(attempt.call.ended for attempt in _decided(history))
+    outages = [f for f in history.record.faults if f.kind == "outage"]
+    delays, last_denied = {}, 0.0
+    for index, alert in enumerate(feed.items):
+        last_denied = max(last_denied, denied[index])
+        if first := history.acknowledged.get(alert["transfer"]):
+            saved = owed_from = first.call.ended
+            for outage in outages:
+                if outage.begun - ALERT_SECONDS < saved < outage.recovered:
+                    returned = service[min(bisect_left(service, outage.lifted), len(service) - 1)]
+                    owed_from = max(owed_from, returned)
+            delays[alert["id"]] = saved, max(shown[index], last_denied) - owed_from
+    return delays
