@@ -71,7 +71,9 @@ class BadDisksTest {
         var ring = cluster.openRing(8);
         cluster.awaitTrim();
 
-        faults.corruptFile(first);
+        for (int flips = 0; flips < 50; flips++) {
+            faults.corruptFile(first);
+        }
         faults.corruptFacts(second);
 
         assertTheRingCloses(ring);

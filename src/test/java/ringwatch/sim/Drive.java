@@ -1,5 +1,9 @@
 package ringwatch.sim;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import ringwatch.graph.MemoryDisk;
 import ringwatch.graph.MemoryFacts;
@@ -25,6 +29,29 @@ final class Drive {
 
     /** A fault has emptied, rolled back or corrupted it at some time. */
     boolean wasSpoilt;
+
+    private final Set<ByteBuffer> corrupted = new HashSet<>();
+
+    /** Changes one byte of some file. */
+    void corrupt(RandomGenerator random) {
+        var sound = disk.copy();
+        disk.corrupt(random);
+        for (var name : disk.list()) {
+            var bytes = disk.read(name).orElseThrow();
+            if (!Arrays.equals(bytes, sound.read(name).orElseThrow())) {
+                corrupted.add(ByteBuffer.wrap(bytes));
+            }
+        }
+    }
+
+    /** A node finds a corrupt file only when it reads the bad part, so it may seem well for a long time. */
+    boolean hasCorruptFile() {
+        return !corrupted.isEmpty()
+                && disk.list().stream()
+                        .flatMap(name -> disk.read(name).stream())
+                        .map(ByteBuffer::wrap)
+                        .anyMatch(corrupted::contains);
+    }
 
     void crash(RandomGenerator random) {
         disk.crash(random);

@@ -157,7 +157,7 @@ final class Faults {
     }
 
     Runnable corruptFile(Host host) {
-        return spoil(host, "corrupt", drive -> drive.disk.corrupt(scheduler.random));
+        return spoil(host, "corrupt", drive -> drive.corrupt(scheduler.random));
     }
 
     Runnable corruptFacts(Host host) {
@@ -169,14 +169,23 @@ final class Faults {
     }
 
     boolean disksAreGood() {
-        badDisks.entrySet().removeIf(bad -> isMadeGood(hosts.get(bad.getKey()), bad.getValue()));
+        forgetMendedDisks();
         return badDisks.isEmpty();
+    }
+
+    private void forgetMendedDisks() {
+        badDisks.entrySet().removeIf(bad -> isMadeGood(hosts.get(bad.getKey()), bad.getValue()));
     }
 
     /** With two disks bad already, the host is only killed: nothing is promised for three. */
     private Runnable spoil(Host host, String how, Consumer<Drive> damage) {
         var cure = kill(host);
-        if (disksAreGood() || badDisks.size() < MAX_BAD_DISKS || badDisks.containsKey(host.id)) {
+        forgetMendedDisks();
+        long othersBad = hosts.stream()
+                .filter(other -> other.id != host.id)
+                .filter(other -> badDisks.containsKey(other.id) || other.drive.hasCorruptFile())
+                .count();
+        if (othersBad < MAX_BAD_DISKS) {
             scheduler.trace(how + " disk", host.id);
             badDisks.put(host.id, log.lastIndex());
             host.drive.wasSpoilt = true;

@@ -17,7 +17,8 @@ class SeedsTest {
 
     /** The journal says what each of these found. */
     @ParameterizedTest
-    @ValueSource(longs = {17, 37, 97, 397, 409, 504, 541, 4179, 6477, 9638, 9877, 12665, 15221, 21546, 22748, 27511})
+    @ValueSource(
+            longs = {17, 37, 97, 397, 409, 504, 541, 4179, 6477, 9638, 9877, 12665, 15221, 21546, 22748, 27511, 74535})
     void aSeedThatOnceFailedKeepsEveryPromise(long seed) {
         assertThatNoException().isThrownBy(() -> Seeds.run(seed));
     }

@@ -181,7 +181,7 @@ final class SimulatedCluster {
     /** Ends all faults and waits until nothing is left to do and the log is trimmed. Then it makes the last checks. */
     void healAndCheck() {
         faults.healAll();
-        runUntil("every client has its answer", clients::areIdle);
+        runUntil("every client has its answer", () -> workload.isOver() && clients.areIdle());
         runUntil("every node is ready", () -> hosts.stream().allMatch(Host::isReady));
         runUntil("every reader has every row and alert", this::readersAreThrough);
         awaitTrim();

@@ -21,6 +21,7 @@ final class Workload {
     private final List<Host> hosts;
     private final List<Transfer> sent = new ArrayList<>();
     private final List<Import> imports = new ArrayList<>();
+    private long endNanos;
 
     Workload(Scheduler scheduler, World world, Clients clients, List<Host> hosts) {
         this.scheduler = scheduler;
@@ -34,6 +35,11 @@ final class Workload {
         for (int burst = 0; burst < BURSTS; burst++) {
             scheduler.after(scheduler.between(0, nanos), this::burst);
         }
+        endNanos = Math.max(endNanos, scheduler.now() + nanos + Nanos.millis(10));
+    }
+
+    boolean isOver() {
+        return scheduler.now() > endNanos;
     }
 
     /** A few acts so close together that they race each other. */
