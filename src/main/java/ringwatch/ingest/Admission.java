@@ -22,6 +22,7 @@ final class Admission {
 
     private static final long BUSY_MEAN_NANOS = Nanos.millis(50);
     private static final long TAIL_NANOS = Nanos.millis(110);
+    private static final long NEARING_NANOS = Nanos.millis(80);
     private static final double TAIL_SHARE = 0.01;
 
     private static final double CALM_HORIZON_PERIODS = 2.5;
@@ -30,12 +31,14 @@ final class Admission {
     private static final int CROWDED_FLOOR = 32;
     private static final double SHRINK = 0.85;
     private static final double GROW = 1.1;
+    private static final double CREEP = 1.01;
     private static final double SMOOTHING = 0.3;
 
     /** What happened in one period. */
     private static final class Period {
         final long startNanos;
         int answered;
+        int nearing;
         int inTail;
         long fastestNanos = Long.MAX_VALUE;
         long totalNanos;
@@ -85,9 +88,14 @@ final class Admission {
         underWay--;
         bySender.computeIfPresent(sender, (_, count) -> count == 1 ? null : count - 1);
         period.answered++;
+        period.nearing += tookNanos > NEARING_NANOS ? 1 : 0;
         period.inTail += tookNanos > TAIL_NANOS ? 1 : 0;
         period.fastestNanos = Math.min(period.fastestNanos, tookNanos);
         period.totalNanos += tookNanos;
+        if (tookNanos > TAIL_NANOS && standingPeriods > 0) {
+            // Behind a standing queue, a late answer's place is not given to another transfer, which would be late too.
+            limit = Math.max(CROWDED_FLOOR, limit - 1);
+        }
     }
 
     void tick(long nowNanos) {
@@ -115,6 +123,7 @@ final class Admission {
         } else if (period.answered == 0) {
             return limit;
         }
-        return limit * (period.isSlow() ? SHRINK : GROW);
+        // Growing slows well before the tail begins, or each probe for more room would cost a few timeouts.
+        return limit * (period.isSlow() ? SHRINK : period.nearing > period.answered * TAIL_SHARE ? CREEP : GROW);
     }
 }
