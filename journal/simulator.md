@@ -67,7 +67,7 @@ only in the simulator.
 ## The long search
 
 Seeds 0 to 99,999 ran at commit 66b6a8a in 15 minutes on 8 threads of a busy machine (87 minutes of CPU). One failed: 74535, above.
-`ThreeDisksHoldEachShard` came later, and ran in seeds 100,000 to 129,999, BIG4.
+`ThreeDisksHoldEachShard` came later, and ran in seeds 100,000 to 129,999 at commit cc79fc3, of which none failed.
 
 ## Breaking the code on purpose
 
