@@ -95,6 +95,7 @@ public final class ApiServer implements AutoCloseable {
         new ActionRoutes(service).addTo(routes);
         new LookRoutes(service, config.currency()).addTo(routes);
         new ConsoleRoutes(service, config.currency()).addTo(routes);
+        new BackupRoutes(service).addTo(routes);
         new NodeRoutes(service, config, metrics).addTo(routes);
         return routes;
     }

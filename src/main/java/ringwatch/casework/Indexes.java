@@ -92,6 +92,16 @@ public final class Indexes {
         return new FactStore.Fact(shard, Table.TIMEOUTS, FactKey.of(decided.number()), position);
     }
 
+    /** Whether a key of {@link Table#WORKLISTS} was written by the time of this event and this alert. */
+    public static boolean wasListedBy(byte[] key, long lastPosition, long lastAlert) {
+        long number = FactKey.number(key);
+        return switch (Worklist.CODEC.decode(key)) {
+            case Worklist.ByValue _ -> number <= lastAlert;
+            case Worklist.Worked _ -> falling(number) <= lastPosition;
+            case Worklist.Resolved _ -> number <= lastPosition;
+        };
+    }
+
     static byte[] actionsPrefix(Keys keys, Action.Target target, Name subject) {
         return SUBJECT.encode(new Subject(keys.key(subject), target, subject));
     }

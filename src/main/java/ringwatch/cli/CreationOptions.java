@@ -2,18 +2,24 @@ package ringwatch.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
+import ringwatch.backup.Backup;
+import ringwatch.backup.Restore;
 import ringwatch.config.Blueprint;
 import ringwatch.config.ClusterConfig;
+import ringwatch.config.ClusterFolder;
 
 /** The options that {@code up} and {@code init} share. All are fixed once the cluster exists. */
 final class CreationOptions {
@@ -42,7 +48,23 @@ final class CreationOptions {
             description = "How long a node may stay away before its copies are rebuilt elsewhere. Default: PT10M.")
     private @Nullable Duration rebuildAfter;
 
-    Blueprint blueprint(List<String> hosts, boolean tls, boolean logOnlySeats) {
+    @Option(
+            names = "--restore",
+            paramLabel = "BACKUP",
+            description = "Start from a backup, whose currency and zone are kept.")
+    private @Nullable Path restore;
+
+    ClusterConfig create(ClusterFolder folder, Blueprint blueprint)
+            throws IOException, InterruptedException, ExecutionException {
+        return restore == null ? folder.create(blueprint) : Restore.into(folder, blueprint, Backup.open(restore));
+    }
+
+    Blueprint blueprint(List<String> hosts, boolean tls, boolean logOnlySeats) throws IOException {
+        if (restore != null) {
+            var snapshot = Backup.open(restore).snapshot();
+            currency = kept("--currency", currency, Currency.getInstance(snapshot.currency()));
+            zone = kept("--zone", zone == null ? null : zone.normalized(), ZoneId.of(snapshot.zone()));
+        }
         return new Blueprint(
                 hosts,
                 requireNonNullElse(basePort, Blueprint.DEFAULT_BASE_PORT),
@@ -54,7 +76,10 @@ final class CreationOptions {
     }
 
     /** An option that differs from an existing cluster's is refused, not ignored. */
-    void requireSameAs(ClusterConfig config) {
+    void requireSameAs(ClusterConfig config) throws IOException {
+        if (restore != null && !Backup.open(restore).id().equals(config.restoredFrom())) {
+            throw new Failure("A backup is restored only into a new cluster. Choose a new folder");
+        }
         requireSame("--base-port", basePort, config.members().getFirst().port());
         requireSame("--currency", currency, config.currency());
         requireSame("--zone", zone == null ? null : zone.normalized(), config.zone());
@@ -66,6 +91,14 @@ final class CreationOptions {
             throw new Failure("This cluster was created with " + option + " " + actual + ", not " + given
                     + ". Leave the option out, or choose a new folder");
         }
+    }
+
+    private static <T> T kept(String option, @Nullable T given, T inBackup) {
+        if (given != null && !given.equals(inBackup)) {
+            throw new Failure(
+                    "The backup has " + option + " " + inBackup + ", not " + given + ". Leave the option out");
+        }
+        return inBackup;
     }
 
     static final class CurrencyCode implements ITypeConverter<Currency> {

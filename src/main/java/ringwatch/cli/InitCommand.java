@@ -1,12 +1,15 @@
 package ringwatch.cli;
 
+import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "init", description = "Writes the configuration and credentials of a cluster on many machines.")
-final class InitCommand extends Printing implements Runnable {
+final class InitCommand extends Printing implements Callable<Integer> {
     @Mixin
     private DirOption dir = new DirOption();
 
@@ -25,14 +28,18 @@ final class InitCommand extends Printing implements Runnable {
     private CreationOptions creation = new CreationOptions();
 
     @Override
-    public void run() {
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
         var folder = dir.folder();
-        var config = folder.create(
-                creation.blueprint(hosts.stream().map(String::strip).toList(), true, logOnly));
+        var config = creation.create(
+                folder, creation.blueprint(hosts.stream().map(String::strip).toList(), true, logOnly));
         out().println("Created " + folder.dir() + ". Copy it to each host, once, and run there:");
         for (var member : config.members()) {
             out().printf("  %s: ringwatch node --dir %s --id %d%n", member.host(), folder.dir(), member.id());
         }
+        if (config.restoredFrom() != null) {
+            out().println("Of the restored data, the host of node I needs only data/node-I.");
+        }
         out().println("Clients need authority.pem and a token.");
+        return 0;
     }
 }

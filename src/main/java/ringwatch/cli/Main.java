@@ -38,6 +38,7 @@ import ringwatch.tuning.BacktestCommand;
             ImportCommand.class,
             SubmitCommand.class,
             TokenCommand.class,
+            BackupCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
             AuditCommand.class,

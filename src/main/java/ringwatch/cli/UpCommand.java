@@ -8,6 +8,7 @@ import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +35,7 @@ final class UpCommand extends Printing implements Callable<Integer> {
     private int waitSeconds = 600;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
         var folder = dir.folder();
         if (folder.exists()) {
             CreationOptions.requireSame(
@@ -48,7 +49,7 @@ final class UpCommand extends Printing implements Callable<Integer> {
             var blueprint = creation.blueprint(hosts, false, false);
             // Before the ports are fixed for good.
             blueprint.members().forEach(UpCommand::requireFreePorts);
-            folder.create(blueprint);
+            creation.create(folder, blueprint);
         }
         new LocalNodes(folder, err()).up(Duration.ofSeconds(waitSeconds));
         out().printf(

@@ -5,6 +5,7 @@ import java.time.ZoneId;
 import java.util.Currency;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import ringwatch.model.Member;
 
 /**
@@ -14,6 +15,7 @@ import ringwatch.model.Member;
  * @param zone for times that are written without one
  * @param members the nodes at creation. The first five hold the log's seats. Later changes are in the log
  * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
+ * @param restoredFrom the id of the backup that the cluster was made from, if any
  */
 public record ClusterConfig(
         UUID id,
@@ -23,8 +25,22 @@ public record ClusterConfig(
         ZoneId zone,
         List<Member> members,
         String adminTokenHash,
-        Duration rebuildAfter) {
+        Duration rebuildAfter,
+        @Nullable UUID restoredFrom) {
     public static final int LOG_SEATS = 5;
+
+    /** A cluster with no past. */
+    public ClusterConfig(
+            UUID id,
+            long keySeed,
+            int shards,
+            Currency currency,
+            ZoneId zone,
+            List<Member> members,
+            String adminTokenHash,
+            Duration rebuildAfter) {
+        this(id, keySeed, shards, currency, zone, members, adminTokenHash, rebuildAfter, null);
+    }
 
     public List<Member> firstSeats() {
         return members.subList(0, LOG_SEATS);

@@ -45,11 +45,13 @@ public final class ClusterFolder {
 
     /** Makes a new cluster, with fresh secrets. */
     public ClusterConfig create(Blueprint blueprint) {
-        return create(blueprint, new SecureRandom().nextLong(), blueprint.shards());
+        var config = prepare(blueprint, new SecureRandom().nextLong(), blueprint.shards(), null);
+        complete(config, blueprint.tls());
+        return config;
     }
 
-    /** Makes a new cluster that places names as an earlier one did, so that it can take over that one's data. */
-    public ClusterConfig create(Blueprint blueprint, long keySeed, int shards) {
+    /** Writes all of a new cluster but its settings. Until {@link #complete}, nothing takes the folder for a cluster. */
+    public ClusterConfig prepare(Blueprint blueprint, long keySeed, int shards, @Nullable UUID restoredFrom) {
         if (exists() || Files.exists(dir.resolve("data"))) {
             throw new IllegalArgumentException(dir + " already holds a cluster, or its data. Choose a new folder");
         }
@@ -64,7 +66,8 @@ public final class ClusterFolder {
                 blueprint.zone(),
                 blueprint.members(),
                 HexFormat.of().formatHex(Digests.sha256().digest(token.getBytes(UTF_8))),
-                blueprint.rebuildAfter());
+                blueprint.rebuildAfter(),
+                restoredFrom);
         try {
             write(tokenFile(), (token + "\n").getBytes(UTF_8), SECRET);
             if (blueprint.tls()) {
@@ -73,13 +76,20 @@ public final class ClusterFolder {
             for (var member : config.members()) {
                 write(foundingMarker(member.id()), new byte[0], PUBLIC);
             }
-            // Last, so that a crash leaves either a whole cluster or none.
-            write(configFile(), ConfigFile.encode(config, blueprint.tls()), SECRET);
             return config;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("Could not make the certificates", e);
+        }
+    }
+
+    /** Comes last, so that a crash leaves either a whole cluster or none. */
+    public void complete(ClusterConfig config, boolean tls) {
+        try {
+            write(configFile(), ConfigFile.encode(config, tls), SECRET);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -37,4 +37,9 @@ public final class Transfers {
         return Optional.ofNullable(facts.get(shard, Table.TRANSFERS, FactKey.of(position)))
                 .map(PAYMENT::decode);
     }
+
+    /** The position that a fact of {@link Table#IDS} leads to. */
+    public static long positionIn(FactStore.Fact id) {
+        return POSITION.decode(id.value());
+    }
 }

@@ -1,4 +1,7 @@
 package ringwatch.ledger;
 
 /** Names a batch: the start of a node that sent it, and its place among that sender's batches, from 1. */
-public record BatchId(long sender, long sequence) {}
+public record BatchId(long sender, long sequence) {
+    /** For checks that a restored cluster inherits. Nobody waits for those, so they never time out. */
+    static final BatchId INHERITED = new BatchId(0, 0);
+}

@@ -1,8 +1,10 @@
 package ringwatch.ledger;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.config.ClusterConfig;
+import ringwatch.log.RestoredLog;
 import ringwatch.model.Grant;
 import ringwatch.model.Policy;
 import ringwatch.model.Row;
@@ -29,7 +31,11 @@ public record LedgerState(
 
     /** A check still owed. It has a row already if it timed out. */
     public record Debt(
-            Subject subject, BatchId batch, @Nullable Row timeout) {}
+            Subject subject, BatchId batch, @Nullable Row timeout) {
+        boolean canTimeOut() {
+            return timeout == null && !batch.equals(BatchId.INHERITED);
+        }
+    }
 
     /** The last batch of each sender, and the saved chunks of each imported file. */
     public record Seen(List<BatchId> batches, List<SeenFile> files) {}
@@ -49,6 +55,26 @@ public record LedgerState(
                 new Seen(List.of(), List.of()),
                 Policy.DEFAULT,
                 List.of(),
+                Placement.first(config),
+                0);
+    }
+
+    /** The same past as the start of a new cluster, whose log, senders and placement begin afresh. */
+    public LedgerState restoredInto(ClusterConfig config, Grant furtherGrant) {
+        var owed = decisions.owed.stream()
+                .map(debt -> new Debt(debt.subject, BatchId.INHERITED, debt.timeout))
+                .toList();
+        return new LedgerState(
+                RestoredLog.BACKUP_INDEX,
+                0,
+                lastPosition,
+                lastStampMicros,
+                announcedThrough,
+                unannounced,
+                new Decisions(decisions.liveTransfers, decisions.rows, decisions.alerts, owed),
+                new Seen(List.of(), seen.files),
+                policy,
+                Stream.concat(grants.stream(), Stream.of(furtherGrant)).toList(),
                 Placement.first(config),
                 0);
     }

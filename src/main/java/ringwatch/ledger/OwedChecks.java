@@ -84,7 +84,7 @@ public final class OwedChecks {
 
     void add(Debt debt) {
         owed.put(debt.subject().position(), debt);
-        if (debt.timeout() == null) {
+        if (debt.canTimeOut()) {
             var batch = undecided.computeIfAbsent(debt.batch(), _ -> new Undecided());
             batch.positions.add(debt.subject().position());
             batch.count++;
@@ -150,9 +150,7 @@ public final class OwedChecks {
 
     private @Nullable Debt settle(long position) {
         var debt = owed.remove(position);
-        if (debt != null
-                && debt.timeout() == null
-                && --Objects.requireNonNull(undecided.get(debt.batch())).count == 0) {
+        if (debt != null && debt.canTimeOut() && --Objects.requireNonNull(undecided.get(debt.batch())).count == 0) {
             undecided.remove(debt.batch());
         }
         return debt;

@@ -19,6 +19,9 @@ import ringwatch.api.ApiServer;
 import ringwatch.config.ClusterConfig;
 import ringwatch.config.Credentials;
 import ringwatch.graph.Damaged;
+import ringwatch.graph.disk.GraphFolder;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.log.RestoredLog;
 import ringwatch.log.ratis.Founding;
 import ringwatch.log.ratis.RatisLog;
 import ringwatch.loop.Nanos;
@@ -60,20 +63,21 @@ public final class NodeProcess {
             }
             var transport = new TcpTransport(config.id(), self, tls);
             var warming = Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
-            var log = RatisLog.open(
+            var ratis = RatisLog.open(
                     config,
                     self.id(),
                     data.resolve("log").toAbsolutePath(),
                     tls,
                     Founding.marker(foundingMarker),
                     NodeProcess::halt);
-            var graph = data.resolve("graph");
+            ReplicatedLog log = config.restoredFrom() == null ? ratis : new RestoredLog(ratis);
+            var graph = data.resolve(GraphFolder.NAME);
             while (true) {
                 var damage =
                         serve(onFailure -> new RealMachine(graph, transport, log, () -> !warming.isAlive(), onFailure));
                 LOG.warn("Dropping this node's copies, to fetch them from the other nodes: {}", damage.getMessage());
                 // Without its checkpoint the rest is never read, so a crash in between is safe.
-                Files.deleteIfExists(graph.resolve("edges").resolve(Checkpoint.FILE));
+                Files.deleteIfExists(new GraphFolder(graph).edges().resolve(Checkpoint.FILE));
                 FileUtils.deleteFully(graph);
             }
         }

@@ -14,6 +14,7 @@ import ringwatch.graph.Damaged;
 import ringwatch.graph.Disk;
 import ringwatch.graph.FactStore;
 import ringwatch.graph.disk.FolderDisk;
+import ringwatch.graph.disk.GraphFolder;
 import ringwatch.graph.disk.RocksFactStore;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Loop;
@@ -39,8 +40,8 @@ public final class RealMachine implements Machine, AutoCloseable {
         this.isWarm = isWarm;
         this.onFailure = onFailure;
         this.log = log;
-        var factsFolder = graph.resolve("facts");
-        disk = new FolderDisk(graph.resolve("edges"));
+        var factsFolder = new GraphFolder(graph).facts();
+        disk = new FolderDisk(new GraphFolder(graph).edges());
         if (disk.read(Checkpoint.FILE).isPresent() && !Files.exists(factsFolder.resolve("CURRENT"))) {
             throw new Damaged("There is a checkpoint, but its facts are missing from " + factsFolder);
         }

@@ -84,6 +84,7 @@ public final class Node implements Service {
     private final Backtester backtester;
     private final Follower follower;
     private final FeedServer feedServer;
+    private final Controls controls;
     private final Readiness readiness;
     private boolean begun;
     private boolean caughtUp;
@@ -139,6 +140,7 @@ public final class Node implements Service {
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
         backtester = new Backtester(keys, stores.edges(), stores.facts(), inquiries, shards.query());
         backtester.serve(questions);
+        controls = new NodeControls(config, inquiries);
         readiness = new Readiness(id, machine, ledger, outbox, writer, checks);
 
         var serveLoop = machine.loop("serve");
@@ -186,6 +188,11 @@ public final class Node implements Service {
     @Override
     public Backtests backtests() {
         return backtester;
+    }
+
+    @Override
+    public Controls controls() {
+        return controls;
     }
 
     @Override

@@ -19,6 +19,8 @@ public interface Service {
 
     Backtests backtests();
 
+    Controls controls();
+
     NodeStatus status();
 
     /** The last that each other node said of itself, for those heard from lately. */

@@ -16,12 +16,13 @@ public final class ShardPages {
     private static final int FACT_BYTES_PER_PAGE = 512 << 10;
 
     /** Asks for the next of a shard's edges at or below a position. */
-    record EdgesFrom(long position, byte[] from) implements Question.Query<EdgeStore.Page> {}
+    public record EdgesFrom(long position, byte[] from) implements Question.Query<EdgeStore.Page> {}
 
     /** Asks for the next facts of a table. */
-    record FactsFrom(Table table, byte[] from) implements Question.Query<FactPage> {}
+    public record FactsFrom(Table table, byte[] from) implements Question.Query<FactPage> {}
 
-    record FactPage(List<FactStore.Fact> facts, boolean isLast) {}
+    /** Facts in the order of their keys. */
+    public record FactPage(List<FactStore.Fact> facts, boolean isLast) {}
 
     private final EdgeStore edges;
     private final Facts facts;

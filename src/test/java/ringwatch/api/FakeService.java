@@ -26,6 +26,7 @@ import ringwatch.model.Name;
 import ringwatch.model.Policy;
 import ringwatch.model.Row;
 import ringwatch.model.Transfer;
+import ringwatch.node.Controls;
 import ringwatch.node.Service;
 import ringwatch.sink.Read;
 import ringwatch.sink.Results;
@@ -95,6 +96,11 @@ class FakeService implements Service, Intake, Results {
     @Override
     public Backtests backtests() {
         return (_, _) -> CompletableFuture.completedFuture(new Read.Missing<>());
+    }
+
+    @Override
+    public Controls controls() {
+        throw new UnsupportedOperationException("The operator's calls are tested on real nodes");
     }
 
     @Override

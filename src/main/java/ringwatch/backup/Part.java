@@ -1,0 +1,19 @@
+package ringwatch.backup;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.graph.EdgeStore;
+import ringwatch.graph.FactStore;
+import ringwatch.wire.Sealed;
+
+/**
+ * One page of a shard: some of its edges, or some of its facts.
+ *
+ * @param next null after the last
+ */
+public record Part(
+        EdgeStore.@Nullable Page edges,
+        List<FactStore.Fact> facts,
+        @Nullable Cursor next) {
+    public static final Sealed<Part> SEALED = new Sealed<>(Part.class, Manifest.FORMAT);
+}

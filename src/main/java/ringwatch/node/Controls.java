@@ -1,0 +1,16 @@
+package ringwatch.node;
+
+import java.util.concurrent.CompletableFuture;
+import ringwatch.backup.Cursor;
+import ringwatch.backup.Part;
+import ringwatch.backup.Snapshot;
+import ringwatch.sink.Read;
+
+/** What an operator's commands ask of a node. Any thread may call. Every future completes, and normally. */
+public interface Controls {
+    /** The start of a backup. It has all that was acknowledged before the call. */
+    CompletableFuture<Read<Snapshot>> snapshot();
+
+    /** Missing if the cursor is not from a snapshot of this cluster. */
+    CompletableFuture<Read<Part>> part(Cursor cursor);
+}
