@@ -71,13 +71,10 @@ public final class Steward {
         new Rebalance(ledger.placement(), this::isGone, presence::isUp, this::hasOnDisk)
                 .next()
                 .ifPresent(next -> {
-                    long moving = next.copies().stream()
-                            .filter(nodes -> nodes.size() > Placement.COPIES)
-                            .count();
                     LOG.info(
                             "Placement {}: {} shards are moving, and the log's seats are {}",
                             next.version(),
-                            moving,
+                            next.moving(),
                             next.seats());
                     sequencer.propose(new Proposal.Place(next));
                 });

@@ -9,6 +9,7 @@ import java.util.Objects;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.config.ClusterConfig;
 import ringwatch.node.Service;
+import tools.jackson.core.JsonGenerator;
 
 /** What one node says of itself. All of it is answered from the node alone, so it works while the cluster does not. */
 final class NodeRoutes {
@@ -55,8 +56,18 @@ final class NodeRoutes {
             json.writeNumberProperty("pid", ProcessHandle.current().pid());
             json.writeStringProperty("currency", config.currency().getCurrencyCode());
             json.writeStringProperty("zone", config.zone().getId());
+            var outlook = service.outlook();
+            json.writeNumberProperty("free_memory_bytes", outlook.freeMemoryBytes());
+            hours(json, "disk_hours_left", outlook.hoursToFullDisk());
+            hours(json, "memory_hours_left", outlook.hoursToFullMemory());
             Json.objects(json, "peers", service.peers(), NodeRoutes::view);
         });
+    }
+
+    private static void hours(JsonGenerator json, String name, double hours) {
+        if (Double.isFinite(hours)) {
+            json.writeNumberProperty(name, Math.rint(10 * hours) / 10);
+        }
     }
 
     private static Json.Members view(NodeStatus status) {

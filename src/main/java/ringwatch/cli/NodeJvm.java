@@ -68,6 +68,7 @@ public final class NodeJvm {
         long heapMib = Math.clamp(memoryMib / sharing / HEAP_SHARE_DIVISOR, MIN_HEAP_MIB, MAX_HEAP_MIB);
         var flags = new ArrayList<>(List.of(
                 "-Dringwatch.log.level=INFO",
+                "-Dringwatch.memory.bytes=" + ((memoryMib / sharing) << 20),
                 "-Xmx" + heapMib + "m",
                 "-XX:ActiveProcessorCount=" + Math.max(MIN_CORES, Math.ceilDiv(cores, sharing)),
                 "-XX:+ExitOnOutOfMemoryError",

@@ -1,5 +1,6 @@
 package ringwatch.cli;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param pid null if it is not running
  * @param log {@code leader}, {@code follower}, or null if it has no seat in the log or does not answer
  * @param edges 0 if it does not answer
+ * @param diskHoursLeft at the last hour's pace; null if the disk is not filling or the node does not answer
  * @param problem why it is not ready, or null
  */
 public record NodeReport(
@@ -18,4 +20,7 @@ public record NodeReport(
         boolean ready,
         @Nullable String log,
         long edges,
+        int shards,
+        @JsonProperty("disk_hours_left") @Nullable Double diskHoursLeft,
+        @JsonProperty("memory_hours_left") @Nullable Double memoryHoursLeft,
         @Nullable String problem) {}

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,8 +34,8 @@ final class StatusCommand extends Printing implements Runnable {
 
     private static void print(List<NodeReport> nodes, PrintWriter out) {
         int width = nodes.stream().mapToInt(node -> node.url().length()).max().orElse(1);
-        var row = "%4s  %-" + width + "s  %8s  %-8s  %13s  %s%n";
-        out.printf(row, "NODE", "URL", "PID", "LOG", "EDGES", "STATE");
+        var row = "%4s  %-" + width + "s  %8s  %-8s  %6s  %13s  %9s  %11s  %s%n";
+        out.printf(row, "NODE", "URL", "PID", "LOG", "SHARDS", "EDGES", "DISK LEFT", "MEMORY LEFT", "STATE");
         for (var node : nodes) {
             out.printf(
                     row,
@@ -42,8 +43,15 @@ final class StatusCommand extends Printing implements Runnable {
                     node.url(),
                     Objects.toString(node.pid(), "-"),
                     Objects.toString(node.log(), "-"),
+                    node.shards(),
                     String.format(Locale.ROOT, "%,d", node.edges()),
+                    hours(node.diskHoursLeft()),
+                    hours(node.memoryHoursLeft()),
                     node.ready() ? "ready" : (node.pid() == null ? "down: " : "not ready: ") + node.problem());
         }
+    }
+
+    private static String hours(@Nullable Double hours) {
+        return hours == null ? "-" : String.format(Locale.ROOT, "%,.1f h", hours);
     }
 }

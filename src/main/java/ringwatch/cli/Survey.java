@@ -19,6 +19,7 @@ import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 import ringwatch.config.ClusterFolder;
 import ringwatch.model.Member;
 import tools.jackson.core.JacksonException;
@@ -78,7 +79,14 @@ final class Survey {
                 ready,
                 leads ? "leader" : answer.path("seated").asBoolean(false) ? "follower" : null,
                 answer.path("edges").asLong(0),
+                answer.path("whole_shards").size(),
+                hours(answer.path("disk_hours_left")),
+                hours(answer.path("memory_hours_left")),
                 ready ? null : answer.path("problem").asString(""));
+    }
+
+    private static @Nullable Double hours(JsonNode field) {
+        return field.isNumber() ? field.asDouble() : null;
     }
 
     private JsonNode ask(Member member, Duration patience) {

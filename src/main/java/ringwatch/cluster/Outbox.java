@@ -3,6 +3,7 @@ package ringwatch.cluster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.ledger.BatchId;
@@ -81,6 +82,16 @@ public final class Outbox {
     public void barrier(Runnable then) {
         barriers.add(then);
         uplink.wake();
+    }
+
+    /** How long ago a batch first left, if it is this node's and has not come back yet. */
+    public OptionalLong ageNanos(BatchId id) {
+        return id.sender() != sender
+                ? OptionalLong.empty()
+                : unsaved.stream()
+                        .filter(sent -> sent.id.equals(id))
+                        .mapToLong(sent -> loop.nowNanos() - sent.firstSentNanos)
+                        .findFirst();
     }
 
     public void onAccepted(Change.Accepted accepted) {

@@ -45,6 +45,11 @@ public record Placement(long version, List<Member> members, List<Integer> seats,
         return members.stream().filter(member -> seats.contains(member.id())).toList();
     }
 
+    /** How many shards are being copied to another node. */
+    public long moving() {
+        return copies.stream().filter(nodes -> nodes.size() > COPIES).count();
+    }
+
     public BitSet shardsOf(int node) {
         var shards = new BitSet();
         IntStream.range(0, copies.size())

@@ -1,6 +1,6 @@
 package ringwatch.machine;
 
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.channels.FileChannel;
@@ -94,7 +94,8 @@ public final class NodeProcess {
         };
         try (var machine = newMachine.apply(onFailure)) {
             var node = new Node(config, self.id(), machine);
-            try (var _ = ApiServer.start(config, self, tls, node, new PrometheusRegistry())) {
+            JvmMetrics.builder().register(node.metrics());
+            try (var _ = ApiServer.start(config, self, tls, node, node.metrics())) {
                 node.start();
                 logReadiness(node, damage);
                 return damage.join();

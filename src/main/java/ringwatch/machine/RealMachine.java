@@ -1,12 +1,17 @@
 package ringwatch.machine;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import ringwatch.cluster.Transport;
@@ -24,11 +29,19 @@ import ringwatch.write.Checkpoint;
 /** Threads and a folder for one start of a node. The log and the transport are lent to it, and outlive it. */
 public final class RealMachine implements Machine, AutoCloseable {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    private static final long FACT_BYTES = HEAP_BYTES / 4;
+
+    /** The launcher knows how many nodes share the machine. */
+    private static final long MEMORY_BYTES = Long.getLong(
+            "ringwatch.memory.bytes",
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
 
     private final long incarnation = new SecureRandom().nextLong();
     private final List<ThreadLoop> loops = new ArrayList<>();
     private final Consumer<Throwable> onFailure;
     private final ReplicatedLog log;
+    private final File edges;
     private final FolderDisk disk;
     private final RocksFactStore facts;
     private final Transport transport;
@@ -41,11 +54,12 @@ public final class RealMachine implements Machine, AutoCloseable {
         this.onFailure = onFailure;
         this.log = log;
         var factsFolder = new GraphFolder(graph).facts();
-        disk = new FolderDisk(new GraphFolder(graph).edges());
+        edges = new GraphFolder(graph).edges().toFile();
+        disk = new FolderDisk(edges.toPath());
         if (disk.read(Checkpoint.FILE).isPresent() && !Files.exists(factsFolder.resolve("CURRENT"))) {
             throw new Damaged("There is a checkpoint, but its facts are missing from " + factsFolder);
         }
-        facts = RocksFactStore.open(factsFolder, Runtime.getRuntime().maxMemory() / 4);
+        facts = RocksFactStore.open(factsFolder, FACT_BYTES);
     }
 
     @Override
@@ -87,6 +101,17 @@ public final class RealMachine implements Machine, AutoCloseable {
     @Override
     public long incarnation() {
         return incarnation;
+    }
+
+    @Override
+    public long freeMemoryBytes() {
+        var files = Objects.requireNonNullElse(edges.listFiles(), new File[0]);
+        return Math.max(
+                0,
+                MEMORY_BYTES
+                        - HEAP_BYTES
+                        - FACT_BYTES
+                        - Arrays.stream(files).mapToLong(File::length).sum());
     }
 
     @Override

@@ -29,6 +29,11 @@ public interface Machine {
     /** A number that no other start of any node gets. */
     long incarnation();
 
+    /** What is left of this node's memory once all its edges are in it. It may wait for the disk. */
+    default long freeMemoryBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** False while the JVM is still so cold that checks would time out. */
     default boolean isWarm() {
         return true;

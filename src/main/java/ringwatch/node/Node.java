@@ -1,5 +1,6 @@
 package ringwatch.node;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,9 @@ import ringwatch.ledger.Ledger;
 import ringwatch.ledger.LedgerState;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
+import ringwatch.metrics.Gauges;
+import ringwatch.metrics.Outlook;
+import ringwatch.metrics.Traffic;
 import ringwatch.model.Grant;
 import ringwatch.model.Saved;
 import ringwatch.sink.AlertSink;
@@ -84,6 +88,10 @@ public final class Node implements Service {
     private final Backtester backtester;
     private final Follower follower;
     private final FeedServer feedServer;
+    private final PrometheusRegistry metrics = new PrometheusRegistry();
+    private final Traffic traffic;
+    private final Gauges gauges;
+    private final Intake intake;
     private final Controls controls;
     private final Readiness readiness;
     private boolean begun;
@@ -140,6 +148,9 @@ public final class Node implements Service {
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
         backtester = new Backtester(keys, stores.edges(), stores.facts(), inquiries, shards.query());
         backtester.serve(questions);
+        traffic = new Traffic(metrics, front, outbox);
+        gauges = new Gauges(metrics, id, ledger, presence, storage::outlook);
+        intake = traffic.watch(ingest);
         controls = new NodeControls(config, inquiries);
         readiness = new Readiness(id, machine, ledger, outbox, writer, checks);
 
@@ -172,7 +183,7 @@ public final class Node implements Service {
 
     @Override
     public Intake intake() {
-        return ingest;
+        return intake;
     }
 
     @Override
@@ -188,6 +199,15 @@ public final class Node implements Service {
     @Override
     public Backtests backtests() {
         return backtester;
+    }
+
+    public PrometheusRegistry metrics() {
+        return metrics;
+    }
+
+    @Override
+    public Outlook outlook() {
+        return storage.outlook();
     }
 
     @Override
@@ -245,6 +265,9 @@ public final class Node implements Service {
         });
         sequencer.onApplied(entry);
         steward.onApplied(entry);
+        if (caughtUp) {
+            traffic.onChanges(changes);
+        }
         changes.forEach(this::pass);
         pulse.onApplied(entry.wallMicros(), changes);
     }
@@ -274,6 +297,7 @@ public final class Node implements Service {
     private void tick() {
         presence.hear(ownStatus());
         presence.tick();
+        gauges.tick();
         sequencer.wake();
         ingest.tick();
         if (begun) {

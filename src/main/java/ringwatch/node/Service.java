@@ -6,6 +6,7 @@ import ringwatch.backtest.Backtests;
 import ringwatch.casework.Casework;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.ingest.Intake;
+import ringwatch.metrics.Outlook;
 import ringwatch.model.Grant;
 import ringwatch.sink.Results;
 
@@ -22,6 +23,8 @@ public interface Service {
     Controls controls();
 
     NodeStatus status();
+
+    Outlook outlook();
 
     /** The last that each other node said of itself, for those heard from lately. */
     List<NodeStatus> peers();

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import ringwatch.audit.Totals;
 import ringwatch.backtest.Backtests;
 import ringwatch.casework.Casework;
 import ringwatch.cluster.NodeStatus;
@@ -18,6 +19,7 @@ import ringwatch.graph.AccountView;
 import ringwatch.ingest.Intake;
 import ringwatch.ingest.Outcome;
 import ringwatch.ingest.Receipt;
+import ringwatch.metrics.Outlook;
 import ringwatch.model.Alert;
 import ringwatch.model.Chunk;
 import ringwatch.model.Event;
@@ -101,6 +103,11 @@ class FakeService implements Service, Intake, Results {
     @Override
     public Controls controls() {
         throw new UnsupportedOperationException("The operator's calls are tested on real nodes");
+    }
+
+    @Override
+    public Outlook outlook() {
+        return new Outlook(1, 2.5, Double.POSITIVE_INFINITY);
     }
 
     @Override

@@ -1,0 +1,74 @@
+# Prometheus alert rules for one cluster, scraped as the job "ringwatch". docs/operations.md says what to do about each.
+groups:
+  - name: ringwatch
+    rules:
+      - alert: RingwatchNotServing
+        expr: (sum(ringwatch_ready) or vector(0)) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No node is ready"}
+      - alert: RingwatchLogAtItsLimit
+        expr: max(ringwatch_log_seats_ready) <= 3
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "One more member of the log down stops the cluster"}
+      - alert: RingwatchLastCopy
+        expr: max(ringwatch_fewest_copies) <= 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Some shard has at most one copy that answers"}
+      - alert: RingwatchTimeouts
+        expr: max(rate(ringwatch_reasons_total{reason="timeout"}[5m])) > 0.001 * max(sum by (instance) (rate(ringwatch_decisions_total[5m])))
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Over 0.1 percent of decisions are timeouts"}
+      - alert: RingwatchSlowDecisions
+        expr: histogram_quantile(0.99, sum by (le) (rate(ringwatch_stage_seconds_bucket{stage="whole"}[5m]))) > 0.15
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The p99 of decisions is over 150 ms"}
+      - alert: RingwatchRefusing
+        expr: sum by (cause) (rate(ringwatch_refusals_total[1m])) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Transfers are being refused: {{ $labels.cause }}"}
+      - alert: RingwatchDiskNearlyFull
+        expr: ringwatch_disk_hours_left < 6 or ringwatch_disk_free_bytes < 2e9
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full"}
+      - alert: RingwatchNodeDown
+        expr: up{job="ringwatch"} == 0 or ringwatch_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is down or not ready"}
+      - alert: RingwatchShortOfCopies
+        expr: min(ringwatch_shards_short_of_copies) > 0
+        for: 20m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} shards have fewer than three copies"}
+      - alert: RingwatchWriterLags
+        expr: ringwatch_writer_lag_seconds > 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The writer of {{ $labels.instance }} is behind"}
+      - alert: RingwatchChecksBackUp
+        expr: min(min_over_time(ringwatch_owed_checks[1m])) > 5000
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "Unfinished checks are piling up"}
+      - alert: RingwatchLeaderFlaps
+        expr: max(changes(ringwatch_log_term[15m])) > 6
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The log keeps changing its leader"}
+      - alert: RingwatchDiskFilling
+        expr: ringwatch_disk_hours_left < 72
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full within three days"}
+      - alert: RingwatchMemoryFilling
+        expr: ringwatch_memory_hours_left < 72
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The edges of {{ $labels.instance }} outgrow its memory within three days"}

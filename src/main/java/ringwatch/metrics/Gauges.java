@@ -1,0 +1,106 @@
+package ringwatch.metrics;
+
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.Arrays;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import ringwatch.cluster.NodeStatus;
+import ringwatch.cluster.Presence;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.Placement;
+
+/** How a node and its cluster stand. Values are worked out when they are scraped, on the scraper's thread. */
+public final class Gauges {
+    private record Books(long index, long lastPosition, int owed) {}
+
+    private final PrometheusRegistry registry;
+    private final Ledger ledger;
+    private final Presence presence;
+    private final int self;
+    private volatile Books books = new Books(0, 0, 0);
+
+    public Gauges(PrometheusRegistry registry, int self, Ledger ledger, Presence presence, Supplier<Outlook> outlook) {
+        this.registry = registry;
+        this.self = self;
+        this.ledger = ledger;
+        this.presence = presence;
+        addLog();
+        addCopies();
+        add("ready", "1 if this node serves", () -> own().ready() ? 1 : 0);
+        add("owed_checks", "Saved transfers whose checks have not finished", () -> books.owed);
+        add("disk_free_bytes", "Free on the data folder's disk", () -> own().freeDiskBytes());
+        add("memory_free_bytes", "Memory left for edges", () -> outlook.get().freeMemoryBytes());
+        add(
+                "disk_hours_left",
+                "Until the disk is full, at the last hour's pace",
+                () -> outlook.get().hoursToFullDisk());
+        add(
+                "memory_hours_left",
+                "Until the edges outgrow memory, at the last hour's pace",
+                () -> outlook.get().hoursToFullMemory());
+    }
+
+    /** On the front loop, which owns the ledger. */
+    public void tick() {
+        books = new Books(ledger.index(), ledger.lastPosition(), ledger.owed().size());
+    }
+
+    private void addLog() {
+        add("log_leader", "1 if this node believes that it leads", () -> own().leader() == self ? 1 : 0);
+        add("log_term", "Rises with each change of leader", () -> own().term());
+        add(
+                "log_seats_ready",
+                "Of the five members of the log, those that are ready",
+                () -> presence.statuses()
+                        .filter(status -> status.seated() && status.ready())
+                        .count());
+        add("log_applied_index", "The last entry that this node has read", () -> books.index);
+        add("log_checkpoint_index", "The entry that a restart would begin after", () -> own().checkpointIndex());
+        add("saved_position", "The last event saved", () -> books.lastPosition);
+        add("announced_position", "The last event announced", () -> own().announcedThrough());
+    }
+
+    private void addCopies() {
+        add(
+                "writer_lag_seconds",
+                "How long this node's oldest unwritten entry has waited",
+                () -> Unit.nanosToSeconds(own().writerLagNanos()));
+        add("edges", "List entries that this node holds", () -> own().edges());
+        add("shards_held", "Shards that this node can answer for", () -> own().wholeShards().length);
+        add(
+                "shards_moving",
+                "Shards that are being copied to another node",
+                () -> ledger.placement().moving());
+        add(
+                "shards_short_of_copies",
+                "Shards with fewer than three whole copies on nodes that answer",
+                () -> wholeCopies().filter(copies -> copies < Placement.COPIES).count());
+        add(
+                "fewest_copies",
+                "Whole copies of the shard that has the fewest",
+                () -> wholeCopies().min().orElse(0));
+    }
+
+    private IntStream wholeCopies() {
+        var copies = new int[ledger.placement().copies().size()];
+        presence.statuses()
+                .flatMapToInt(status -> Arrays.stream(status.wholeShards()))
+                .forEach(shard -> copies[shard]++);
+        return Arrays.stream(copies);
+    }
+
+    private NodeStatus own() {
+        return presence.lastStatus(self).orElseThrow();
+    }
+
+    private void add(String name, String help, DoubleSupplier value) {
+        GaugeWithCallback.builder()
+                .name("ringwatch_" + name)
+                .help(help)
+                .callback(gauge -> gauge.call(value.getAsDouble()))
+                .register(registry);
+    }
+}

@@ -1,0 +1,143 @@
+package ringwatch.metrics;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import ringwatch.cluster.Outbox;
+import ringwatch.ingest.Intake;
+import ringwatch.ingest.Outcome;
+import ringwatch.ingest.Receipt;
+import ringwatch.ledger.Change;
+import ringwatch.loop.Loop;
+import ringwatch.model.Chunk;
+import ringwatch.model.Decision;
+import ringwatch.model.Event;
+import ringwatch.model.Reason;
+import ringwatch.model.Row;
+import ringwatch.model.Transfer;
+
+/** Counts and times what passes through a node. Owned by the front loop. */
+public final class Traffic {
+    private enum Answer {
+        DECIDED,
+        UNDECIDED,
+        CONFLICT,
+        REFUSED,
+        UNKNOWN
+    }
+
+    private final Loop loop;
+    private final Outbox outbox;
+    private final Stages stages;
+    private final Tally<Decision> decisions;
+    private final Tally<Reason> reasons;
+    private final Tally<Answer> answers;
+    private final Counter refusals;
+    private final Counter alerts;
+
+    public Traffic(PrometheusRegistry registry, Loop loop, Outbox outbox) {
+        this.loop = loop;
+        this.outbox = outbox;
+        stages = new Stages(registry);
+        decisions = new Tally<>(
+                registry, "ringwatch_decisions_total", "Rows of the whole cluster", "decision", Decision.values());
+        reasons = new Tally<>(
+                registry,
+                "ringwatch_reasons_total",
+                "Reasons in the rows of the whole cluster, timeouts among them",
+                "reason",
+                Reason.values());
+        answers = new Tally<>(
+                registry,
+                "ringwatch_answers_total",
+                "Transfers sent to this node, by what they were told",
+                "outcome",
+                Answer.values());
+        refusals = counter(registry, "ringwatch_refusals_total", "Transfers that this node refused", "cause");
+        alerts = counter(registry, "ringwatch_alerts_total", "Alerts of the whole cluster", "kind");
+    }
+
+    /** Before the outbox hears of the changes. Not for a replay, which would count the past again. */
+    public void onChanges(List<Change> changes) {
+        long now = loop.nowNanos();
+        changes.forEach(change -> onChange(change, now));
+    }
+
+    private void onChange(Change change, long nowNanos) {
+        switch (change) {
+            case Change.Accepted(var id, var events)
+            when !events.isEmpty() && events.getFirst().event() instanceof Event.Live ->
+                outbox.ageNanos(id)
+                        .ifPresent(age -> stages.onSaved(events.getFirst().position(), age, nowNanos));
+            case Change.Announced notice -> stages.onAnnounced(notice, nowNanos);
+            case Change.Decided decided -> onDecided(decided.row(), nowNanos);
+            case Change.Alerted(var alert) ->
+                alerts.labelValues(alert.evidence().kind().label()).inc();
+            default -> {}
+        }
+    }
+
+    /** The same way in, with its answers counted. */
+    public Intake watch(Intake intake) {
+        return new Intake() {
+            @Override
+            public CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long arrivedNanos) {
+                return intake.submit(sender, transfers, arrivedNanos)
+                        .thenApply(outcomes -> count(outcomes, arrivedNanos));
+            }
+
+            @Override
+            public CompletableFuture<Receipt> save(List<Event> events) {
+                return intake.save(events);
+            }
+
+            @Override
+            public CompletableFuture<Receipt> load(Chunk chunk, List<Event> events) {
+                return intake.load(chunk, events);
+            }
+        };
+    }
+
+    private void onDecided(Row row, long nowNanos) {
+        stages.onDecided(row.position(), nowNanos);
+        if (row.reasons().isEmpty()) {
+            decisions.add(Decision.APPROVE);
+        } else {
+            decisions.add(row.decision());
+            row.reasons().forEach(reasons::add);
+        }
+    }
+
+    /** On any thread. A paced request waits its turn on purpose, and a refused one does no work, so neither is timed. */
+    private List<Outcome> count(List<Outcome> outcomes, long arrivedNanos) {
+        for (var outcome : outcomes) {
+            answers.add(
+                    switch (outcome) {
+                        case Outcome.Decided _ -> Answer.DECIDED;
+                        case Outcome.Undecided _ -> Answer.UNDECIDED;
+                        case Outcome.Conflict _ -> Answer.CONFLICT;
+                        case Outcome.Unknown _ -> Answer.UNKNOWN;
+                        case Outcome.Refused(String cause) -> {
+                            refusals.labelValues(cause).inc();
+                            yield Answer.REFUSED;
+                        }
+                    });
+        }
+        if (!outcomes.isEmpty()
+                && outcomes.size() <= Intake.MAX_UNPACED
+                && !(outcomes.getFirst() instanceof Outcome.Refused)) {
+            stages.onAnswered(loop.nowNanos() - arrivedNanos);
+        }
+        return outcomes;
+    }
+
+    private static Counter counter(PrometheusRegistry registry, String name, String help, String label) {
+        return Counter.builder()
+                .name(name)
+                .help(help)
+                .labelNames(label)
+                .withoutExemplars()
+                .register(registry);
+    }
+}
