@@ -15,7 +15,7 @@
     <work.folder>${project.basedir}/target</work.folder>
     <kafka.version>4.4.0</kafka.version>
     <ratis.version>3.3.0</ratis.version>
-    <jvm.flags>--enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</jvm.flags>
+    <jvm.flags>--enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges</jvm.flags>
   </properties>
 
   <dependencyManagement>
