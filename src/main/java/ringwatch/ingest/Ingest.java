@@ -23,6 +23,9 @@ public final class Ingest implements Intake {
 
     private static final long GIVE_UP_NANOS = Nanos.seconds(5);
     private static final int MAX_TRANSFERS_PER_BATCH = 1000;
+    /** About what one loop checks within the budget. */
+    private static final int FIRST_PER_CHECK_LOOP = 300;
+
     private static final String OVERLOADED = "More transfers are under way than can be decided in time";
 
     private final Loop loop;
@@ -38,11 +41,11 @@ public final class Ingest implements Intake {
 
     private List<Ticket> batch = new ArrayList<>();
 
-    public Ingest(Loop loop, Ledger ledger, Outbox outbox, Headroom headroom, TransferLookup lookup) {
+    public Ingest(Loop loop, Ledger ledger, Outbox outbox, Headroom headroom, TransferLookup lookup, int checkLoops) {
         this.loop = loop;
         this.outbox = outbox;
         this.headroom = headroom;
-        this.admission = new Admission(loop.nowNanos());
+        this.admission = new Admission(FIRST_PER_CHECK_LOOP * checkLoops, loop.nowNanos());
         this.replies = new Replies(loop, ledger, lookup, this::onAnswered);
         this.importer = new Importer(loop, outbox, headroom, lookup);
         outbox.addSource(this::gather);
