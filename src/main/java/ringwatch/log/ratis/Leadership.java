@@ -28,8 +28,11 @@ final class Leadership {
     /** Lets a new leader's node catch up and name the right seats, and keeps the lead from going round in circles. */
     private static final Duration SETTLE = Duration.ofSeconds(1);
 
-    /** After a long cut, TCP may wait minutes before it tries an old connection again. */
-    private static final Duration REDIAL = Duration.ofSeconds(5);
+    /** After a cut, TCP waits about as long again before it tries an old connection, so a silent one is replaced. */
+    private static final Duration SILENCE = Duration.ofMillis(600);
+
+    /** Long enough for a cold JVM to finish a handshake. */
+    private static final Duration REDIAL = Duration.ofMillis(1500);
 
     private final int node;
     private final Stopwatch sinceChange = new Stopwatch();
@@ -81,9 +84,10 @@ final class Leadership {
         if (!sinceRedial.passed(REDIAL)) {
             return;
         }
-        sinceRedial.reset();
+
         for (var follower : followers) {
-            if (silentFor(follower, REDIAL)) {
+            if (silentFor(follower, SILENCE)) {
+                sinceRedial.reset();
                 // Closing the old connection takes seconds.
                 Thread.ofVirtual().start(() -> replica.rpc().grpc().getProxies().resetProxy(follower.getId()));
             }
