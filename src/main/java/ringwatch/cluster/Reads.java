@@ -19,6 +19,11 @@ public interface Reads {
     /** Goes on in the lane for long work, after what waits there. A long job calls it between slices. No answer may be outstanding. */
     void slowly(Consumer<Reads> rest);
 
+    /** The same, once the node has room for the job to hold much memory. It keeps the room until it is called off. */
+    default void slowlyWithRoom(Consumer<Reads> rest) {
+        slowly(rest);
+    }
+
     /** Asks all the questions at once, and gives the answers in the same order. With none it calls back at once. */
     default <T, A> void askAll(
             List<T> items, ToIntFunction<T> shard, Function<T, Question<A>> question, Consumer<List<A>> then) {

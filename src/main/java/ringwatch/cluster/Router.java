@@ -92,6 +92,11 @@ public final class Router {
             public void slowly(Consumer<Reads> rest) {
                 shards.slow().run(job, rest);
             }
+
+            @Override
+            public void slowlyWithRoom(Consumer<Reads> rest) {
+                shards.rooms().enter(job, rest);
+            }
         };
     }
 

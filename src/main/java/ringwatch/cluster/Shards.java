@@ -26,6 +26,7 @@ public final class Shards {
     private final Presence presence;
     private final Questions questions;
     private final int quickLoops;
+    private final Rooms rooms;
 
     /** Those of the quick loops, then of the slow one, the query one and the front one. */
     private final List<Router> routers = new ArrayList<>();
@@ -51,6 +52,7 @@ public final class Shards {
             routers.add(new Router(loop, new Questions.Asker(incarnation, routers.size()), this));
             desks.add(new Desk(loop, mesh, copies));
         }
+        rooms = new Rooms(routers.get(quickLoops), Runtime.getRuntime().maxMemory());
         mesh.listen(Asks.class, questions.asksCodec(), this::onAsks);
         mesh.listen(Replies.class, questions.repliesCodec(), this::onReplies);
     }
@@ -69,6 +71,10 @@ public final class Shards {
 
     public Router front() {
         return routers.get(quickLoops + 2);
+    }
+
+    Rooms rooms() {
+        return rooms;
     }
 
     Questions questions() {

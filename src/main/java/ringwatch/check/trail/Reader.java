@@ -20,11 +20,15 @@ final class Reader {
     /** A few milliseconds' worth. After this much a search moves to the long lane, and there lets others take a turn. */
     static final int TURN_WORK = 16_384;
 
+    /** Past this much work a search may hold many megabytes, and must wait until the node has room for it. */
+    private static final int LARGE_WORK = 16 * TURN_WORK;
+
     private final Keys keys;
     private final long position;
     private Reads reads;
     private Lane lane = Lane.QUICK;
     private long workThisTurn;
+    private long totalWork;
 
     Reader(Keys keys, long position, Reads reads) {
         this.keys = keys;
@@ -35,16 +39,22 @@ final class Reader {
     /** Runs a round of this much likely work, now or in a later turn. */
     void inTurn(long work, Runnable round) {
         workThisTurn += work;
+        totalWork += work;
         if (workThisTurn <= TURN_WORK) {
             round.run();
             return;
         }
-        reads.slowly(slow -> {
+        Consumer<Reads> nextTurn = slow -> {
             reads = slow;
             lane = Lane.SLOW;
             workThisTurn = work;
             round.run();
-        });
+        };
+        if (totalWork > LARGE_WORK) {
+            reads.slowlyWithRoom(nextTurn);
+        } else {
+            reads.slowly(nextTurn);
+        }
     }
 
     /** Asks each shard once, and gives the slices in the order wanted. */
