@@ -18,7 +18,6 @@ import ringwatch.graph.AccountView;
 import ringwatch.graph.Direction;
 import ringwatch.graph.Edges;
 import ringwatch.graph.Ref;
-import ringwatch.graph.reference.AccountLookup;
 import ringwatch.graph.reference.Names;
 import ringwatch.graph.reference.ReferenceData;
 import ringwatch.graph.reference.Span;
@@ -26,6 +25,7 @@ import ringwatch.model.Action;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
+import ringwatch.sink.AccountLookup;
 import ringwatch.sink.Inquiries;
 
 /** Looks one step around. A hub costs no more than any other account: its lists are counted, not read. */

@@ -60,7 +60,7 @@ public record Blueprint(
         return Collections.nCopies(nodes, LOOPBACK);
     }
 
-    int shards() {
+    public int shards() {
         return hosts.size() < LARGE_FROM_NODES ? SMALL_SHARDS : LARGE_SHARDS;
     }
 

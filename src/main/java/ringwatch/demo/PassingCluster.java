@@ -27,7 +27,7 @@ import ringwatch.config.ClusterFolder;
 final class PassingCluster implements AutoCloseable {
     private static final Duration START_PATIENCE = Duration.ofMinutes(3);
     private static final long REMIND_SECONDS = 5;
-    private static final Duration PAUSE = Duration.ofMillis(200);
+
     private static final int PORTS = ClusterConfig.LOG_SEATS * Blueprint.PORTS_PER_NODE;
 
     /** Clear of the default ports, which a cluster of the user's own may be about to take. */
@@ -37,6 +37,7 @@ final class PassingCluster implements AutoCloseable {
 
     private final ClusterFolder folder;
     private final PrintWriter out;
+    private final Thread starter = Thread.currentThread();
     private volatile boolean interrupted;
 
     PassingCluster(PrintWriter out) throws IOException {
@@ -45,7 +46,11 @@ final class PassingCluster implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(this::onInterrupt));
     }
 
-    ClusterFolder start() throws IOException, InterruptedException {
+    /** Holds the lock, so that no node starts while the folder is being removed. */
+    synchronized ClusterFolder start() throws IOException, InterruptedException {
+        if (interrupted) {
+            throw new InterruptedException();
+        }
         folder.create(Blueprint.loopback(ClusterConfig.LOG_SEATS, freeBasePort()));
         long startNanos = System.nanoTime();
         try (var clock = Executors.newSingleThreadScheduledExecutor()) {
@@ -72,19 +77,18 @@ final class PassingCluster implements AutoCloseable {
 
     private void onInterrupt() {
         interrupted = true;
+        starter.interrupt();
         remove();
     }
 
-    /** Looks twice, since the main thread may be starting a node at this moment. */
     private synchronized void remove() {
         if (Files.exists(folder.dir())) {
-            do {
-                var nodes = nodes();
-                nodes.forEach(ProcessHandle::destroyForcibly);
-                nodes.forEach(node -> node.onExit().join());
-                delete(folder.dir());
-                LockSupport.parkNanos(PAUSE.toNanos());
-            } while (Files.exists(folder.dir()));
+
+            var nodes = nodes();
+            nodes.forEach(ProcessHandle::destroyForcibly);
+            nodes.forEach(node -> node.onExit().join());
+            delete(folder.dir());
+
             out.printf("%nThe nodes are stopped and their data is deleted.%n");
         }
     }

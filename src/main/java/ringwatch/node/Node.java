@@ -30,7 +30,6 @@ import ringwatch.cluster.Questions;
 import ringwatch.cluster.Shards;
 import ringwatch.cluster.Uplink;
 import ringwatch.config.ClusterConfig;
-import ringwatch.graph.reference.AccountLookup;
 import ringwatch.ingest.Headroom;
 import ringwatch.ingest.Ingest;
 import ringwatch.ingest.Intake;
@@ -45,6 +44,7 @@ import ringwatch.metrics.Outlook;
 import ringwatch.metrics.Traffic;
 import ringwatch.model.Grant;
 import ringwatch.model.Saved;
+import ringwatch.sink.AccountLookup;
 import ringwatch.sink.AlertSink;
 import ringwatch.sink.Inquiries;
 import ringwatch.sink.Queries;
@@ -142,7 +142,8 @@ public final class Node implements Service {
                 machine.checkpointEvery());
 
         var lookup = new TransferLookup(keys, ledger, shards.front());
-        ingest = new Ingest(front, ledger, outbox, new Headroom(id, ledger, presence, outbox), lookup);
+        ingest = new Ingest(
+                front, ledger, outbox, new Headroom(id, ledger, presence, outbox), lookup, machine.checkLoops());
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         queries = new Queries(keys, inquiries, lookup, accounts);
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));

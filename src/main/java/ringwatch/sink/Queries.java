@@ -8,7 +8,6 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import ringwatch.cluster.Question;
 import ringwatch.graph.AccountView;
-import ringwatch.graph.reference.AccountLookup;
 import ringwatch.ledger.Change;
 import ringwatch.ledger.Ledger;
 import ringwatch.model.Alert;

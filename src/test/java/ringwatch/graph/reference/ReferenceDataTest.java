@@ -12,6 +12,7 @@ import ringwatch.model.Event;
 import ringwatch.model.Flag;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
+import ringwatch.sink.AccountLookup;
 
 class ReferenceDataTest {
     private static final Name ACCOUNT = Name.of("A");

@@ -1,4 +1,4 @@
-package ringwatch.graph.reference;
+package ringwatch.sink;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +12,10 @@ import ringwatch.graph.AccountView;
 import ringwatch.graph.Direction;
 import ringwatch.graph.Edges;
 import ringwatch.graph.Facts;
+import ringwatch.graph.reference.AccountState;
+import ringwatch.graph.reference.Names;
+import ringwatch.graph.reference.ReferenceData;
+import ringwatch.graph.reference.Span;
 import ringwatch.model.Flag;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;

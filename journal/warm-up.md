@@ -1,0 +1,25 @@
+# Warming a node before it is ready
+
+## The problem
+
+The first time that the whole system ran, all 37 transfers of the first request timed out. Nothing was wrong but the JVM: loading
+classes and linking lambdas along the path took more than 130 ms. A node that has just started must not cause timeouts.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A longer deadline for the first transfers | It breaks the promise rather than keeping it |
+| Judge made-up transfers against the real graph, which checks only read | It warms the checks, but not HTTP, the ledger, the writer or the sinks. Not built |
+| The JDK's ahead-of-time cache | It needs a training run at build time, on the same JDK and flags. Not built; it could shorten the start further |
+| **Run a private cluster inside the process, and send it transfers over HTTP** | Chosen |
+
+The core takes its log and network as interfaces, so the private cluster needed only two small stand-ins. Two of four holders run,
+which makes them ask each other, and so warms the codecs too. It runs while the real node passes the log's guard and catches up.
+
+## Results
+
+The same request then had no timeout, on a machine with a load of 37. The warm-up took 4.3 to 7.3 s on four-core machines, for 2,400
+to 5,320 transfers, and is most of a small node's start.
+
+It is not enough for peak load. Forty seconds after a restart under traffic, the optimising compiler still used 24 to 40 percent of a core.

@@ -1,0 +1,187 @@
+package ringwatch.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.model.Chunk;
+import ringwatch.model.Decision;
+import ringwatch.model.Digests;
+import ringwatch.model.Event;
+import ringwatch.model.Evidence;
+import ringwatch.model.Flag;
+import ringwatch.model.Grant;
+import ringwatch.model.Member;
+import ringwatch.model.Name;
+import ringwatch.model.Reason;
+import ringwatch.model.Row;
+import ringwatch.model.Rules;
+import ringwatch.model.Subject;
+import ringwatch.model.Transfer;
+import ringwatch.wire.Codec;
+
+class LedgerTest {
+    private static final Evidence RING =
+            new Evidence(Reason.RING, List.of(Name.of("T1")), List.of(Name.of("A")), List.of(), 1);
+
+    private Ledger ledger = new Ledger(LedgerState.first(Clusters.of(5)));
+    private final List<Change> changes = new ArrayList<>();
+    private long term = 1;
+    private long wallMicros = 1_000;
+
+    @Test
+    void aBatchCountsOnceAndOnlyInItsTurn() {
+        apply(batch(2, "T2"), batch(1, "T1"), batch(1, "T1"), batch(2, "T2"));
+
+        assertThat(saved().map(Transfer::id)).containsExactly(Name.of("T1"), Name.of("T2"));
+    }
+
+    @Test
+    void aChunkIsSavedOnceWhoeverSendsIt() {
+        var flag = List.<Event>of(new Event.Flagged(Name.of("A"), Flag.MULE, false));
+        apply(
+                new Proposal.Batch(new BatchId(1, 1), new Chunk("file", 3), flag),
+                new Proposal.Batch(new BatchId(2, 1), new Chunk("file", 3), flag));
+
+        assertThat(ledger.lastPosition()).isOne();
+        assertThat(ledger.chunksOf("file")).containsExactly(3);
+    }
+
+    @Test
+    void stampsRiseWhenTheLeadersClockGoesBack() {
+        apply(batch(1, "T1", "T2"));
+        wallMicros = 5;
+        apply(batch(2, "T3"));
+
+        assertThat(saved().map(Transfer::timeMicros)).containsExactly(1_000L, 1_001L, 1_002L);
+    }
+
+    @Test
+    void aNoticeAfterAGapCountsForNothing() {
+        apply(batch(1, "T1", "T1", "T2"), new Proposal.Notice(2, 3, new long[0]));
+        assertThat(ledger.announcedThrough()).isZero();
+
+        apply(new Proposal.Notice(0, 3, new long[] {2}));
+        assertThat(ledger.owed().through(3).map(Subject::position)).containsExactly(1L, 3L);
+    }
+
+    @Test
+    void theFirstVerdictWins() {
+        apply(
+                batch(1, "T1"),
+                new Proposal.Notice(0, 1, new long[0]),
+                verdict(RING),
+                verdict(RING),
+                verdict(),
+                expiry());
+
+        assertThat(rows().map(Row::reasons)).containsExactly(List.of(Reason.RING));
+        assertThat(ledger.owed().alerts()).isOne();
+    }
+
+    @Test
+    void aVerdictAfterTheExpiryRaisesItsAlertAndLeavesTheRow() {
+        apply(batch(1, "T1"), new Proposal.Notice(0, 1, new long[0]), expiry());
+        restart();
+        apply(verdict(RING));
+
+        assertThat(rows().map(Row::reasons)).containsExactly(List.of(Reason.TIMEOUT));
+        assertThat(ledger.owed().alerts()).isOne();
+        assertThat(ledger.owed().size()).isZero();
+    }
+
+    @Test
+    void aVerdictUnderALaterLeaderCannotApprove() {
+        apply(batch(1, "T1"), new Proposal.Notice(0, 1, new long[0]));
+        restart();
+        term++;
+        apply(verdict());
+
+        assertThat(rows().map(Row::decision)).containsExactly(Decision.REVIEW);
+    }
+
+    @Test
+    void aResendThatTimesOutBeforeItsNoticeGetsNoRow() {
+        apply(batch(1, "T1", "T1"), expiry());
+        assertThat(rows()).isEmpty();
+
+        apply(new Proposal.Notice(0, 2, new long[] {2}));
+        assertThat(rows().map(Row::position)).containsExactly(1L);
+    }
+
+    /** If this fails, a stored format has changed. Kinds and components may only be added as each type's comment says. */
+    @Test
+    void theBytesOfEveryProposalAndEventStayAsTheyAre() {
+        var a = Name.of("A");
+        var transfer = new Transfer(Name.of("T1"), a, Name.of("DE123456"), 300, 7, false, "KP");
+        var events = List.<Event>of(
+                new Event.Live(transfer),
+                new Event.History(transfer),
+                new Event.Account(a, a, null, "DE"),
+                new Event.Identifier(a, a, true),
+                new Event.Flagged(a, Flag.EXEMPT_IDENTIFIER, false),
+                new Event.HighRisk("KP", true),
+                new Event.RulesChanged(Rules.DEFAULT, List.of(Rules.Field.FLOW_MIN_LEGS)),
+                new Event.TokenGranted(new Grant("hash", "name", Grant.Role.ADMIN)),
+                new Event.TokenRevoked("hash"));
+        var placement = new Placement(1, List.of(new Member(0, "host", 7400, true)), List.of(0), List.of(List.of(0)));
+        var proposals = List.of(
+                new Proposal.Batch(new BatchId(1, 2), new Chunk("file", 3), events),
+                new Proposal.Notice(1, 3, new long[] {2}),
+                verdict(RING),
+                expiry(),
+                new Proposal.Place(placement),
+                new Proposal.Trim(9));
+        var entry =
+                Envelope.seal(5, proposals.stream().map(Proposal.CODEC::encode).toList());
+
+        assertThat(HexFormat.of().formatHex(Digests.sha256().digest(entry)))
+                .isEqualTo("cf56137e8fd7b5ab8e063e283ea87218d2f1f980f4985d229d243766d2ece3bc");
+        assertThat(Envelope.open(new ReplicatedLog.Entry(1, 1, entry)).proposals())
+                .usingRecursiveComparison()
+                .isEqualTo(proposals);
+    }
+
+    private void apply(Proposal... proposals) {
+        changes.addAll(ledger.apply(new Envelope.Opened(ledger.index() + 1, term, wallMicros, List.of(proposals), 0)));
+    }
+
+    private void restart() {
+        var codec = Codec.of(LedgerState.class);
+        ledger = new Ledger(codec.decode(codec.encode(ledger.state())));
+    }
+
+    private static Proposal batch(long sequence, String... ids) {
+        var events = Arrays.stream(ids)
+                .<Event>map(id ->
+                        new Event.Live(new Transfer(Name.of(id), Name.of("A"), Name.of("B"), 100, 0, true, null)));
+        return new Proposal.Batch(new BatchId(7, sequence), null, events.toList());
+    }
+
+    private static Proposal verdict(Evidence... findings) {
+        return new Proposal.Verdicts(List.of(new Verdict(1, List.of(findings))));
+    }
+
+    private static Proposal expiry() {
+        return new Proposal.Expired(List.of(new BatchId(7, 1)));
+    }
+
+    private Stream<Transfer> saved() {
+        return changesOf(Change.Accepted.class)
+                .flatMap(batch -> batch.events().stream())
+                .map(saved -> ((Event.Live) saved.event()).transfer());
+    }
+
+    private Stream<Row> rows() {
+        return changesOf(Change.Decided.class).map(Change.Decided::row);
+    }
+
+    private <T> Stream<T> changesOf(Class<T> kind) {
+        return changes.stream().filter(kind::isInstance).map(kind::cast);
+    }
+}
