@@ -8,9 +8,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import ringwatch.casework.CaseFile;
 import ringwatch.casework.History;
 import ringwatch.casework.Surroundings;
 import ringwatch.casework.TimeoutQueue;
+import ringwatch.casework.TransferFile;
 import ringwatch.input.BadInput;
 import ringwatch.input.Names;
 import ringwatch.input.Times;
@@ -43,6 +45,7 @@ final class ActionRoutes {
 
     void addTo(Routes routes) {
         routes.add("POST", "/v1/cases/{id}/actions", Access.ANALYST, this::onCase);
+        routes.add("POST", "/v1/cases/{id}/transfers", Access.ANALYST, this::resolveCase);
         routes.add("POST", "/v1/transfers/{id}/actions", Access.ANALYST, this::onTransfer);
         routes.add("POST", "/v1/accounts/{id}/actions", Access.ANALYST, this::onAccount);
         routes.add("POST", "/v1/timeouts/release", Access.ANALYST, this::releaseClean);
@@ -111,20 +114,53 @@ final class ActionRoutes {
         var why = why(call.json(), Action.Verb.RELEASE, MAX_BULK_WHY_CHARS);
         var clean = service.casework().timeouts(List.of(TimeoutQueue.LateCheck.CLEAN), MAX_BULK);
         return call.read(clean, listing -> listing).thenCompose(listing -> {
-            var by = call.caller().name();
-            long now = CaseRoutes.nowMicros();
-            var releases = listing.items().stream()
-                    .map(row -> row.file().transfer().id())
-                    .map(id -> new Action(Action.Target.TRANSFER, id, Action.Verb.RELEASE, by, now, why, 0, 0))
-                    .toList();
-            return save(call, releases)
-                    .thenApply(entries -> Reply.ok(json -> {
-                        json.writeNumberProperty(
-                                "released",
-                                entries.stream().filter(History.Entry::counts).count());
-                        json.writeBooleanProperty("more", releases.size() == MAX_BULK || !listing.complete());
+            var files = listing.items().stream().map(TimeoutQueue.Row::file);
+            return resolve(call, files, Action.Verb.RELEASE, why)
+                    .thenApply(released -> Reply.ok(json -> {
+                        json.writeNumberProperty("released", released);
+                        json.writeBooleanProperty("more", listing.items().size() == MAX_BULK || !listing.complete());
                     }));
         });
+    }
+
+    /** Goes through one page of a case's alerts. It releases no transfer that another case has a claim on. */
+    private CompletionStage<Reply> resolveCase(Call call) {
+        var id = call.parameter("id");
+        var row = call.json();
+        var verb = Choices.one("action", row.get("action"), List.of(Action.Verb.RELEASE, Action.Verb.REJECT));
+        var why = why(row, verb, MAX_BULK_WHY_CHARS);
+        long through = CaseRoutes.number("alerts_through", row.get("alerts_through"), Long.MAX_VALUE);
+        var page = service.casework().caseFile(id, Paging.after(call), CaseRoutes.MAX_ALERTS);
+        return call.read(page, () -> CaseRoutes.missing("case", id), file -> file)
+                .thenCompose(file -> {
+                    var waiting = file.exhibits().stream()
+                            .filter(exhibit -> exhibit.alert().number() <= through)
+                            .map(CaseFile.Exhibit::subject)
+                            .filter(transfer -> transfer.history().resolution().isEmpty())
+                            .toList();
+                    var chosen = waiting.stream()
+                            .filter(transfer -> verb == Action.Verb.REJECT
+                                    || transfer.findings().size() == 1)
+                            .toList();
+                    boolean more = file.next() != 0 && file.next() < through;
+                    return resolve(call, chosen.stream(), verb, why)
+                            .thenApply(resolved -> Reply.ok(json -> {
+                                json.writeNumberProperty("resolved", resolved);
+                                json.writeNumberProperty("in_other_cases", waiting.size() - chosen.size());
+                                json.writeStringProperty("next", more ? Long.toString(file.next()) : null);
+                            }));
+                });
+    }
+
+    /** Gives how many of the resolutions counted. */
+    private CompletionStage<Long> resolve(Call call, Stream<TransferFile> files, Action.Verb verb, String why) {
+        var by = call.caller().name();
+        long now = CaseRoutes.nowMicros();
+        var actions = files.map(
+                file -> new Action(Action.Target.TRANSFER, file.transfer().id(), verb, by, now, why, 0, 0));
+        return save(call, actions.toList())
+                .thenApply(entries ->
+                        entries.stream().filter(History.Entry::counts).count());
     }
 
     /** Saves actions on subjects of one kind, each with the flag that it sets, and tells what became of them. */

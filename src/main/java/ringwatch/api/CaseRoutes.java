@@ -21,10 +21,11 @@ import ringwatch.node.Service;
 
 /** The queues, and the files of cases and transfers. */
 final class CaseRoutes {
+    static final int MAX_ALERTS = 500;
+
     private static final int USUAL_ROWS = 50;
     private static final int MAX_ROWS = 200;
     private static final int USUAL_ALERTS = 20;
-    private static final int MAX_ALERTS = 500;
     private static final int BYTES_PER_ALERT = 4096;
     private static final List<Reason> ALERTED =
             List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW);

@@ -17,20 +17,18 @@ public final class Sentence {
         var paid = money(exhibit.subject().transfer(), currency);
         return switch (evidence.kind()) {
             case RING ->
-                "%s left %s and %s came back through %s in %s."
+                "%s left an account and %s came back through %s in %s."
                         .formatted(
                                 money(legs.getFirst(), currency),
-                                legs.getFirst().payer(),
                                 money(legs.getLast(), currency),
-                                count(legs.size() - 1, "account"),
+                                count(legs.size() - 1, "other account"),
                                 span(legs));
             case HIGH_RISK_FLOW ->
-                "%s left %s and %s reached a high-risk country through %s in %s."
+                "%s left an account and %s reached a high-risk country through %s in %s."
                         .formatted(
                                 money(legs.getFirst(), currency),
-                                legs.getFirst().payer(),
                                 paid,
-                                count(legs.size() - 1, "account"),
+                                count(legs.size() - 1, "other account"),
                                 span(legs));
             case MULE ->
                 "%s was sent to %s, which was flagged as a mule."

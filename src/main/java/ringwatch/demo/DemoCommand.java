@@ -1,10 +1,13 @@
 package ringwatch.demo;
 
+import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -36,8 +39,17 @@ public final class DemoCommand implements Callable<Integer> {
     private static final double SCALE_PER_CORE = 0.000_05;
     private static final int RATE_PER_CORE = 150;
 
-    @Option(names = "--keep", description = "Keep the cluster running afterwards, until Ctrl-C.")
-    private boolean keep;
+    /** A kept cluster gets gentle traffic for a while, from a block that lies beyond the measured stream. */
+    private static final long KEPT_FIRST_BLOCK = 100;
+
+    private static final int KEPT_RATE = 100;
+    private static final Duration KEPT_STREAM_FOR = Duration.ofHours(1);
+
+    @Option(
+            names = "--keep",
+            negatable = true,
+            description = "Keep the cluster and its console running afterwards, until Ctrl-C. Default: in a terminal.")
+    private @Nullable Boolean keep;
 
     @Spec
     private CommandSpec spec = CommandSpec.create();
@@ -52,6 +64,7 @@ public final class DemoCommand implements Callable<Integer> {
             heading("[1/4] Starting five nodes, each a process with its own port and disk folder");
             var folder = cluster.start();
             folder.urls().forEach(url -> out().println("  " + url + " is ready"));
+            out().println("  Watch it in the console: " + consoleLink(folder));
             boolean right;
             try (var client = new RingwatchClient(folder)) {
                 var records = new Records(client, folder.config().currency());
@@ -60,8 +73,10 @@ public final class DemoCommand implements Callable<Integer> {
                 show(records, report);
                 right = report.isRight();
             }
-            if (keep) {
+            if (keep == null ? isInTerminal() : keep) {
                 keepRunning(folder);
+            } else {
+                heading("To work the cases in the console, run ./ringwatch demo --keep");
             }
             return right ? 0 : 1;
         }
@@ -93,13 +108,29 @@ public final class DemoCommand implements Callable<Integer> {
     }
 
     private void keepRunning(ClusterFolder folder) throws InterruptedException {
+        heading("Work the cases in the console. " + KEPT_RATE + " transfers a second keep coming for an hour");
+        out().println("  " + consoleLink(folder));
         heading("The cluster keeps running until you press Ctrl-C. In another terminal, try");
         out().printf("  ./ringwatch status --dir %s%n", folder.dir());
         out().printf("  ./ringwatch audit --dir %s%n", folder.dir());
         out().printf(
                         "  curl -H \"Authorization: Bearer $(cat %s)\" '%s/v1/alerts?limit=3'%n",
                         folder.tokenFile(), folder.urls().getFirst());
+        try (var client = new RingwatchClient(folder)) {
+            var schedule = new Schedule(KEPT_FIRST_BLOCK, Share.WHOLE, KEPT_RATE, 1, Duration.ZERO, KEPT_STREAM_FOR);
+            new Trial(new Records(client, folder.config().currency()), meridian, schedule)
+                    .run(Duration.ZERO, 0, _ -> {});
+        }
         Thread.currentThread().join();
+    }
+
+    /** Browsers send no fragment, so the token reaches only the page. */
+    private static String consoleLink(ClusterFolder folder) {
+        return folder.urls().getFirst() + "/#token=" + folder.adminToken();
+    }
+
+    private static boolean isInTerminal() {
+        return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
     }
 
     private void heading(String text) {

@@ -45,7 +45,7 @@ class CaseworkIT {
                         timed("r2", "RB", "RC", "8100.50", "11:00"),
                         timed("r3", "RC", "RA", "7400", "13:00"))
                 .lines();
-        var id = caseOf("r3");
+        var id = caseOf(cluster, ana, "r3");
         var actions = "/v1/cases/" + id + "/actions";
 
         assertThat(ids(ana.get("/v1/queue?reasons=ring&min_amount=7400"))).containsExactly(id);
@@ -54,7 +54,7 @@ class CaseworkIT {
                         .ok()
                         .at("/alerts/0/summary")
                         .asString())
-                .isEqualTo("9,000 EUR left RA and 7,400 EUR came back through 2 accounts in 3 hours.");
+                .isEqualTo("9,000 EUR left an account and 7,400 EUR came back through 2 other accounts in 3 hours.");
 
         var taken = ana.post(actions, "{'action':'take'}").ok();
         assertThat(ana.post(actions, "{'action':'take'}").ok()).isEqualTo(taken);
@@ -112,20 +112,46 @@ class CaseworkIT {
         ana.post("/v1/accounts/fm/actions", "{'action':'flag_mule','why':'police report'}")
                 .ok();
         admin.submit(transfer("f1", "FB", "FM", "5")).ok();
-        var id = caseOf("f1");
+        var id = caseOf(cluster, ana, "f1");
         ana.post("/v1/cases/" + id + "/actions", "{'action':'confirm','why':'a mule'}")
                 .ok();
         assertThat(ids(ana.get("/v1/queue?view=newest"))).doesNotContain(id);
 
         admin.submit(transfer("f2", "FC", "FM", "6")).ok();
 
-        assertThat(caseOf("f2")).isEqualTo(id);
+        assertThat(caseOf(cluster, ana, "f2")).isEqualTo(id);
         assertThat(ids(ana.get("/v1/queue?view=newest&limit=1"))).containsExactly(id);
         var around = ben.get("/v1/neighbours?kind=account&id=FM").ok();
         assertThat(around.at("/account/flags")).isEqualTo(tree("['mule']"));
         assertThat(around.at("/actions/0/by").asString()).isEqualTo("ana");
         ana.post("/v1/accounts/nobody/actions", "{'action':'exempt','why':'typo'}")
                 .isProblem(404, "no account");
+    }
+
+    @Test
+    void releasingAWholeCaseSparesTransfersThatItsAuthorHasNotSeenOrThatAreInAnotherCase() throws Exception {
+        admin.post("/v1/flags", "{'subject':'BM','flag':'mule'}").ok();
+        admin.post("/v1/high-risk", "{'country':'KP'}").ok();
+        admin.submitLines(
+                        transfer("b0", "BA", "BB", "10"),
+                        transfer("b1", "BB", "BM", "10").replace("}", ",\"payee_country\":\"KP\"}"),
+                        transfer("b2", "BC", "BM", "10"))
+                .lines();
+        caseOf(cluster, ana, "b1");
+        var path = "/v1/cases/" + caseOf(cluster, ana, "b2");
+        var seen = ana.get(path + "/file").ok().get("alerts_through");
+        admin.submit(transfer("b3", "BD", "BM", "10")).ok();
+        caseOf(cluster, ana, "b3");
+
+        assertThat(ana.post(path + "/transfers", "{'action':'release','why':'fine','alerts_through':" + seen + "}")
+                        .ok())
+                .isEqualTo(tree("{'resolved':1,'in_other_cases':1,'next':null}"));
+        assertThat(ids(ana.get("/v1/resolutions"))).contains("b2").doesNotContain("b1", "b3");
+        assertThat(ana.post(path + "/transfers", "{'action':'reject','why':'no'}")
+                        .ok()
+                        .get("resolved")
+                        .asInt())
+                .isEqualTo(2);
     }
 
     @Test
@@ -179,14 +205,15 @@ class CaseworkIT {
                 .ok();
     }
 
-    private static String caseOf(String transfer) throws InterruptedException {
-        Supplier<JsonNode> id =
-                () -> ana.get("/v1/transfers/" + transfer + "/file").json().at("/alerts/0/case");
+    static String caseOf(LocalCluster cluster, Caller analyst, String transfer) throws InterruptedException {
+        Supplier<JsonNode> id = () -> analyst.get("/v1/transfers/" + Caller.encoded(transfer) + "/file")
+                .json()
+                .at("/alerts/0/case");
         cluster.await("the alert of " + transfer, () -> id.get().isString());
         return id.get().asString();
     }
 
-    private static List<String> ids(Caller.Got got) {
+    static List<String> ids(Caller.Got got) {
         return got.ok()
                 .get("items")
                 .valueStream()
@@ -194,7 +221,7 @@ class CaseworkIT {
                 .toList();
     }
 
-    private static String timed(String id, String payer, String payee, String amount, String time) {
+    static String timed(String id, String payer, String payee, String amount, String time) {
         return transfer(id, payer, payee, amount).replace("}", ",\"time\":\"2027-01-04T" + time + ":00Z\"}");
     }
 }

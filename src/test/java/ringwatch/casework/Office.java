@@ -59,15 +59,25 @@ final class Office {
 
     /** An alert on the last transfer, in the case that the account leads to. */
     Alert alert(Name transfer, Reason kind, String account, long amountMinor) {
+        var alert = next(transfer, kind, account, amountMinor);
+        facts.write(factsOf(alert, true));
+        return alert;
+    }
+
+    Alert next(Name transfer, Reason kind, String account, long amountMinor) {
         var evidence = new Evidence(kind, List.of(), List.of(Name.of(account)), List.of(), 0);
-        var alert = new Alert(++alerts, transfer, position, amountMinor, evidence, position, 1);
+        return new Alert(++alerts, transfer, position, amountMinor, evidence, position, 1);
+    }
+
+    List<FactStore.Fact> factsOf(Alert alert, boolean indexed) {
         var id = alert.caseId();
         int shard = AlertSink.shardOf(keys, id);
         var batch = new ArrayList<>(new AlertSink(facts).factsOf(shard, id, alert));
-        batch.add(Indexes.byValue(shard, id, alert));
-        batch.add(Indexes.byTransfer(keys.shard(transfer), id, alert));
-        facts.write(batch);
-        return alert;
+        if (indexed) {
+            batch.add(Indexes.byValue(shard, id, alert));
+            batch.add(Indexes.byTransfer(keys.shard(alert.transfer()), id, alert));
+        }
+        return batch;
     }
 
     /** By someone who has seen all that came before. */

@@ -1,0 +1,169 @@
+// A case: what happened, the evidence, and what to do about it.
+import { actionButton, activity, askWhy, transferCard } from "./act.js";
+import { call, json, messageOf, pathOf } from "./api.js";
+import { button, card, el, heading, hrefWith, table, toast } from "./dom.js";
+import { evidence } from "./evidence.js";
+import { age, alertCount, chip, count, hrefOf, label, link, money, stateOf } from "./show.js";
+
+const ALERTS_PER_PAGE = 10;
+const ALERTS_PER_EXPORT_CALL = 500;
+
+/** @param {Visit} visit */
+export async function casePage(visit) {
+  const query = new URLSearchParams({ after: visit.query.get("after") ?? "", limit: `${ALERTS_PER_PAGE}` });
+  /** @type {CaseFile} */
+  const file = await json(`${pathOf("case", visit.id)}/file?${query}`);
+  const alert = file.alerts.find(({ number }) => `${number}` === visit.query.get("alert")) ?? file.alerts[0];
+  if (!alert) throw new Error("The case has no alerts after the one in this address.");
+  /** @type {import("./act.js").Subject} */
+  const subject = { kind: "case", id: file.id, seen: file.seen, alerts_through: file.alerts_through };
+  /**
+   * @param {string} action
+   * @param {string} [className]
+   */
+  const control = (action, className) => actionButton(subject, action, visit.reload, className);
+  const take = file.owner === visit.me.name ? control("put_back") : control("take", file.owner ? "" : "primary");
+  const controls = file.status === "open" ? [take, control("confirm"), control("false_alarm")] : [control("reopen")];
+  const about = `${file.owner ? `Taken by ${file.owner}` : "Not taken"} · alert age ${age(alert.made_at)}`;
+  return [
+    el(
+      "div",
+      "row apart",
+      el("div", "row", chip(alert.kind), chip(file.status), el("span", "soft said", about)),
+      el("div", "row", ...controls, exportButton(file.id, "JSON"), exportButton(file.id, "CSV")),
+    ),
+    el("h1", {}, alert.summary),
+    el(
+      "div",
+      "columns",
+      el("div", "stack", ...evidence(alert, visit.signal), file.alert_count > 1 && alertList(visit, file, alert)),
+      el(
+        "div",
+        "stack",
+        transferCard("The transfer that was stopped", alert.subject, visit.reload),
+        activity([...file.actions, ...alert.subject.actions], control("note")),
+      ),
+    ),
+  ];
+}
+
+/** @param {Visit} visit */
+export async function transferPage(visit) {
+  /** @type {Transfer} */
+  const transfer = await json(`${pathOf("transfer", visit.id)}/file`);
+  const note = actionButton({ kind: "transfer", id: transfer.id }, "note", visit.reload);
+  return [
+    heading(transfer.id, "Transfer"),
+    el("div", "columns", transferCard("", transfer, visit.reload), activity(transfer.actions, note)),
+  ];
+}
+
+/**
+ * @param {Visit} visit
+ * @param {CaseFile} file
+ * @param {Exhibit} shown
+ */
+function alertList(visit, file, shown) {
+  /** @param {Exhibit} alert */
+  const href = (alert) => hrefWith(visit, "alert", `${alert.number}`);
+  const rows = table(
+    file.alerts,
+    {
+      Alert: (alert) => el("a", { href: href(alert) }, chip(alert.kind)),
+      From: (alert) => link("account", alert.subject.payer),
+      To: (alert) => link("account", alert.subject.payee),
+      "Amount#": (alert) => money(alert.amount),
+      "Age#": (alert) => age(alert.made_at),
+      Transfer: (alert) => chip(stateOf(alert.subject)),
+    },
+    href,
+  );
+  rows.tBodies[0]?.rows[file.alerts.indexOf(shown)]?.classList.add("chosen");
+  const start = hrefOf("case", file.id);
+  return card(
+    `${alertCount(file.alert_count)} alerts in this case`,
+    el("p", "row", resolveAllButton(visit, file, "release"), resolveAllButton(visit, file, "reject")),
+    rows,
+    el(
+      "p",
+      "row apart",
+      file.alerts.length < file.alert_count &&
+        visit.query.has("after") &&
+        el("a", { href: start }, "From the first alert"),
+      file.next && el("a", { href: `${start}?after=${file.next}` }, "Later alerts"),
+    ),
+  );
+}
+
+/**
+ * @param {Visit} visit
+ * @param {CaseFile} file
+ * @param {"release" | "reject"} action
+ */
+function resolveAllButton(visit, file, action) {
+  const title = action === "release" ? "Release all" : "Reject all";
+  const about = `Tells the payment switch to ${action} every transfer of this case that is still waiting, also those on other pages. This cannot be undone.`;
+  /** @param {string} why */
+  async function resolveAll(why) {
+    const body = { action, why, alerts_through: file.alerts_through };
+    let [resolved, spared] = [0, 0];
+    for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
+      /** @type {{ resolved: number, in_other_cases: number, next: string | null }} */
+      const page = await json(`${pathOf("case", file.id)}/transfers?after=${after}`, body);
+      resolved += page.resolved;
+      spared += page.in_other_cases;
+      after = page.next;
+      toast(`${label(action)}: ${count(resolved)}.${spared ? ` Still waiting in other cases: ${count(spared)}.` : ""}`);
+    }
+  }
+  return button(title, () => askWhy({ title, about, maxLength: 200 }, resolveAll, visit.reload));
+}
+
+/**
+ * @param {string} id
+ * @param {"JSON" | "CSV"} format
+ */
+function exportButton(id, format) {
+  const control = button(`Export ${format}`, async () => {
+    control.disabled = true;
+    try {
+      const parts = await (format === "CSV" ? allAsCsv(id) : allAsJson(id));
+      const href = URL.createObjectURL(new Blob(parts));
+      el("a", { href, download: `${id}.${format.toLowerCase()}` }).click();
+      setTimeout(() => URL.revokeObjectURL(href), 60_000);
+    } catch (failure) {
+      toast(messageOf(failure));
+    }
+    control.disabled = false;
+  });
+  return control;
+}
+
+/**
+ * The byte order mark tells spreadsheets that it is UTF-8.
+ * @param {string} id
+ */
+async function allAsCsv(id) {
+  const parts = ["\ufeff"];
+  for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
+    const response = await call(`${pathOf("case", id)}/file.csv?limit=${ALERTS_PER_EXPORT_CALL}&after=${after}`);
+    parts.push(await response.text());
+    after = response.headers.get("ringwatch-next");
+  }
+  return parts;
+}
+
+/** @param {string} id */
+async function allAsJson(id) {
+  const path = `${pathOf("case", id)}/file?limit=${ALERTS_PER_EXPORT_CALL}`;
+  /** @type {CaseFile} */
+  const file = await json(path);
+  while (file.next !== null) {
+    toast(`Exporting: ${count(file.alerts.length)} alerts so far.`);
+    /** @type {CaseFile} */
+    const page = await json(`${path}&after=${file.next}`);
+    file.alerts.push(...page.alerts);
+    file.next = page.next;
+  }
+  return [JSON.stringify(file)];
+}

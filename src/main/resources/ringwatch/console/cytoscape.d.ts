@@ -1,0 +1,2 @@
+// Nodes serve the library under this name.
+export { default } from "cytoscape";

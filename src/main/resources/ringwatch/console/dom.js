@@ -1,0 +1,127 @@
+// Builds elements. Strings only ever become text nodes.
+
+/**
+ * @template {keyof HTMLElementTagNameMap} K
+ * @param {K} tag
+ * @param {string | Partial<HTMLElementTagNameMap[K]>} [properties] or just its classes
+ * @param {...Child} children
+ */
+export function el(tag, properties = {}, ...children) {
+  const element = document.createElement(tag);
+  Object.assign(element, typeof properties === "string" ? { className: properties } : properties);
+  element.append(...children.filter((child) => child !== null && child !== undefined && child !== false));
+  return element;
+}
+
+/**
+ * @param {string} title
+ * @param {...Child} children
+ */
+export const card = (title, ...children) => el("section", "card", title && el("h2", {}, title), ...children);
+
+/**
+ * @param {string} text
+ * @param {() => unknown} onclick
+ */
+export const button = (text, onclick, className = "") => el("button", { type: "button", onclick, className }, text);
+
+/**
+ * @param {string} title
+ * @param {string} about
+ * @param {...Child} controls
+ */
+export const heading = (title, about, ...controls) =>
+  el("div", "row apart", el("div", {}, el("h1", {}, title), el("div", "soft", about)), el("div", "row", ...controls));
+
+/**
+ * Leaves out those with no value.
+ * @param {Record<string, Child>} values
+ */
+export const facts = (values) =>
+  el(
+    "dl",
+    {},
+    ...Object.entries(values).flatMap(([name, value]) => (value ? [el("dt", {}, name), el("dd", {}, value)] : [])),
+  );
+
+/**
+ * @template T
+ * @param {T[]} items
+ * @param {Record<string, (item: T, index: number) => Child>} columns by title; one that ends in # holds numbers
+ * @param {(item: T) => string} [hrefOf] where a click on a row leads
+ */
+export function table(items, columns, hrefOf) {
+  const all = Object.entries(columns).map(([title, cell]) => ({
+    title: title.replace(/#$/, ""),
+    className: title.endsWith("#") ? "number" : "",
+    cell,
+  }));
+  const rows = items.map((item, index) => {
+    const row = el(
+      "tr",
+      hrefOf ? "opens" : "",
+      ...all.map((column) => el("td", column.className, column.cell(item, index))),
+    );
+    row.onclick = (event) => {
+      if (hrefOf && event.target instanceof Element && !event.target.closest("a, button")) location.hash = hrefOf(item);
+    };
+    return row;
+  });
+  const head = el("tr", {}, ...all.map((column) => el("th", column.className, column.title)));
+  return el("table", "list", el("thead", {}, head), el("tbody", {}, ...rows));
+}
+
+/**
+ * This page's address with one parameter changed.
+ * @param {Visit} visit
+ * @param {string} name
+ * @param {string} value
+ */
+export function hrefWith(visit, name, value) {
+  const query = new URLSearchParams(visit.query);
+  if (value) query.set(name, value);
+  else query.delete(name);
+  return location.hash.replace(/\?.*/, "") + (query.size ? `?${query}` : "");
+}
+
+/**
+ * Links that set a parameter.
+ * @param {Visit} visit
+ * @param {string} name
+ * @param {Record<string, string>} labels by value
+ */
+export function tabs(visit, name, labels) {
+  const links = Object.entries(labels).map(([value, label]) =>
+    el(
+      "a",
+      { href: hrefWith(visit, name, value), ariaCurrent: value === (visit.query.get(name) ?? "") ? "true" : null },
+      label,
+    ),
+  );
+  return el("div", "tabs", ...links);
+}
+
+/**
+ * @param {Listing<unknown>} listing
+ * @param {string} whenEmpty
+ * @param {HTMLElement} rows
+ */
+export const listed = (listing, whenEmpty, rows) =>
+  card(
+    "",
+    listing.items.length ? rows : listing.complete && el("div", "empty", whenEmpty),
+    !listing.complete &&
+      el("p", "error", "The search stopped at its limit, so this list may have gaps. Refresh, or try another order."),
+  );
+
+let toastTimer = 0;
+
+/** @param {string} text */
+export function toast(text) {
+  byId("toast").textContent = text;
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => byId("toast").replaceChildren(), 5000);
+}
+
+/** @param {string} id */
+export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));

@@ -1,0 +1,147 @@
+// One alert's evidence: a picture in time order, and the same as a table.
+import { card, el, table } from "./dom.js";
+import { drawGraph } from "./graph.js";
+import { chip, hrefOf, link, money, short, span, stateOf, time } from "./show.js";
+
+/**
+ * A transfer, or a customer or identifier that two accounts share.
+ * @typedef {{ from: string, to: string, leg?: Transfer, shared?: string }} Step
+ */
+
+const COLUMN = 220;
+const PER_ROW = 5;
+
+/**
+ * @param {Exhibit} alert
+ * @param {AbortSignal} signal
+ */
+export function evidence(alert, signal) {
+  const toMule = alert.kind === "mule" || alert.kind === "near_mule";
+  const steps = toMule ? stepsToMule(alert) : alert.legs.map(stepOf);
+  const isLow = alert.kind !== "ring" && steps.length < PER_ROW;
+  const picture = el("div", { className: isLow ? "graph low" : "graph", role: "img", ariaLabel: alert.summary });
+  drawGraph(picture, signal, (graph) => {
+    graph.add([
+      ...nodesOf(alert, steps),
+      ...steps.map((step, index) => edgeOf(alert, step, toMule ? "" : `Leg ${index + 1}\n`)),
+    ]);
+    graph.on("tap", "node", (event) => {
+      location.hash = hrefOf("account", event.target.id());
+    });
+  });
+  const title = toMule
+    ? "The path to the mule"
+    : alert.kind === "ring"
+      ? "The ring, in time order"
+      : "The trail, in time order";
+  return [
+    card(
+      title,
+      picture,
+      el("small", "soft", "The red arrow is the transfer that raised this alert. Click an account to look around it."),
+    ),
+    card(toMule ? "Steps" : "Legs", toMule ? stepTable(steps) : legTable(alert.legs)),
+  ];
+}
+
+/**
+ * @param {Transfer} leg
+ * @returns {Step}
+ */
+const stepOf = (leg) => ({ from: leg.payer, to: leg.payee, leg });
+
+/** @param {Exhibit} alert */
+function stepsToMule(alert) {
+  const links = [...(alert.links ?? [])];
+  const path = alert.accounts.slice(1).map((to, index) => {
+    const from = alert.accounts[index] ?? to;
+    const leg = alert.legs.find(
+      ({ payer, payee }) => (payer === from && payee === to) || (payer === to && payee === from),
+    );
+    return leg ? stepOf(leg) : { from, to, shared: links.shift() ?? "" };
+  });
+  return [stepOf(alert.subject), ...path.filter((step) => step.leg?.id !== alert.subject.id)];
+}
+
+/**
+ * @param {Exhibit} alert
+ * @param {Step[]} steps
+ */
+function nodesOf(alert, steps) {
+  const first = steps[0]?.from ?? "";
+  const accounts = alert.accounts.includes(first) ? alert.accounts : [first, ...alert.accounts];
+  const end = { ring: "", mule: "mule", near_mule: "mule", high_risk_flow: "high-risk country" }[alert.kind];
+  return accounts.map((id, index) => {
+    const isEnd = end !== "" && index === accounts.length - 1;
+    const role = isEnd ? end : id !== first ? "" : end === "mule" ? "payer" : "start";
+    return {
+      data: { id, label: `${short(id)}\n${role}`.trim() },
+      classes: isEnd ? "danger" : role && "start",
+      position: alert.kind === "ring" ? onRing(index, accounts.length) : inRows(index),
+    };
+  });
+}
+
+/**
+ * Clockwise from the left.
+ * @param {number} index
+ * @param {number} size
+ */
+function onRing(index, size) {
+  const angle = Math.PI * (1 + (2 * index) / size);
+  return { x: (250 + 20 * size) * Math.cos(angle), y: 135 * Math.sin(angle) };
+}
+
+/**
+ * The second row runs back, so that no arrow crosses the picture.
+ * @param {number} index
+ */
+const inRows = (index) =>
+  index < PER_ROW ? { x: COLUMN * index, y: 0 } : { x: COLUMN * (2 * PER_ROW - 1 - index), y: 170 };
+
+/**
+ * @param {Exhibit} alert
+ * @param {Step} step
+ * @param {string} number
+ */
+const edgeOf = (alert, { from, to, leg, shared }, number) => ({
+  data: { source: from, target: to, label: leg ? number + money(leg.amount) : `same ${shared?.split(":")[0]}` },
+  classes: !leg ? "tie" : leg.id === alert.subject.id ? "danger" : "",
+});
+
+/** @param {Transfer[]} legs */
+function legTable(legs) {
+  /**
+   * @param {(leg: Transfer, before: Transfer) => string} text
+   * @returns {(leg: Transfer, index: number) => string}
+   */
+  const sinceLast = (text) => (leg, index) => {
+    const before = legs[index - 1];
+    return before ? text(leg, before) : "";
+  };
+  return table(legs, {
+    Leg: (leg, index) => link("transfer", leg.id, `Leg ${index + 1}`),
+    "Time (UTC)": (leg) => time(leg.time),
+    From: (leg) => link("account", leg.payer, short(leg.payer)),
+    To: (leg) => link("account", leg.payee, short(leg.payee)),
+    "Amount#": (leg) => el("b", {}, money(leg.amount)),
+    "Of the leg before#": sinceLast(
+      (leg, before) => `${((100 * Number(leg.amount)) / Number(before.amount)).toFixed(1)}%`,
+    ),
+    "Gap#": sinceLast((leg, before) => span(Date.parse(leg.time) - Date.parse(before.time))),
+    Status: (leg) => chip(stateOf(leg)),
+  });
+}
+
+/** @param {Step[]} steps */
+const stepTable = (steps) =>
+  table(steps, {
+    From: (step) => link("account", step.from),
+    To: (step) => link("account", step.to),
+    "Tied by": ({ leg, shared = "" }) =>
+      leg
+        ? link("transfer", leg.id, `a transfer at ${time(leg.time)}`)
+        : link(shared.startsWith("customer:") ? "customer" : "identifier", shared.replace(/^customer:/, ""), shared),
+    "Amount#": ({ leg }) => leg && el("b", {}, money(leg.amount)),
+    Status: ({ leg }) => leg && chip(stateOf(leg)),
+  });

@@ -1,0 +1,149 @@
+// Signing in, the menu, and drawing the page that the address names.
+import { hasToken, json, messageOf, Problem, setToken } from "./api.js";
+import { casePage, transferPage } from "./case.js";
+import { button, byId, card, el } from "./dom.js";
+import { lookPage, searchPage } from "./look.js";
+import { overviewPage, watchCluster } from "./overview.js";
+import { queuePage, timeoutsPage } from "./queues.js";
+
+/** @type {Map<string, (visit: Visit) => Promise<Child[]>>} */
+const PAGES = new Map([
+  ["", overviewPage],
+  ["queue", queuePage],
+  ["timeouts", timeoutsPage],
+  ["case", casePage],
+  ["transfer", transferPage],
+  ["search", searchPage],
+  ["account", lookPage("account")],
+  ["customer", lookPage("customer")],
+  ["identifier", lookPage("identifier")],
+]);
+
+/** @type {{ me: Me, end: AbortController } | undefined} */
+let session;
+let shown = new AbortController();
+let latest = shown;
+
+/** The old page stays until the new one is ready, and a page that was overtaken is never shown. */
+async function draw() {
+  takeTokenFromAddress();
+  if (!hasToken()) return signOut();
+  const visit = new AbortController();
+  if (latest !== shown) latest.abort();
+  latest = visit;
+  byId("page").ariaBusy = "true";
+  try {
+    show(visit, await pageOf(visit.signal));
+  } catch (failure) {
+    if (visit.signal.aborted) return;
+    if (failure instanceof Problem && (failure.status === 401 || failure.status === 403))
+      return signOut(failure.message);
+    show(visit, [
+      card(
+        "",
+        el("h1", {}, "This page cannot be shown"),
+        el("p", "error", messageOf(failure)),
+        button("Try again", draw),
+      ),
+    ]);
+  }
+}
+
+/** @param {AbortSignal} signal */
+async function pageOf(signal) {
+  const [, name = "", id = "", query] = /^#?\/?([^/?]*)\/?([^?]*)\??(.*)/.exec(location.hash) ?? [];
+  const me = session?.me ?? (await signIn());
+  for (const link of byId("menu").querySelectorAll("a")) {
+    link.ariaCurrent = link.hash === `#/${name === "case" ? "queue" : name}` ? "page" : null;
+  }
+  const page = PAGES.get(name);
+  if (!page) throw new Error("There is no page at this address.");
+  return page({ id: decodeURIComponent(id), query: new URLSearchParams(query), me, signal, reload: draw });
+}
+
+/**
+ * @param {AbortController} visit
+ * @param {Child[]} content
+ */
+function show(visit, content) {
+  if (visit.signal.aborted) return;
+  shown.abort();
+  shown = visit;
+  byId("page").replaceChildren(el("div", "stack", ...content));
+  byId("page").ariaBusy = null;
+}
+
+/** A link may carry a token in its fragment, which browsers never send. It leaves the address at once. */
+function takeTokenFromAddress() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) {
+    endSession();
+    setToken(token);
+    history.replaceState(null, "", "#/");
+  }
+}
+
+async function signIn() {
+  /** @type {Me} */
+  const me = await json("me");
+  if (me.role === "bank")
+    throw new Problem(403, "This is a bank's token. The console needs an analyst's or an admin's.");
+  endSession();
+  session = { me, end: new AbortController() };
+  watchCluster(session.end.signal);
+  const text = el("input", {
+    type: "search",
+    required: true,
+    ariaLabel: "Search",
+    placeholder: "Find a transfer, account, customer, phone or email",
+  });
+  const search = el("form", { role: "search" }, text);
+  search.onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = `#/search?${new URLSearchParams({ q: text.value })}`;
+    search.reset();
+  };
+  const links = Object.entries({ "#/": "Overview", "#/queue": "Cases", "#/timeouts": "Timeouts" }).map(([href, name]) =>
+    el("a", { href }, name),
+  );
+  byId("menu").replaceChildren(
+    el("nav", {}, ...links),
+    search,
+    el("span", "said", me.name),
+    button("Sign out", () => signOut()),
+  );
+  return me;
+}
+
+function endSession() {
+  session?.end.abort();
+  session = undefined;
+  byId("menu").replaceChildren();
+}
+
+function signOut(problem = "") {
+  endSession();
+  setToken(null);
+  latest.abort();
+  latest = new AbortController();
+  const token = el("input", { type: "password", required: true, pattern: "\\s*[!-~]+\\s*", autocomplete: "off" });
+  const form = el(
+    "form",
+    "card login",
+    el("h1", {}, "Sign in"),
+    el("p", "soft", "An admin makes a token with “ringwatch token create --role analyst”."),
+    el("label", {}, "Token", token),
+    el("p", { className: "error", role: "alert" }, problem),
+    el("button", "primary", "Sign in"),
+  );
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    setToken(token.value.trim());
+    draw();
+  };
+  show(latest, [el("div", {}, form)]);
+  token.focus();
+}
+
+addEventListener("hashchange", () => draw().then(() => scrollTo(0, 0)));
+draw();

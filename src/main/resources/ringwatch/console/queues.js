@@ -1,0 +1,139 @@
+// The queue of cases, and that of timeouts.
+import { act, askWhy, caseLinks, explain, resolveButtons } from "./act.js";
+import { json } from "./api.js";
+import { button, el, heading, hrefWith, listed, table, tabs, toast } from "./dom.js";
+import { age, alertCount, alertHref, chip, count, label, link, money, short } from "./show.js";
+
+/** @typedef {CaseState & { alert: Alert }} Queued */
+
+const ROWS = 100;
+const VIEWS = { "": "Largest", oldest: "Oldest", newest: "Newest", mine: "Mine", closed: "Closed" };
+const REASONS = ["ring", "mule", "near_mule", "high_risk_flow"];
+
+/** @param {Visit} visit */
+export async function queuePage(visit) {
+  /** @type {Listing<Queued>} */
+  const queue = await json(`queue?${visit.query}&limit=${ROWS}`);
+  const isOpenView = !["mine", "closed"].includes(visit.query.get("view") ?? "");
+  const rows = table(
+    queue.items,
+    {
+      Reason: ({ alert }) => chip(alert.kind),
+      Case: (row) => el("a", { href: hrefOfRow(row), className: "said" }, describe(row.alert)),
+      [`Value (${visit.me.currency})#`]: ({ alert }) => el("b", {}, money(alert.amount)),
+      "Age#": ({ alert }) => age(alert.made_at),
+      "Alerts#": (row) => alertCount(row.open_alert_count || row.alert_count),
+      "Taken by": (row) => (row.status === "open" ? el("span", "said", row.owner) : chip(row.status)),
+    },
+    hrefOfRow,
+  );
+  const next = queue.items.find((row) => row.status === "open" && !row.owner);
+  return [
+    heading(
+      "Cases",
+      `Rings, mules and money trails that need a person.${queue.items.length === ROWS ? ` These are the first ${ROWS}.` : ""}`,
+      button("Refresh", visit.reload),
+      next && button("Take next case", () => take(next, visit), "primary"),
+    ),
+    el("div", "row apart", tabs(visit, "view", VIEWS), isOpenView && filters(visit)),
+    listed(queue, "No cases here.", rows),
+  ];
+}
+
+/** @param {Visit} visit */
+export async function timeoutsPage(visit) {
+  /** @type {Listing<Transfer>} */
+  const queue = await json(`timeouts?${visit.query}&limit=${ROWS}`);
+  const rows = table(queue.items, {
+    Transfer: (transfer) => link("transfer", transfer.id, short(transfer.id, 21)),
+    From: (transfer) => link("account", transfer.payer),
+    To: (transfer) => link("account", transfer.payee),
+    [`Amount (${visit.me.currency})#`]: (transfer) => el("b", {}, money(transfer.amount)),
+    "Waiting#": (transfer) => age(transfer.decided_at ?? transfer.time),
+    "The late check found": (transfer) => caseLinks(transfer) || chip(transfer.late_check ?? ""),
+    "": (transfer) => resolveButtons(transfer, visit.reload, false),
+  });
+  const question = {
+    title: "Release all clean",
+    about:
+      "Releases every timeout whose late check has ended and found nothing, also those beyond this page. This cannot be undone.",
+    maxLength: 200,
+  };
+  return [
+    heading(
+      "Timeouts",
+      `Transfers in review because their checks missed the deadline. The checks ran on.${queue.items.length === ROWS ? ` These are the oldest ${ROWS}.` : ""}`,
+      button("Refresh", visit.reload),
+      button(question.title, () => askWhy(question, releaseClean, visit.reload), "primary"),
+    ),
+    el(
+      "div",
+      "row",
+      tabs(visit, "late_check", { "": "All", suspect: "Suspect", clean: "Clean", running: "Still checking" }),
+    ),
+    listed(queue, "No timeouts are waiting here.", rows),
+  ];
+}
+
+/** @param {string} why */
+async function releaseClean(why) {
+  for (let released = 0, more = true; more; ) {
+    /** @type {{ released: number, more: boolean }} */
+    const batch = await json("timeouts/release", { why });
+    released += batch.released;
+    more = batch.more && batch.released > 0;
+    toast(`You released ${count(released)} clean timeouts${more ? " so far" : ""}.`);
+  }
+}
+
+/** @param {Queued} row */
+const hrefOfRow = (row) => alertHref(row.id, row.alert.number);
+
+/**
+ * @param {Queued} row
+ * @param {Visit} visit
+ */
+async function take(row, visit) {
+  try {
+    await act({ kind: "case", id: row.id, seen: row.seen }, "take");
+    location.hash = hrefOfRow(row);
+  } catch (failure) {
+    toast(explain(failure));
+    visit.reload();
+  }
+}
+
+/** @param {Alert} alert */
+const describe = ({ kind, accounts }) =>
+  ({
+    ring: `Money went round ${accounts.length} accounts, back to ${accounts[0]}`,
+    mule: `Payment to the mule ${accounts.at(-1)}`,
+    near_mule: `Payment near the mule ${accounts.at(-1)}`,
+    high_risk_flow: `Trail of ${accounts.length - 1} legs to ${accounts.at(-1)}`,
+  })[kind];
+
+/** @param {Visit} visit */
+function filters(visit) {
+  const options = REASONS.map((value) => el("option", { value }, label(value)));
+  const reasons = el(
+    "select",
+    { name: "reasons", ariaLabel: "Reason" },
+    el("option", { value: "" }, "All reasons"),
+    ...options,
+  );
+  const least = el("input", {
+    name: "min_amount",
+    type: "number",
+    min: "0",
+    step: "any",
+    placeholder: "Least value",
+    ariaLabel: "Least value",
+  });
+  for (const field of [reasons, least]) {
+    field.value = visit.query.get(field.name) ?? "";
+    field.onchange = () => {
+      location.hash = hrefWith(visit, field.name, field.value === "0" ? "" : field.value);
+    };
+  }
+  return el("div", "row", reasons, least);
+}

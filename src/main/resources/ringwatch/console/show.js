@@ -1,0 +1,102 @@
+// How amounts, times, ids and states look.
+import { el } from "./dom.js";
+
+/** @type {Record<string, [label: string, colour: string]>} */
+const WORDS = {
+  ring: ["Ring", "red"],
+  mule: ["Mule", "red"],
+  near_mule: ["Near a mule", "amber"],
+  high_risk_flow: ["High-risk trail", "amber"],
+  timeout: ["Timeout", ""],
+  hold: ["Held", "red"],
+  review: ["In review", "amber"],
+  approve: ["Approved", "green"],
+  history: ["History", ""],
+  undecided: ["Undecided", ""],
+  release: ["Released", "green"],
+  reject: ["Rejected", "red"],
+  open: ["Open", "blue"],
+  confirmed: ["Closed: fraud", ""],
+  false_alarm: ["Closed: false alarm", ""],
+  running: ["Still checking", ""],
+  clean: ["Clean", "green"],
+  exempt: ["Exempt", "green"],
+  ready: ["Ready", "green"],
+};
+
+/** @type {[seconds: number, unit: string][]} */
+const UNITS = [
+  [86_400, "days"],
+  [3600, "h"],
+  [60, "min"],
+  [1, "s"],
+];
+
+/** The API counts a case's alerts no further. */
+const MAX_ALERT_COUNT = 1000;
+
+/** @param {string} word */
+export const label = (word) => WORDS[word]?.[0] ?? word;
+
+/** @param {string} word */
+export const chip = (word) => el("span", `chip ${WORDS[word]?.[1] ?? ""}`, label(word));
+
+/** @param {string[]} words */
+export const chips = (words) => words.length > 0 && el("span", {}, ...words.map(chip));
+
+/** @param {Transfer} transfer */
+export const stateOf = (transfer) =>
+  transfer.resolution ?? transfer.decision ?? (transfer.history ? "history" : "undecided");
+
+/**
+ * Works on the digits, so no amount is rounded.
+ * @param {string} amount
+ */
+export const money = (amount) => amount.replace(/^\d+/, (whole) => count(BigInt(whole)));
+
+/** @param {number | bigint} number */
+export const count = (number) => number.toLocaleString("en", { maximumFractionDigits: 0 });
+
+/** @param {number} alerts */
+export const alertCount = (alerts) => count(alerts) + (alerts >= MAX_ALERT_COUNT ? "+" : "");
+
+/** @param {string} instant in UTC */
+export const time = (instant) => instant.slice(0, 19).replace("T", " ");
+
+/** @param {number} millis */
+export function span(millis) {
+  const unit = UNITS.find(([seconds]) => millis >= 2000 * seconds);
+  return unit ? `${Math.round(millis / 1000 / unit[0])} ${unit[1]}` : millis < 1 ? "<1 ms" : `${Math.round(millis)} ms`;
+}
+
+/** @param {string} instant */
+export const age = (instant) => span(Math.max(0, Date.now() - Date.parse(instant))).replace(/.* ms/, "now");
+
+/**
+ * Both ends of a long id.
+ * @param {string} id
+ */
+export function short(id, most = 13) {
+  const letters = [...id];
+  const end = Math.floor(most / 2);
+  return letters.length <= most ? id : `${letters.slice(0, end).join("")}…${letters.slice(-end).join("")}`;
+}
+
+/**
+ * @param {Thing["kind"]} kind
+ * @param {string} id
+ */
+export const hrefOf = (kind, id) => `#/${kind}/${encodeURIComponent(id)}`;
+
+/**
+ * A case, opened at one of its alerts.
+ * @param {string} id
+ * @param {number} number
+ */
+export const alertHref = (id, number) => `${hrefOf("case", id)}?after=${number - 1}`;
+
+/**
+ * @param {Thing["kind"]} kind
+ * @param {string} id
+ */
+export const link = (kind, id, text = id) => el("a", { href: hrefOf(kind, id), title: id, className: "id" }, text);

@@ -1,0 +1,93 @@
+// The API's answers, as far as the console reads them. openapi.json describes them in full.
+type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow";
+type Thing = { kind: "transfer" | "case" | "account" | "customer" | "identifier"; id: string };
+type Listing<T> = { items: T[]; complete: boolean };
+type Me = { name: string; role: string; currency: string };
+type Action = { action: string; at: string; by: string; why: string; counts: boolean };
+
+interface Transfer {
+  id: string;
+  payer: string;
+  payee: string;
+  amount: string;
+  currency: string;
+  time: string;
+  payee_country: string | null;
+  history?: boolean;
+  decision?: string;
+  reasons?: string[];
+  decided_at?: string;
+  rules_version?: number;
+  alerts: { kind: Kind; case: string; number: number }[];
+  resolution: string | null;
+  actions: Action[];
+  late_check?: string;
+}
+
+interface Alert {
+  kind: Kind;
+  number: number;
+  amount: string;
+  accounts: string[];
+  links?: string[];
+  made_at: string;
+}
+
+interface Exhibit extends Alert {
+  summary: string;
+  subject: Transfer;
+  legs: Transfer[];
+}
+
+interface CaseState {
+  id: string;
+  status: string;
+  owner: string | null;
+  seen: number;
+  alert_count: number;
+  open_alert_count: number;
+}
+
+interface CaseFile extends CaseState {
+  alerts_through: number;
+  closed_through: number;
+  actions: Action[];
+  alerts: Exhibit[];
+  next: string | null;
+}
+
+type Account = {
+  account: string;
+  customer: string | null;
+  bank: string | null;
+  country: string | null;
+  flags: string[];
+};
+type Neighbour = Thing & { transfers: number; mule: boolean; transfer?: Transfer };
+type Group = { tie: string; count: number; items: Neighbour[] };
+type Neighbours = Thing & { account?: Account; actions: Action[]; groups: Group[] };
+
+type Second = Record<"epoch_second" | "approve" | "review" | "hold" | "timeouts" | "p50_micros" | "p99_micros", number>;
+
+interface NodeHealth {
+  id: number;
+  address: string;
+  problem: string;
+  leader: boolean;
+  writer_lag_nanos?: number;
+  edges?: number;
+  free_disk_bytes?: number;
+}
+
+type Overview = { owed_checks: number; nodes: NodeHealth[]; seconds: Second[] };
+
+/** One visit to a page. Its signal fires when the page is left or drawn again. */
+interface Visit {
+  id: string;
+  query: URLSearchParams;
+  me: Me;
+  signal: AbortSignal;
+  reload(): void;
+}
+
+type Child = Node | string | null | undefined | false;

@@ -1,0 +1,139 @@
+// The graph that grows as someone looks around: payers to the left, payees to the right, and other ties above.
+import { fit } from "./graph.js";
+import { count, money, short } from "./show.js";
+
+/** @typedef {{ x: number, y: number }} Place */
+
+const COLUMN = 340;
+const ROW = 44;
+const MIN_HEIGHT = 420;
+const MAX_HEIGHT = 900;
+
+/** The API lists no more of one kind of neighbour. */
+const MAX_LISTED = 40;
+
+/** @type {Record<string, [title: string, counted: string]>} */
+export const TIES = {
+  customer: ["Customer", "customers"],
+  paid_by: ["Money in", "transfers in"],
+  paid: ["Money out", "transfers out"],
+  accounts: ["Accounts", "accounts"],
+  identifiers: ["Identifiers", "identifiers"],
+  holders: ["Customers who share it", "customers"],
+};
+
+/** @param {Group} group */
+export const counted = (group) => `${count(group.count)} ${TIES[group.tie]?.[1]}`;
+
+/**
+ * Chooses a node, and adds those of its neighbours that are new.
+ * @param {import("cytoscape").Core} graph
+ * @param {Neighbours} around
+ */
+export function expand(graph, around) {
+  if (graph.nodes().empty()) graph.add({ data: nodeData(around, ""), classes: "start small" });
+  const centre = graph.getElementById(keyOf(around));
+  graph.nodes().removeClass("chosen");
+  centre.addClass("chosen").toggleClass("danger", around.account?.flags.includes("mule") ?? false);
+  for (const group of around.groups) {
+    for (const { data, classes, label } of spokesOf(centre.id(), group)) {
+      if (graph.getElementById(data.id).empty()) {
+        graph.add({
+          data,
+          classes: `${classes} small`,
+          position: freePlace(graph, centre.position(), columnOf(around, group)),
+        });
+      }
+      join(graph, centre.id(), data.id, group.tie, label);
+    }
+  }
+  const height = Math.max(MIN_HEIGHT, Math.min(MAX_HEIGHT, graph.elements().boundingBox().h + ROW));
+  graph.container()?.style.setProperty("height", `${height}px`);
+  fit(graph.resize());
+  graph.userZoomingEnabled(graph.zoom() < 0.7);
+}
+
+/** @param {Thing} thing */
+const keyOf = (thing) => `${thing.kind} ${thing.id}`;
+
+/**
+ * @param {Thing} thing
+ * @param {string} note
+ */
+const nodeData = ({ kind, id }, note) => ({
+  id: keyOf({ kind, id }),
+  thing: { kind, id },
+  label: `${short(id, 19)}\n${note}`.trim(),
+});
+
+/**
+ * @param {Neighbours} around
+ * @param {Group} group
+ */
+const columnOf = (around, { tie }) =>
+  tie === "customer" && around.account ? 0 : tie === "paid_by" || tie === "identifiers" ? -1 : 1;
+
+/**
+ * One for each neighbour, however many transfers it has with the centre, or one for all of a hub's.
+ * @param {string} centre
+ * @param {Group} group
+ * @returns {{ data: { id: string, label: string }, classes: string, label: string }[]}
+ */
+function spokesOf(centre, group) {
+  if (group.count > group.items.length) {
+    return [
+      {
+        data: { id: `count ${group.tie} ${centre}`, label: counted(group).replace(" ", "\n") },
+        classes: "count",
+        label: "",
+      },
+    ];
+  }
+  return group.items.map((neighbour) => {
+    const { transfer, mule, transfers, kind } = neighbour;
+    const isHub = transfers > 2 * MAX_LISTED;
+    const note = mule ? "mule" : isHub ? `${count(transfers)} transfers` : kind === "customer" ? kind : "";
+    const times = group.items.filter((other) => other.id === neighbour.id).length;
+    return {
+      data: nodeData(neighbour, note),
+      classes: mule ? "danger" : isHub ? "hub" : kind,
+      label: !transfer ? "" : times > 1 ? `${times} transfers` : money(transfer.amount),
+    };
+  });
+}
+
+/**
+ * @param {import("cytoscape").Core} graph
+ * @param {string} centre
+ * @param {string} other
+ * @param {string} tie
+ * @param {string} label
+ */
+function join(graph, centre, other, tie, label) {
+  const isPayment = tie.startsWith("paid");
+  const [source, target] = !isPayment ? [centre, other].sort() : tie === "paid" ? [centre, other] : [other, centre];
+  const id = JSON.stringify([source, target]);
+  const back = graph.getElementById(JSON.stringify([target, source]));
+  if (back.nonempty()) {
+    back.addClass("both").data("label", "both ways");
+  } else if (graph.getElementById(id).empty()) {
+    const [from = 0, to = 0] = [source, target].map((end = "") => graph.getElementById(end).position("x"));
+    const heading = from < to ? "rightward" : from > to ? "leftward" : "";
+    graph.add({ data: { id, source, target, label }, classes: isPayment ? heading : `${heading} tie` });
+  }
+}
+
+/**
+ * The nearest row of a column that no node covers.
+ * @param {import("cytoscape").Core} graph
+ * @param {Place} near
+ * @param {number} column
+ */
+function freePlace(graph, near, column) {
+  const taken = graph.nodes().map((node) => node.position());
+  const x = near.x + column * COLUMN;
+  for (let step = column === 0 ? 7 : 0; ; step++) {
+    const y = near.y + ROW * (step % 2 ? -(step + 1) / 2 : step / 2);
+    if (taken.every((place) => Math.abs(place.x - x) >= COLUMN / 2 || Math.abs(place.y - y) >= ROW)) return { x, y };
+  }
+}
