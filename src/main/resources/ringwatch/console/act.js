@@ -42,11 +42,11 @@ const VERBS = {
 
 /**
  * Asks why, and stays open with the text if the work fails.
- * @param {{ title: string, about: string, maxLength: number }} question
+ * @param {{ title: string, subject?: string, about: string, maxLength: number }} question
  * @param {(why: string) => Promise<void>} work
  * @param {() => void} onClose
  */
-export function askWhy({ title, about, maxLength }, work, onClose) {
+export function askWhy({ title, subject, about, maxLength }, work, onClose) {
   const dialog = el("dialog");
   const why = el("textarea", { required: true, rows: 3, maxLength });
   const error = el("p", { className: "error", role: "alert" });
@@ -61,6 +61,7 @@ export function askWhy({ title, about, maxLength }, work, onClose) {
     "form",
     {},
     el("h1", {}, title),
+    subject && el("p", "id", subject),
     el("p", "soft", about),
     el("label", {}, "Why", why),
     error,
@@ -102,7 +103,11 @@ export function actionButton(subject, action, refresh, className = "") {
   const [title = action, , about] = VERBS[action] ?? [];
   const run = () =>
     about
-      ? askWhy({ title, about, maxLength: 2000 }, (why) => act(subject, action, why), refresh)
+      ? askWhy(
+          { title, subject: `${subject.kind} ${subject.id}`, about, maxLength: 2000 },
+          (why) => act(subject, action, why),
+          refresh,
+        )
       : act(subject, action)
           .catch((failure) => toast(explain(failure)))
           .then(refresh);

@@ -50,7 +50,6 @@ interface CaseState {
 
 interface CaseFile extends CaseState {
   alerts_through: number;
-  closed_through: number;
   actions: Action[];
   alerts: Exhibit[];
   next: string | null;
