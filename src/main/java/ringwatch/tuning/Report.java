@@ -16,7 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What a backtest found, with its {@code top} accounts and identifiers, as a table or as JSON. */
 record Report(Selection selection, Tally tally, int top) {
-    private static final String ROW = "%-26s %18s %18s";
+    private static final String ROW = "%-40s %18s %18s";
 
     List<String> lines() {
         var lines = new ArrayList<String>();
@@ -26,10 +26,11 @@ record Report(Selection selection, Tally tally, int top) {
                 selection.isWhole() ? "all" : format("a sample of %,d", selection.size()),
                 selection.from(),
                 selection.to()));
+        lines.add("Each sees only the transfers, flags and high-risk countries that were saved before it.");
         section(
                 lines,
                 "Rules",
-                List.copyOf(tally.rules(Side.IN_FORCE).propertyNames()).stream()
+                tally.rules(Side.IN_FORCE).propertyNames().stream()
                         .map(field -> row(field, side -> setting(side, field))));
         section(lines, "Decisions", Tally.DECISIONS.stream().map(this::rateRow));
         section(lines, "Reasons", Tally.REASONS.stream().map(this::rateRow));
