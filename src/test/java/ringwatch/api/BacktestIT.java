@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.audit.Records;
+import ringwatch.backtest.Backtests;
 import ringwatch.cli.LocalCluster;
 import ringwatch.cli.Main;
 import ringwatch.config.Blueprint;
@@ -36,7 +37,9 @@ import tools.jackson.databind.JsonNode;
 class BacktestIT {
     private static final String SEED = "5";
     private static final String SCALE = "0.000002";
-    private static final int LIVE = 1_000;
+    /** The first thousand's planted ring runs through an exempt hub, and the second's does not. */
+    private static final int LIVE = 2_000;
+
     private static final Meridian MERIDIAN = new Meridian(Long.parseLong(SEED), Double.parseDouble(SCALE));
     private static final Rules TRIED = new Rules(0, TimeUnit.DAYS.toMicros(30), TimeUnit.DAYS.toMicros(7), 3, true);
     private static final Map<String, Oracle> ORACLES = new HashMap<>();
@@ -53,7 +56,18 @@ class BacktestIT {
         analyst =
                 new Caller(cluster.folder().urls().getFirst(), cluster.folder().adminToken()).as("analyst", "ann");
         var data = scratch.resolve("data");
-        Main.commandLine().execute("generate", data.toString(), "--seed", SEED, "--scale", SCALE, "--live", "" + LIVE, "--only", "live");
+        Main.commandLine()
+                .execute(
+                        "generate",
+                        data.toString(),
+                        "--seed",
+                        SEED,
+                        "--scale",
+                        SCALE,
+                        "--live",
+                        "" + LIVE,
+                        "--only",
+                        "live");
         cluster.run("generate", "--seed", SEED, "--scale", SCALE).succeeded();
         cluster.run("submit", data.resolve("live.csv")).succeeded();
         var records = new Records(cluster.client(), Blueprint.DEFAULT_CURRENCY);
@@ -94,8 +108,8 @@ class BacktestIT {
     }
 
     @Test
-    void eachLiveTransferGetsTheOraclesReasons() {
-        var open = new ArrayList<>(saved.subList(saved.size() - LIVE, saved.size()).stream()
+    void eachRecentTransferGetsTheOraclesReasons() {
+        var open = new ArrayList<>(saved.subList(saved.size() - Backtests.MAX_POSITIONS, saved.size()).stream()
                 .map(Saved::position)
                 .toList());
         while (!open.isEmpty()) {

@@ -163,7 +163,9 @@ class HardCasesIT {
                 .singleElement()
                 .satisfies(alert -> assertThat(texts(alert, "transfers")).containsExactly("hub-1", "hub-2", "hub-3"));
         var decisions = cluster.feed("decisions");
-        assertThat(decisions).filteredOn(row -> text(row, "id").startsWith("hub-")).hasSize(HUB_LIVE + 3);
+        assertThat(decisions)
+                .filteredOn(row -> text(row, "id").startsWith("hub-"))
+                .hasSize(HUB_LIVE + 3);
         assertThat(decisions.getLast().required("position").asLong()).isGreaterThan(2L * HUB_HISTORY);
         long edges = (long) EDGES_PER_LEG * (HUB_HISTORY + decisions.size());
         cluster.await(
