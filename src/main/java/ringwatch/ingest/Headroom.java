@@ -24,6 +24,9 @@ public final class Headroom {
     /** Imports wait for a writer that is this far behind. */
     private static final long IMPORT_LAG_NANOS = Nanos.millis(100);
 
+    /** With no live traffic to spare they allow more, since among many nodes one is nearly always a little behind. */
+    private static final long LONE_IMPORT_LAG_NANOS = Nanos.millis(700);
+
     private final Ledger ledger;
     private final Presence presence;
     private final Outbox outbox;
@@ -60,8 +63,9 @@ public final class Headroom {
         saved.note(nowNanos, ledger.lastPosition());
         live.note(nowNanos, ledger.owed().liveTransfers());
         hasLiveTraffic = live.at(nowNanos - OVERDUE_NANOS) != ledger.owed().liveTransfers();
+        long allowedLagNanos = hasLiveTraffic ? IMPORT_LAG_NANOS : LONE_IMPORT_LAG_NANOS;
         writersLag =
-                presence.statuses().anyMatch(status -> status.ready() && status.writerLagNanos() > IMPORT_LAG_NANOS);
+                presence.statuses().anyMatch(status -> status.ready() && status.writerLagNanos() > allowedLagNanos);
         refusal = findRefusal(saved.at(nowNanos - OVERDUE_NANOS));
     }
 
