@@ -45,6 +45,7 @@ public final class Sequencer {
     private long term = -1;
     private long appliedTerm = -1;
     private long noticedThrough;
+    private boolean refusesBatches;
 
     public Sequencer(Loop loop, Mesh mesh, ReplicatedLog log, Ledger ledger, LongSupplier wallMicros) {
         this.loop = loop;
@@ -59,6 +60,17 @@ public final class Sequencer {
 
     public boolean leads() {
         return log.state().leader() == self;
+    }
+
+    void refuseBatches(boolean refuse) {
+        refusesBatches = refuse;
+    }
+
+    /** Every transfer that this leader took has its row. */
+    boolean isDrained() {
+        return waiting.isEmpty()
+                && underWayNanos.isEmpty()
+                && ledger.owed().undecidedBatches().isEmpty();
     }
 
     void propose(Proposal proposal) {
@@ -92,7 +104,8 @@ public final class Sequencer {
     }
 
     private void enqueue(byte[] proposal) {
-        if (waitingBytes < MAX_WAITING_BYTES) {
+        boolean isRefused = refusesBatches && Proposal.CODEC.decode(proposal) instanceof Proposal.Batch;
+        if (!isRefused && waitingBytes < MAX_WAITING_BYTES) {
             waiting.add(proposal);
             waitingBytes += proposal.length;
         }

@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.cluster.NodeStatus;
@@ -34,6 +36,7 @@ public final class Steward {
     private final Sequencer sequencer;
     private final long rebuildAfterNanos;
     private final Map<Integer, Long> logBytesWhenHeard = new HashMap<>();
+    private final Set<Integer> declaredLost = ConcurrentHashMap.newKeySet();
     private long logBytes;
     private long trimmedThrough;
     private int roundsLed;
@@ -58,7 +61,13 @@ public final class Steward {
         trimmedThrough = Math.max(trimmedThrough, throughIndex);
     }
 
+    /** From any thread: the node is not waited for, until it is heard from again. */
+    public void declareLost(int node) {
+        declaredLost.add(node);
+    }
+
     private void round() {
+        presence.statuses().forEach(status -> declaredLost.remove(status.id()));
         presence.statuses().forEach(status -> logBytesWhenHeard.put(status.id(), logBytes));
         roundsLed = sequencer.leads() ? roundsLed + 1 : 0;
         if (roundsLed <= ROUNDS_TO_SETTLE) {
@@ -110,7 +119,8 @@ public final class Steward {
     }
 
     private boolean isGone(int node) {
-        return presence.awayNanos(node) > rebuildAfterNanos
+        return declaredLost.contains(node)
+                || presence.awayNanos(node) > rebuildAfterNanos
                 || logBytes - logBytesWhenHeard.getOrDefault(node, 0L) > MAX_PINNED_BYTES;
     }
 }

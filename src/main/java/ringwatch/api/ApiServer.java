@@ -2,6 +2,7 @@ package ringwatch.api;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
@@ -10,12 +11,17 @@ import io.vertx.core.net.PemKeyCertOptions;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import ringwatch.config.ClusterConfig;
 import ringwatch.config.Credentials;
 import ringwatch.input.EventParser;
@@ -42,6 +48,8 @@ public final class ApiServer implements AutoCloseable {
     /** Its queue is bounded by the {@link Budget}, in which every waiting task's request has a lease. */
     private final ExecutorService workers = Executors.newFixedThreadPool(
             WORKERS, Thread.ofPlatform().name("api-worker-", 0).daemon().factory());
+
+    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
     private ApiServer() {}
 
@@ -96,8 +104,17 @@ public final class ApiServer implements AutoCloseable {
         new LookRoutes(service, config.currency()).addTo(routes);
         new ConsoleRoutes(service, config.currency()).addTo(routes);
         new BackupRoutes(service).addTo(routes);
+        new MemberRoutes(service).addTo(routes);
         new NodeRoutes(service, config, metrics).addTo(routes);
         return routes;
+    }
+
+    /** Sends clients elsewhere. Completes once all that was under way is answered, or after a few seconds. */
+    public CompletableFuture<?> drain() {
+        var drained = listeners.stream()
+                .map(listener -> listener.drain(Duration.ofSeconds(CLOSE_SECONDS)))
+                .toList();
+        return Future.join(drained).otherwiseEmpty().toCompletionStage().toCompletableFuture();
     }
 
     /** Does not wait long for a client that has stopped reading. */
@@ -113,7 +130,12 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private void listen(Listener.Shared shared, HttpServerOptions options) {
-        vertx.deployVerticle(() -> new Listener(shared, options), new DeploymentOptions().setInstances(EVENT_LOOPS))
+        Supplier<Listener> next = () -> {
+            var listener = new Listener(shared, options);
+            listeners.add(listener);
+            return listener;
+        };
+        vertx.deployVerticle(next, new DeploymentOptions().setInstances(EVENT_LOOPS))
                 .toCompletionStage()
                 .toCompletableFuture()
                 .join();

@@ -7,14 +7,18 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.client.GatheredWrites;
@@ -37,6 +41,7 @@ final class Listener extends VerticleBase implements Executor {
     private final Shared shared;
     private final HttpServerOptions options;
     private final Set<Exchange> open = new HashSet<>();
+    private volatile @Nullable HttpServer server;
 
     Listener(Shared shared, HttpServerOptions options) {
         this.shared = shared;
@@ -63,7 +68,13 @@ final class Listener extends VerticleBase implements Executor {
                 .exceptionHandler(Listener::onBrokenConnection)
                 .invalidRequestHandler(Listener::onMalformedRequest)
                 .requestHandler(this::onRequest)
-                .listen();
+                .listen()
+                .onSuccess(listening -> server = listening);
+    }
+
+    /** From any thread. Takes no more connections, and closes each once its requests are answered. */
+    Future<Void> drain(Duration patience) {
+        return Objects.requireNonNull(server).shutdown(patience);
     }
 
     @Override

@@ -38,6 +38,7 @@ import ringwatch.tuning.BacktestCommand;
             ImportCommand.class,
             SubmitCommand.class,
             TokenCommand.class,
+            NodesCommand.class,
             BackupCommand.class,
             GenerateCommand.class,
             BenchCommand.class,

@@ -63,6 +63,12 @@ public final class Presence {
         }
     }
 
+    /** Tells everyone how this node is, without being asked. */
+    public void tellAll() {
+        var own = lastStatus(mesh.self()).orElseThrow();
+        ledger.placement().members().forEach(member -> mesh.send(member.id(), own));
+    }
+
     /** Something that the node should have done is overdue. */
     public void doubt(int node) {
         peer(node).doubted = true;

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,10 +38,16 @@ public final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final long WATCH_NANOS = Nanos.millis(50);
 
+    /** Requests that are on their way at a stop get this long to be let in, which spares them a refusal. */
+    private static final long LAST_REQUESTS_MILLIS = 100;
+
+    private static final long STOP_MILLIS = 4000;
+
     private final ClusterConfig config;
     private final Member self;
     private final Path data;
     private final Optional<Credentials> tls;
+    private volatile Runnable windDown = () -> {};
 
     public NodeProcess(ClusterConfig config, Member self, Path data, Optional<Credentials> tls) {
         this.config = config;
@@ -52,6 +59,7 @@ public final class NodeProcess {
     /** Never returns. The node is not ready until {@code warmUp}, which runs beside its start, has ended. */
     public void run(Path foundingMarker, Runnable warmUp) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> windDown.run(), "stop"));
         try (var lock = FileChannel.open(
                 Files.createDirectories(data).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
@@ -95,14 +103,32 @@ public final class NodeProcess {
         try (var machine = newMachine.apply(onFailure)) {
             var node = new Node(config, self.id(), machine);
             JvmMetrics.builder().register(node.metrics());
-            try (var _ = ApiServer.start(config, self, tls, node, node.metrics())) {
+            try (var api = ApiServer.start(config, self, tls, node, node.metrics())) {
                 node.start();
+                windDown = () -> stop(node, api);
                 logReadiness(node, damage);
                 return damage.join();
             }
         } catch (Damaged damaged) {
             return damaged;
+        } finally {
+            windDown = () -> {};
         }
+    }
+
+    /** Runs on SIGTERM, and the process ends when it returns. */
+    private void stop(Node node, ApiServer api) {
+        LOG.info("Node {} is stopping", self.id());
+        var drained = api.drain();
+        isDoneWithin(drained, LAST_REQUESTS_MILLIS);
+        boolean finished = isDoneWithin(CompletableFuture.allOf(drained, node.stop()), STOP_MILLIS);
+        LOG.info("Node {} has stopped{}", self.id(), finished ? "" : " with work left, which its next start redoes");
+    }
+
+    private static boolean isDoneWithin(CompletableFuture<?> work, long millis) {
+        return work.thenApply(_ -> true)
+                .completeOnTimeout(false, millis, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private void logReadiness(Node node, CompletableFuture<?> until) {

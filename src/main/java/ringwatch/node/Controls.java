@@ -13,4 +13,10 @@ public interface Controls {
 
     /** Missing if the cursor is not from a snapshot of this cluster. */
     CompletableFuture<Read<Part>> part(Cursor cursor);
+
+    /**
+     * An operator's word that a node's disk is gone for good. It needs no log, and so holds only on this node and until
+     * it stops. False if that node still answers.
+     */
+    boolean declareLost(int node);
 }

@@ -4,7 +4,9 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import ringwatch.announce.HandOver;
 import ringwatch.announce.Reporter;
 import ringwatch.announce.Sequencer;
 import ringwatch.announce.Steward;
@@ -79,6 +81,7 @@ public final class Node implements Service {
     private final GraphWriter writer;
     private final Checkpointer checkpointer;
     private final Sequencer sequencer;
+    private final HandOver handOver;
     private final Steward steward;
     private final Dispatcher dispatcher;
     private final Ingest ingest;
@@ -128,6 +131,7 @@ public final class Node implements Service {
         reporter = new Reporter(front, ledger, uplink);
         dispatcher = new Dispatcher(front, id, ledger, uplink, presence, shards.quick(), checks);
         sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros);
+        handOver = new HandOver(front, id, machine.log(), sequencer, presence);
         steward = new Steward(front, ledger, presence, sequencer, config.rebuildAfter());
 
         var writeLoops = new Rebuilder.Loops(storage.writeLoop, storage.upkeepLoop, shards.query());
@@ -152,7 +156,7 @@ public final class Node implements Service {
         traffic = new Traffic(metrics, front, outbox);
         gauges = new Gauges(metrics, id, ledger, presence, storage::outlook);
         intake = traffic.watch(ingest);
-        controls = new NodeControls(config, inquiries);
+        controls = new NodeControls(config, inquiries, machine.log(), presence, steward);
         readiness = new Readiness(id, machine, ledger, outbox, writer, checks);
 
         var serveLoop = machine.loop("serve");
@@ -180,6 +184,18 @@ public final class Node implements Service {
             steward.start();
             front.every(TICK_NANOS, this::tick);
         });
+    }
+
+    /** From any thread. Completes within a few seconds, when the process can end without anyone noticing. */
+    public CompletableFuture<Void> stop() {
+        var stopped = new CompletableFuture<Void>();
+        front.execute(() -> {
+            readiness.onStopping();
+            presence.hear(ownStatus());
+            presence.tellAll();
+            new Departure(front, ledger, handOver, checkpointer).begin(() -> stopped.complete(null));
+        });
+        return stopped;
     }
 
     @Override
@@ -265,6 +281,7 @@ public final class Node implements Service {
             follower.release(entry);
         });
         sequencer.onApplied(entry);
+        handOver.onApplied();
         steward.onApplied(entry);
         if (caughtUp) {
             traffic.onChanges(changes);
@@ -300,6 +317,7 @@ public final class Node implements Service {
         presence.tick();
         gauges.tick();
         sequencer.wake();
+        handOver.tick();
         ingest.tick();
         if (begun) {
             outbox.tick();

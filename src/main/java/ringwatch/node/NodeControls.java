@@ -1,10 +1,13 @@
 package ringwatch.node;
 
 import java.util.concurrent.CompletableFuture;
+import ringwatch.announce.Steward;
 import ringwatch.backup.Cursor;
 import ringwatch.backup.Part;
 import ringwatch.backup.Snapshot;
+import ringwatch.cluster.Presence;
 import ringwatch.config.ClusterConfig;
+import ringwatch.log.ReplicatedLog;
 import ringwatch.sink.Inquiries;
 import ringwatch.sink.Read;
 
@@ -12,8 +15,14 @@ import ringwatch.sink.Read;
 final class NodeControls implements Controls {
     private final ClusterConfig config;
     private final Inquiries inquiries;
+    private final ReplicatedLog log;
+    private final Presence presence;
+    private final Steward steward;
 
-    NodeControls(ClusterConfig config, Inquiries inquiries) {
+    NodeControls(ClusterConfig config, Inquiries inquiries, ReplicatedLog log, Presence presence, Steward steward) {
+        this.log = log;
+        this.presence = presence;
+        this.steward = steward;
         this.config = config;
         this.inquiries = inquiries;
     }
@@ -34,5 +43,15 @@ final class NodeControls implements Controls {
                 cursor.read(reads, part -> done.accept(new Read.Found<>(part)));
             }
         });
+    }
+
+    @Override
+    public boolean declareLost(int node) {
+        if (presence.statuses().anyMatch(status -> status.id() == node)) {
+            return false;
+        }
+        log.declareLost(node);
+        steward.declareLost(node);
+        return true;
     }
 }

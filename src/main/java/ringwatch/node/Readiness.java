@@ -16,6 +16,7 @@ final class Readiness {
     private final GraphWriter writer;
     private final List<Check> checks;
     private boolean hasBeenReady;
+    private boolean stopping;
 
     Readiness(int id, Machine machine, Ledger ledger, Outbox outbox, GraphWriter writer, List<Check> checks) {
         this.id = id;
@@ -24,6 +25,10 @@ final class Readiness {
         this.outbox = outbox;
         this.writer = writer;
         this.checks = checks;
+    }
+
+    void onStopping() {
+        stopping = true;
     }
 
     /** Empty if the node is ready. */
@@ -36,7 +41,9 @@ final class Readiness {
 
     private String find() {
         var seat = machine.log().state();
-        if (!hasBeenReady && ledger.placement().seats().contains(id) && !seat.counts()) {
+        if (stopping) {
+            return "This node is stopping";
+        } else if (!hasBeenReady && ledger.placement().seats().contains(id) && !seat.counts()) {
             return seat.waitingFor().isEmpty()
                     ? "This node's seat in the log is catching up"
                     : "This node's seat in the log waits to hear from nodes " + seat.waitingFor();

@@ -66,6 +66,11 @@ public final class Checkpointer {
         durable = new Durable(durable.index, holdings.durable());
     }
 
+    /** On the front loop: the next checkpoint is due now. */
+    public void hurry() {
+        startedNanos = loops.write().nowNanos() - everyNanos;
+    }
+
     /** On the front loop, between entries. */
     public void tick(Ledger ledger) {
         long since = loops.write().nowNanos() - startedNanos;

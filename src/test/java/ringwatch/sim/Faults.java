@@ -54,6 +54,11 @@ final class Faults {
         return curable("kill " + host.id, host::start);
     }
 
+    void restartGently(Host host) {
+        host.restartGently();
+        health.look();
+    }
+
     /** The process starts again by itself. */
     Runnable crashAt(Host host, CrashPoint point, int passes) {
         var process = host.machine();

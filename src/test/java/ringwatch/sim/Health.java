@@ -76,6 +76,7 @@ final class Health {
 
     private boolean isImpaired(Host host) {
         return !host.machine().isRunning()
+                || host.stopping
                 || host.cuts > 0
                 || host.drive.isImpaired()
                 || host.logMember.lagNanos > 0

@@ -32,6 +32,7 @@ final class Host {
     final LogMember logMember;
     final List<CrashPoint> crashes = new ArrayList<>();
     long wallSkewMicros;
+    boolean stopping;
 
     /** How many faults of the network single out this host. */
     int cuts;
@@ -52,7 +53,7 @@ final class Host {
     private final Set<Runnable> openCalls = new LinkedHashSet<>();
 
     private SimulatedMachine machine;
-    private @Nullable Service service;
+    private @Nullable Node service;
 
     Host(int id, Scheduler scheduler, Shape shape, ClusterConfig config, SimulatedNetwork network, SimulatedLog log) {
         this.id = id;
@@ -86,10 +87,26 @@ final class Host {
             scheduler.trace("kill", id);
             machine.die();
             service = null;
+            stopping = false;
             drive.crash(scheduler.random);
             logMember.onKilled();
             openCalls.forEach(hangUp -> scheduler.after(CLIENT_DELAY_NANOS, hangUp));
             openCalls.clear();
+        }
+    }
+
+    /** As SIGTERM does, with a supervisor that starts the process again. */
+    void restartGently() {
+        if (service != null && !stopping) {
+            scheduler.trace("stop", id);
+            stopping = true;
+            var process = machine;
+            var _ = service.stop()
+                    .thenRun(() -> scheduler.after(0, () -> {
+                        if (process.isAlive()) {
+                            killAndRestartSoon();
+                        }
+                    }));
         }
     }
 

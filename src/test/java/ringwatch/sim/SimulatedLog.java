@@ -42,6 +42,7 @@ final class SimulatedLog {
     private long term;
     private long lastIndex;
     private long electionDueNanos;
+    private long deposedIn = -1;
 
     SimulatedLog(Scheduler scheduler, SimulatedNetwork network, Consumer<Entry> witness) {
         this.scheduler = scheduler;
@@ -108,11 +109,12 @@ final class SimulatedLog {
         return new Entries(entries, Math.max(after, known));
     }
 
-    /** Makes a leader step down, so that the next beat elects again. */
+    /** Makes a leader step down, so that the next beat elects another if it can. */
     void depose(LogMember member) {
         if (leads(member)) {
             member.leader = NOBODY;
             electionDueNanos = scheduler.now();
+            deposedIn = term;
         }
     }
 
@@ -161,6 +163,10 @@ final class SimulatedLog {
         var candidates = seats.stream().map(members::get).filter(this::canWin).toList();
         if (candidates.isEmpty()) {
             return;
+        } else if (deposedIn == term && candidates.size() > 1) {
+            candidates = candidates.stream()
+                    .filter(member -> member.host.id != leader)
+                    .toList();
         }
         var winner = scheduler.pick(candidates);
         for (long kept = scheduler.between(0, proposed.size()); kept > 0; kept--) {

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -17,6 +19,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import ringwatch.config.ClusterConfig;
 import ringwatch.config.Credentials;
+import ringwatch.graph.reference.Span;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.model.Invariant;
 import ringwatch.model.Member;
@@ -36,7 +39,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final Proposals proposals = new Proposals();
     private final List<Thread> threads = new ArrayList<>();
     private final AtomicBoolean stopped = new AtomicBoolean();
-    private final AtomicBoolean handOverAsked = new AtomicBoolean();
+    private final Semaphore handOverAsked = new Semaphore(0);
     private final AtomicLong trimAsked = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
 
     private volatile Runnable listener = () -> {};
@@ -172,7 +175,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public void handOver() {
-        handOverAsked.set(true);
+        handOverAsked.release();
     }
 
     @Override
@@ -236,8 +239,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void watch() throws InterruptedException {
+        // Transfers wait while the lead passes, so being asked cuts the pause short.
+        boolean handOver = handOverAsked.tryAcquire(Leadership.TICK.toNanos(), TimeUnit.NANOSECONDS);
         var running = replica;
-        boolean handOver = handOverAsked.getAndSet(false);
         long commit = shownCommit;
         if (running != null && running.log().isOpened()) {
             running.lastIfOpen().ifPresent(gate::onLogEndsAt);
@@ -250,7 +254,6 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             shownState = state;
             listener.run();
         }
-        Thread.sleep(Leadership.TICK);
     }
 
     private void repeat(String name, Step step) {

@@ -1,0 +1,105 @@
+package ringwatch.announce;
+
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.cluster.Presence;
+import ringwatch.config.ClusterConfig;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+
+/**
+ * Passes the lead on without a timeout. A new term times out every undecided transfer, so the leader first takes no
+ * more batches and lets the verdicts in. Their senders offer the batches to the next leader. Owned by the front loop.
+ */
+public final class HandOver {
+    private static final Logger LOG = LoggerFactory.getLogger(HandOver.class);
+
+    /** The batches that are held back have deadlines too, so a long check is not waited for. */
+    private static final long DRAIN_NANOS = Nanos.millis(50);
+
+    private static final long GIVE_UP_NANOS = Nanos.millis(400);
+    private static final long REST_NANOS = Nanos.seconds(5);
+
+    /** A stuck writer stops its node from reading the log in the end, and a leader then announces nothing more. */
+    private static final long STUCK_WRITER_NANOS = Nanos.seconds(1);
+
+    private enum Step {
+        NONE,
+        DRAINING,
+        PASSING
+    }
+
+    private final Loop loop;
+    private final int self;
+    private final ReplicatedLog log;
+    private final Sequencer sequencer;
+    private final Presence presence;
+    private Step step = Step.NONE;
+    private boolean stopping;
+    private long beganNanos;
+
+    public HandOver(Loop loop, int self, ReplicatedLog log, Sequencer sequencer, Presence presence) {
+        this.loop = loop;
+        this.self = self;
+        this.log = log;
+        this.sequencer = sequencer;
+        this.presence = presence;
+        this.beganNanos = loop.nowNanos() - REST_NANOS;
+    }
+
+    /** From now on this node passes on the lead whenever it has it. */
+    public void onStopping() {
+        stopping = true;
+        tick();
+    }
+
+    /** Whether this node has a lead that it could pass on. When all stop at once, there is nobody to take it. */
+    public boolean isOwed() {
+        return sequencer.leads() && hasSuccessors(presence::isUp);
+    }
+
+    public void tick() {
+        long now = loop.nowNanos();
+        if (step == Step.NONE && isWanted(now)) {
+            LOG.info(
+                    "Giving up the lead, since {}", stopping ? "this node is stopping" : "this node's writer is stuck");
+            beganNanos = now;
+            moveTo(Step.DRAINING);
+        } else if (step != Step.NONE && (!sequencer.leads() || now - beganNanos > GIVE_UP_NANOS)) {
+            moveTo(Step.NONE);
+        }
+        onApplied();
+    }
+
+    public void onApplied() {
+        if (step == Step.DRAINING && (sequencer.isDrained() || loop.nowNanos() - beganNanos > DRAIN_NANOS)) {
+            moveTo(Step.PASSING);
+            log.handOver();
+        }
+    }
+
+    private boolean isWanted(long now) {
+        if (stopping) {
+            return isOwed();
+        }
+        return presence.lastStatus(self).orElseThrow().writerLagNanos() > STUCK_WRITER_NANOS
+                && now - beganNanos > REST_NANOS
+                && sequencer.leads()
+                && hasSuccessors(presence::isPrompt);
+    }
+
+    /** Enough to make a majority without this node. */
+    private boolean hasSuccessors(IntPredicate isFit) {
+        return presence.statuses()
+                        .filter(status -> status.id() != self && status.seated() && isFit.test(status.id()))
+                        .count()
+                > ClusterConfig.LOG_SEATS / 2;
+    }
+
+    private void moveTo(Step next) {
+        step = next;
+        sequencer.refuseBatches(next != Step.NONE);
+    }
+}

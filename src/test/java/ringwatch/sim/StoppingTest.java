@@ -1,0 +1,64 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Row;
+
+class StoppingTest {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void restartingEveryNodeInTurnUnderLoadCausesNoTimeout(long seed) {
+        var cluster = SimulatedCluster.withSeed(seed);
+        long term = cluster.log.term();
+
+        for (var host : cluster.hosts) {
+            var process = host.machine();
+            cluster.flood(4000, ofMillis(250));
+            cluster.runFor(ofMillis(52));
+            cluster.faults.restartGently(host);
+            cluster.runUntil("it is back", () -> !process.isAlive() && host.isReady());
+        }
+
+        cluster.healAndCheck();
+        assertThat(cluster.log.term()).isGreaterThan(term);
+        assertThat(cluster.rows()).isNotEmpty().noneMatch(Row::timedOut);
+    }
+
+    @Test
+    void whenAllStopAtOnceNobodyWaitsToHandOverAndEachHasACheckpoint() {
+        var cluster = SimulatedCluster.withSeed(1, new Shape(5, 0, 8, ofSeconds(20), ofSeconds(600)));
+        cluster.openRing(3);
+        long index = cluster.hosts.stream()
+                .mapToLong(host -> host.status().orElseThrow().writtenIndex())
+                .min()
+                .orElseThrow();
+        var processes = cluster.hosts.stream().map(Host::machine).toList();
+
+        cluster.hosts.forEach(cluster.faults::restartGently);
+        cluster.runFor(ofMillis(300));
+
+        assertThat(processes).noneMatch(SimulatedMachine::isAlive);
+        cluster.runUntilCalm();
+        assertThat(cluster.hosts).allMatch(host -> host.status().orElseThrow().checkpointIndex() >= index);
+    }
+
+    @Test
+    void aLeaderWhoseWriterIsStuckHandsOverWithoutATimeout() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var leader = cluster.leader();
+        cluster.flood(2000, ofSeconds(2));
+
+        cluster.faults.stall(leader, "write", Nanos.seconds(3));
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(cluster.leader()).isNotEqualTo(leader);
+        cluster.healAndCheck();
+        assertThat(cluster.rows()).isNotEmpty().noneMatch(Row::timedOut);
+    }
+}
