@@ -22,6 +22,7 @@ final class Rebalance {
     private final Placement current;
     private final IntPredicate isGone;
     private final IntPredicate isUp;
+    private final IntPredicate hasSeat;
     private final BiPredicate<Integer, Integer> hasOnDisk;
     private final List<List<Integer>> copies = new ArrayList<>();
 
@@ -29,9 +30,15 @@ final class Rebalance {
     private final Map<Integer, Integer> load = new TreeMap<>();
 
     /** {@code hasOnDisk} takes a node and a shard. */
-    Rebalance(Placement current, IntPredicate isGone, IntPredicate isUp, BiPredicate<Integer, Integer> hasOnDisk) {
+    Rebalance(
+            Placement current,
+            IntPredicate isGone,
+            IntPredicate isUp,
+            IntPredicate hasSeat,
+            BiPredicate<Integer, Integer> hasOnDisk) {
         this.current = current;
-        this.isGone = isGone;
+        this.isGone = isGone.or(current.retired()::contains);
+        this.hasSeat = hasSeat;
         this.isUp = isUp;
         this.hasOnDisk = hasOnDisk;
         current.copies().forEach(nodes -> copies.add(new ArrayList<>(nodes)));
@@ -46,14 +53,33 @@ final class Rebalance {
         }
         boolean isCalm = copies.stream()
                 .allMatch(nodes -> nodes.size() == COPIES && nodes.stream().allMatch(isUp::test));
-        if (isCalm) {
+        // Waiting for all who are on their way keeps a shard from moving twice.
+        boolean allAreHere = current.holders().stream().allMatch(node -> isUp.test(node) || isGone.test(node));
+        if (isCalm && allAreHere && isUneven()) {
             evenOut();
         }
         var seats = nextSeats();
-        if (copies.equals(current.copies()) && seats.equals(current.seats())) {
+        var members = current.members().stream()
+                .filter(member -> !hasLeft(member.id()))
+                .toList();
+        if (copies.equals(current.copies()) && seats.equals(current.seats()) && members.equals(current.members())) {
             return Optional.empty();
         }
-        return Optional.of(new Placement(current.version() + 1, current.members(), seats, copies));
+        return Optional.of(new Placement(current.version() + 1, members, seats, copies, current.retired()));
+    }
+
+    /** The log moves its seats at its own pace, and has done so when all five that are named sit in it. */
+    private boolean hasLeft(int node) {
+        return current.retired().contains(node)
+                && current.shardsOf(node).isEmpty()
+                && !current.seats().contains(node)
+                && current.seats().stream().allMatch(seat -> isUp.test(seat) && hasSeat.test(seat));
+    }
+
+    /** By more than zones of unequal size are. */
+    private boolean isUneven() {
+        var loads = load.values().stream().mapToInt(Integer::intValue).summaryStatistics();
+        return !load.isEmpty() && loads.getMax() - loads.getMin() > Math.max(1, loads.getMax() / 4);
     }
 
     private void finishMove(int shard) {
@@ -76,7 +102,7 @@ final class Rebalance {
         }
     }
 
-    /** Moves shards from the fullest nodes to the emptiest, until they differ by no more than zones of unequal size do. */
+    /** Moves shards from the fullest nodes to the emptiest, until they differ by one at most. */
     private void evenOut() {
         while (true) {
             int emptiest = Collections.min(load.keySet(), Comparator.comparingInt(this::loadOf));
@@ -84,7 +110,7 @@ final class Rebalance {
             var movable = copies.stream()
                     .filter(nodes -> nodes.size() == COPIES && nodes.contains(fullest) && !nodes.contains(emptiest))
                     .findFirst();
-            if (movable.isEmpty() || loadOf(fullest) - loadOf(emptiest) <= Math.max(1, loadOf(fullest) / 4)) {
+            if (movable.isEmpty() || loadOf(fullest) - loadOf(emptiest) <= 1) {
                 return;
             }
             move(movable.get(), fullest, emptiest);
@@ -100,7 +126,7 @@ final class Rebalance {
     }
 
     private List<Integer> nextSeats() {
-        var spares = current.members().stream()
+        var spares = current.staying().stream()
                 .map(Member::id)
                 .filter(node -> isUp.test(node) && !current.seats().contains(node))
                 .iterator();

@@ -77,7 +77,7 @@ public final class Steward {
         if (trimPoint > trimmedThrough) {
             sequencer.propose(new Proposal.Trim(trimPoint));
         }
-        new Rebalance(ledger.placement(), this::isGone, presence::isUp, this::hasOnDisk)
+        new Rebalance(ledger.placement(), this::isGone, presence::isUp, this::hasSeat, this::hasOnDisk)
                 .next()
                 .ifPresent(next -> {
                     LOG.info(
@@ -118,9 +118,13 @@ public final class Steward {
                 .isPresent();
     }
 
+    private boolean hasSeat(int node) {
+        return presence.lastStatus(node).filter(NodeStatus::seated).isPresent();
+    }
+
     private boolean isGone(int node) {
         return declaredLost.contains(node)
                 || presence.awayNanos(node) > rebuildAfterNanos
-                || logBytes - logBytesWhenHeard.getOrDefault(node, 0L) > MAX_PINNED_BYTES;
+                || logBytes - logBytesWhenHeard.computeIfAbsent(node, _ -> logBytes) > MAX_PINNED_BYTES;
     }
 }

@@ -5,6 +5,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Objects;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.config.ClusterConfig;
@@ -52,7 +53,12 @@ final class NodeRoutes {
 
     private Reply status() {
         return Reply.ok(json -> {
-            view(service.status()).write(json);
+            var status = service.status();
+            view(status).write(json);
+            var toFetch = service.placement().shardsOf(status.id());
+            Arrays.stream(status.wholeShards()).forEach(toFetch::clear);
+            json.writeNumberProperty("shards_to_fetch", toFetch.cardinality());
+            json.writeBooleanProperty("leaving", service.placement().retired().contains(status.id()));
             json.writeNumberProperty("pid", ProcessHandle.current().pid());
             json.writeStringProperty("currency", config.currency().getCurrencyCode());
             json.writeStringProperty("zone", config.zone().getId());

@@ -2,6 +2,7 @@ package ringwatch.backup;
 
 import java.util.List;
 import ringwatch.wire.Sealed;
+import ringwatch.write.Checkpoint;
 
 /**
  * Written last, so that a backup without it is known to be unfinished.
@@ -9,8 +10,8 @@ import ringwatch.wire.Sealed;
  * @param digests the SHA-256 of each shard's file
  */
 record Manifest(String id, Snapshot snapshot, List<byte[]> digests) {
-    /** Of the files and of the calls that fetch them. It rises with any change to the ledger's or the stores' bytes. */
-    static final int FORMAT = 1;
+    /** Of the files, and of the calls that fetch them. */
+    static final int FORMAT = Checkpoint.FORMAT;
 
     static final String FILE = "manifest";
     static final Sealed<Manifest> SEALED = new Sealed<>(Manifest.class, FORMAT);

@@ -20,7 +20,7 @@ public final class DirOption {
     /** A client with the admin token. It fails at once, not after its retries, if no node is running. */
     public RingwatchClient connect() {
         var folder = folder();
-        boolean runsHere = folder.config().members().stream()
+        boolean runsHere = folder.members().stream()
                 .anyMatch(member -> new NodeClaim(folder, member.id()).process().isPresent());
         if (!runsHere && new Survey(folder).take(PATIENCE).stream().allMatch(node -> node.pid() == null)) {
             throw new Failure("No node of " + folder.dir() + " answers. Start the cluster with `up` or `node`");

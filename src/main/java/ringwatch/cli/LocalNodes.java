@@ -52,12 +52,16 @@ public final class LocalNodes {
 
     /** Stops every node that runs on this machine, and tells how many there were. Killing one loses nothing. */
     public int down() throws InterruptedException {
-        var running = running();
+        return stop(claims());
+    }
+
+    int stop(List<NodeClaim> nodes) throws InterruptedException {
+        var running = running(nodes);
         running.forEach(ProcessHandle::destroy);
-        if (!await(() -> running().isEmpty(), STOP_PATIENCE)) {
-            running().forEach(ProcessHandle::destroyForcibly);
-            if (!await(() -> running().isEmpty(), STOP_PATIENCE)) {
-                throw new Failure("These processes do not end, even when killed: " + running());
+        if (!await(() -> running(nodes).isEmpty(), STOP_PATIENCE)) {
+            running(nodes).forEach(ProcessHandle::destroyForcibly);
+            if (!await(() -> running(nodes).isEmpty(), STOP_PATIENCE)) {
+                throw new Failure("These processes do not end, even when killed: " + running(nodes));
             }
         }
         // An ended process keeps its pid until its parent collects it, which some never do.
@@ -151,13 +155,13 @@ public final class LocalNodes {
     }
 
     private List<NodeClaim> claims() {
-        return folder.config().members().stream()
+        return folder.members().stream()
                 .map(member -> new NodeClaim(folder, member.id()))
                 .toList();
     }
 
-    private List<ProcessHandle> running() {
-        return claims().stream().flatMap(claim -> claim.process().stream()).toList();
+    private static List<ProcessHandle> running(List<NodeClaim> nodes) {
+        return nodes.stream().flatMap(claim -> claim.process().stream()).toList();
     }
 
     static boolean await(BooleanSupplier condition, Duration patience) throws InterruptedException {

@@ -27,15 +27,12 @@ final class NodeCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         var folder = dir.folder();
         var config = folder.config();
-        if (id < 0 || id >= config.members().size()) {
-            throw new Failure("--id must be 0 to " + (config.members().size() - 1) + ", not " + id);
-        }
+        var self = folder.member(id);
         var claim = new NodeClaim(folder, id);
         var dataFolder = data == null ? claim.data() : data.toAbsolutePath().normalize();
         try (var _ = claim.take(dataFolder)) {
-            var self = config.members().get(id);
             var tls = folder.credentials(id);
-            new NodeProcess(config, self, dataFolder, tls)
+            new NodeProcess(config, folder.added(), self, dataFolder, tls)
                     .run(folder.foundingMarker(id), () -> Rehearsal.run(self, tls, dataFolder.resolve("warm-up")));
         }
         return 0;

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
-import ringwatch.config.ClusterConfig;
 import ringwatch.config.ClusterFolder;
 
 /** The one place for a node's JVM flags. They depend on how many nodes share its machine. */
@@ -27,7 +26,7 @@ public final class NodeJvm {
     public static void main(String[] args) {
         try {
             var node = CommandLine.populateCommand(new NodeCommand(), args);
-            flags(node.dir.folder().config(), node.id).forEach(System.out::println);
+            flags(node.dir.folder(), node.id).forEach(System.out::println);
         } catch (RuntimeException _) {
             // The command itself runs next, and reports the same mistake properly.
         }
@@ -35,7 +34,7 @@ public final class NodeJvm {
 
     /** Runs the node on this process's own Java and classes. */
     static List<String> command(ClusterFolder folder, int id) {
-        var command = java(flags(folder.config(), id));
+        var command = java(flags(folder, id));
         command.addAll(List.of("node", "--dir", folder.dir().toString(), "--id", Integer.toString(id)));
         return command;
     }
@@ -55,9 +54,9 @@ public final class NodeJvm {
         return command;
     }
 
-    private static List<String> flags(ClusterConfig config, int id) {
-        var machine = machine(config.members().get(id).host());
-        long sharing = config.members().stream()
+    private static List<String> flags(ClusterFolder folder, int id) {
+        var machine = machine(folder.member(id).host());
+        long sharing = folder.members().stream()
                 .filter(member -> machine(member.host()).equals(machine))
                 .count();
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param pid null if it is not running
  * @param log {@code leader}, {@code follower}, or null if it has no seat in the log or does not answer
  * @param edges 0 if it does not answer
+ * @param shards those that it holds whole, and {@code fetching} those that it was given and still lacks
  * @param diskHoursLeft at the last hour's pace; null if the disk is not filling or the node does not answer
  * @param problem why it is not ready, or null
  */
@@ -21,6 +22,8 @@ public record NodeReport(
         @Nullable String log,
         long edges,
         int shards,
+        int fetching,
+        boolean leaving,
         @JsonProperty("disk_hours_left") @Nullable Double diskHoursLeft,
         @JsonProperty("memory_hours_left") @Nullable Double memoryHoursLeft,
         @Nullable String problem) {}

@@ -47,11 +47,17 @@ final class StatusCommand extends Printing implements Runnable {
                     String.format(Locale.ROOT, "%,d", node.edges()),
                     hours(node.diskHoursLeft()),
                     hours(node.memoryHoursLeft()),
-                    node.ready() ? "ready" : (node.pid() == null ? "down: " : "not ready: ") + node.problem());
+                    state(node));
         }
     }
 
     private static String hours(@Nullable Double hours) {
         return hours == null ? "-" : String.format(Locale.ROOT, "%,.1f h", hours);
+    }
+
+    private static String state(NodeReport node) {
+        return (node.ready() ? "ready" : (node.pid() == null ? "down: " : "not ready: ") + node.problem())
+                + (node.fetching() > 0 ? "; " + node.fetching() + " shards to fetch" : "")
+                + (node.leaving() ? "; leaving" : "");
     }
 }

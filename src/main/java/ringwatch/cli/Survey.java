@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -46,7 +47,7 @@ final class Survey {
     }
 
     List<NodeReport> take(Duration patience) {
-        var members = folder.config().members();
+        var members = folder.members();
         var asked = members.stream()
                 .map(member -> CompletableFuture.supplyAsync(() -> ask(member, patience), THREAD_EACH)
                         .completeOnTimeout(silence("no answer"), patience.toMillis(), MILLISECONDS))
@@ -56,8 +57,8 @@ final class Survey {
                 .mapToLong(answer -> answer.path("term").asLong(0))
                 .max()
                 .orElse(0);
-        return members.stream()
-                .map(member -> report(member, answers.get(member.id()), term))
+        return IntStream.range(0, members.size())
+                .mapToObj(i -> report(members.get(i), answers.get(i), term))
                 .toList();
     }
 
@@ -80,6 +81,8 @@ final class Survey {
                 leads ? "leader" : answer.path("seated").asBoolean(false) ? "follower" : null,
                 answer.path("edges").asLong(0),
                 answer.path("whole_shards").size(),
+                answer.path("shards_to_fetch").asInt(0),
+                answer.path("leaving").asBoolean(false),
                 hours(answer.path("disk_hours_left")),
                 hours(answer.path("memory_hours_left")),
                 ready ? null : answer.path("problem").asString(""));

@@ -38,10 +38,12 @@ final class UpCommand extends Printing implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         var folder = dir.folder();
         if (folder.exists()) {
-            CreationOptions.requireSame(
-                    "--nodes", nodes, folder.config().members().size());
+            if (nodes != null && nodes != folder.members().size()) {
+                throw new Failure("This cluster has --nodes " + folder.members().size() + ", not " + nodes
+                        + ". Leave the option out, or use `nodes add` or `nodes remove`");
+            }
             creation.requireSameAs(folder.config());
-            for (var member : folder.config().members()) {
+            for (var member : folder.members()) {
                 requireLocal(member);
             }
         } else {
@@ -66,7 +68,7 @@ final class UpCommand extends Printing implements Callable<Integer> {
         }
     }
 
-    private static void requireFreePorts(Member member) {
+    static void requireFreePorts(Member member) {
         for (int port = member.port(); port <= member.logPort(); port++) {
             try {
                 new ServerSocket(port, 1, InetAddress.ofLiteral(member.host())).close();

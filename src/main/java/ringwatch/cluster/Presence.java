@@ -1,5 +1,6 @@
 package ringwatch.cluster;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.ledger.Ledger;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
+import ringwatch.model.Member;
 
 /**
  * Which nodes answer, and what they say of themselves. It asks everyone a few times a second, and at once when work
@@ -44,6 +46,7 @@ public final class Presence {
     private final Ledger ledger;
     private final Leadership leadership;
     private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+    private volatile List<Member> introduced = List.of();
 
     public Presence(Loop loop, Mesh mesh, Ledger ledger, Leadership leadership) {
         this.loop = loop;
@@ -54,9 +57,14 @@ public final class Presence {
         mesh.listen(Ping.class, loop, (from, _) -> lastStatus(mesh.self()).ifPresent(own -> mesh.send(from, own)));
     }
 
+    /** Names nodes that an old or empty ledger may not know yet. They may be the only ones left to catch up from. */
+    public void introduce(List<Member> members) {
+        introduced = members;
+    }
+
     public void tick() {
         long now = loop.nowNanos();
-        for (var member : ledger.placement().members()) {
+        for (var member : members()) {
             if (member.id() != mesh.self()) {
                 watch(member.id(), now);
             }
@@ -66,7 +74,7 @@ public final class Presence {
     /** Tells everyone how this node is, without being asked. */
     public void tellAll() {
         var own = lastStatus(mesh.self()).orElseThrow();
-        ledger.placement().members().forEach(member -> mesh.send(member.id(), own));
+        members().forEach(member -> mesh.send(member.id(), own));
     }
 
     /** Something that the node should have done is overdue. */
@@ -99,9 +107,19 @@ public final class Presence {
 
     /** Of all nodes heard from lately, this one included. */
     public Stream<NodeStatus> statuses() {
-        return ledger.placement().members().stream()
+        return members().stream()
                 .filter(member -> awayNanos(member.id()) < STALE_NANOS)
                 .flatMap(member -> lastStatus(member.id()).stream());
+    }
+
+    private List<Member> members() {
+        var placement = ledger.placement();
+        if (introduced.isEmpty()) {
+            return placement.members();
+        }
+        int nextId = placement.nextId();
+        return Stream.concat(placement.members().stream(), introduced.stream().filter(member -> member.id() >= nextId))
+                .toList();
     }
 
     private void watch(int node, long now) {

@@ -2,15 +2,20 @@ package ringwatch.config;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateFactory;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -30,10 +35,11 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 import ringwatch.model.Member;
 
-/** A new cluster's own certificate authority. Nodes trust each other, and clients trust nodes, through it alone. */
+/** A cluster's own certificate authority. Nodes trust each other, and clients trust nodes, through it alone. */
 final class Authority {
     private static final Duration LIFETIME = Duration.ofDays(3650);
     private static final Duration CLOCK_SLACK = Duration.ofDays(1);
@@ -48,9 +54,18 @@ final class Authority {
     private final KeyPair keys;
 
     Authority(UUID cluster) throws GeneralSecurityException {
+        this(cluster, newKeys());
+    }
+
+    /** The authority that {@link #own} described. */
+    Authority(UUID cluster, Issued own) throws GeneralSecurityException, IOException {
+        this(cluster, keysOf(own));
+    }
+
+    private Authority(UUID cluster, KeyPair keys) throws GeneralSecurityException {
         keyIds = new JcaX509ExtensionUtils();
         name = new X500Name("CN=Ringwatch " + cluster);
-        keys = newKeys();
+        this.keys = keys;
     }
 
     Issued own() throws GeneralSecurityException, IOException {
@@ -99,6 +114,16 @@ final class Authority {
                     pem("PRIVATE KEY", subject.getPrivate().getEncoded()));
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);
+        }
+    }
+
+    private static KeyPair keysOf(Issued issued) throws GeneralSecurityException, IOException {
+        var certificate = CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(issued.certificate));
+        try (var pem = new PemReader(new StringReader(new String(issued.key, US_ASCII)))) {
+            var key = new PKCS8EncodedKeySpec(pem.readPemObject().getContent());
+            return new KeyPair(
+                    certificate.getPublicKey(), KeyFactory.getInstance("EC").generatePrivate(key));
         }
     }
 

@@ -25,6 +25,8 @@ public record Blueprint(
         Duration rebuildAfter) {
     public static final int DEFAULT_BASE_PORT = 7400;
     public static final int PORTS_PER_NODE = 10;
+    public static final int LAST_FIRST_PORT = 65_536 - PORTS_PER_NODE;
+    public static final String HOST = "[A-Za-z0-9._-]{1,253}";
     public static final int MAX_NODES = 240;
     public static final String LOOPBACK = "127.0.0.1";
     public static final Currency DEFAULT_CURRENCY = Currency.getInstance("EUR");
@@ -45,7 +47,7 @@ public record Blueprint(
         require(decimals >= 0 && decimals <= MAX_DECIMALS, "currency must have 0 to 3 decimals", currency);
         require(rebuildAfter.isPositive(), "time before a rebuild must be positive", rebuildAfter);
         for (var host : hosts) {
-            require(host.matches("[A-Za-z0-9._-]+"), "host must be a DNS name or an IPv4 address", "'" + host + "'");
+            require(host.matches(HOST), "host must be a DNS name or an IPv4 address", "'" + host + "'");
         }
     }
 

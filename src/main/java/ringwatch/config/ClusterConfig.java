@@ -5,6 +5,7 @@ import java.time.ZoneId;
 import java.util.Currency;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.model.Member;
 
@@ -44,5 +45,11 @@ public record ClusterConfig(
 
     public List<Member> firstSeats() {
         return members.subList(0, LOG_SEATS);
+    }
+
+    /** For the log, which must know every node that may have a seat before it can read who has. */
+    public ClusterConfig knowing(List<Member> added) {
+        var all = Stream.concat(members.stream(), added.stream()).toList();
+        return new ClusterConfig(id, keySeed, shards, currency, zone, all, adminTokenHash, rebuildAfter, restoredFrom);
     }
 }

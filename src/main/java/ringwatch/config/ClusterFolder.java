@@ -87,7 +87,7 @@ public final class ClusterFolder {
     /** Comes last, so that a crash leaves either a whole cluster or none. */
     public void complete(ClusterConfig config, boolean tls) {
         try {
-            write(configFile(), ConfigFile.encode(config, tls), SECRET);
+            write(configFile(), ConfigFile.encode(new ConfigFile.Settings(tls, config)), SECRET);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -95,6 +95,39 @@ public final class ClusterFolder {
 
     public ClusterConfig config() {
         return settings().cluster();
+    }
+
+    /** The nodes, as of the last {@code nodes} command that used this folder. The log has the last word. */
+    public List<Member> members() {
+        return Files.exists(rosterFile())
+                ? ConfigFile.read(rosterFile(), ConfigFile.Roster.class).members()
+                : config().members();
+    }
+
+    public Member member(int id) {
+        var members = members();
+        return members.stream()
+                .filter(member -> member.id() == id)
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("There is no node " + id + ". The nodes are "
+                        + members.stream().map(Member::id).toList()));
+    }
+
+    /** The members that the cluster was not created with. */
+    public List<Member> added() {
+        return members().stream()
+                .filter(member -> !config().members().contains(member))
+                .toList();
+    }
+
+    public void setMembers(List<Member> members) throws IOException {
+        write(rosterFile(), ConfigFile.encode(new ConfigFile.Roster(members)), PUBLIC);
+    }
+
+    /** Gives a further node its certificate. Needs the authority's key. */
+    public void issueCertificate(Member member) throws IOException, GeneralSecurityException {
+        var own = new Authority.Issued(Files.readAllBytes(authorityFile()), Files.readAllBytes(authorityKeyFile()));
+        issue(new Authority(config().id(), own), member);
     }
 
     public String adminToken() {
@@ -120,7 +153,7 @@ public final class ClusterFolder {
     }
 
     public List<URI> urls() {
-        return config().members().stream().map(this::url).toList();
+        return members().stream().map(this::url).toList();
     }
 
     /** Where a node keeps its state unless it is given another folder. */
@@ -139,7 +172,7 @@ public final class ClusterFolder {
             if (!exists()) {
                 throw new IllegalArgumentException(dir + " holds no cluster. Create one with `up` or `init`");
             }
-            known = ConfigFile.read(configFile());
+            known = ConfigFile.read(configFile(), ConfigFile.Settings.class);
             settings = known;
         }
         return known;
@@ -149,13 +182,17 @@ public final class ClusterFolder {
         var authority = new Authority(config.id());
         var own = authority.own();
         write(authorityFile(), own.certificate(), PUBLIC);
-        write(dir.resolve("tls/authority.key"), own.key(), SECRET);
+        write(authorityKeyFile(), own.key(), SECRET);
         for (var member : config.members()) {
-            var issued = authority.issue(member);
-            var files = tlsFiles(member.id());
-            write(files.certificate(), issued.certificate(), PUBLIC);
-            write(files.key(), issued.key(), SECRET);
+            issue(authority, member);
         }
+    }
+
+    private void issue(Authority authority, Member member) throws GeneralSecurityException, IOException {
+        var issued = authority.issue(member);
+        var files = tlsFiles(member.id());
+        write(files.certificate(), issued.certificate(), PUBLIC);
+        write(files.key(), issued.key(), SECRET);
     }
 
     private Credentials tlsFiles(int node) {
@@ -165,6 +202,14 @@ public final class ClusterFolder {
 
     private Path authorityFile() {
         return dir.resolve("authority.pem");
+    }
+
+    private Path authorityKeyFile() {
+        return dir.resolve("tls/authority.key");
+    }
+
+    private Path rosterFile() {
+        return dir.resolve("nodes.json");
     }
 
     private Path configFile() {

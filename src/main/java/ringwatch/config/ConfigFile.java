@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.CRC32C;
+import ringwatch.model.Member;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -18,9 +20,8 @@ final class ConfigFile {
 
     private ConfigFile() {}
 
-    static byte[] encode(ClusterConfig config, boolean tls) {
-        var settings = JSON.createObjectNode().put("tls", tls);
-        settings.set("cluster", JSON.valueToTree(config));
+    static byte[] encode(Object content) {
+        JsonNode settings = JSON.valueToTree(content);
         var file = JSON.createObjectNode().put("format", FORMAT).put("checksum", checksum(settings));
         file.set("settings", settings);
         return (file.toPrettyString() + "\n").getBytes(UTF_8);
@@ -29,7 +30,10 @@ final class ConfigFile {
     /** What the file holds. */
     record Settings(boolean tls, ClusterConfig cluster) {}
 
-    static Settings read(Path path) {
+    /** The members, when they are no longer those of the settings. */
+    record Roster(List<Member> members) {}
+
+    static <T> T read(Path path, Class<T> type) {
         try {
             var file = JSON.readTree(Files.readAllBytes(path));
             if (file.path("format").asInt(0) != FORMAT) {
@@ -39,7 +43,7 @@ final class ConfigFile {
                 throw new IllegalArgumentException(
                         path + " was changed or damaged: its checksum is wrong. Copy it again from another node");
             }
-            return JSON.treeToValue(file.path("settings"), Settings.class);
+            return JSON.treeToValue(file.path("settings"), type);
         } catch (JacksonException e) {
             throw new IllegalArgumentException(path + " is damaged: " + e.getOriginalMessage(), e);
         } catch (IOException e) {

@@ -3,6 +3,7 @@ package ringwatch.ledger;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import ringwatch.config.ClusterConfig;
 import ringwatch.model.Member;
 
@@ -10,8 +11,10 @@ import ringwatch.model.Member;
  * Who the nodes are, which hold the log's seats, and which hold each shard.
  *
  * @param copies for each shard, its nodes. While it moves there are more than three: the last three are to stay
+ * @param retired every node that was ever told to leave. It stays a member until its shards and its seat have moved
  */
-public record Placement(long version, List<Member> members, List<Integer> seats, List<List<Integer>> copies) {
+public record Placement(
+        long version, List<Member> members, List<Integer> seats, List<List<Integer>> copies, List<Integer> retired) {
     public static final int COPIES = 3;
 
     /** With fewer nodes than this, zones would be too uneven, and a search has few peers anyway. */
@@ -28,7 +31,8 @@ public record Placement(long version, List<Member> members, List<Integer> seats,
                 0,
                 config.members(),
                 config.firstSeats().stream().map(Member::id).toList(),
-                copies);
+                copies,
+                List.of());
     }
 
     /** Each zone holds a whole graph where it can, so that a search talks to a third of the nodes. */
@@ -38,7 +42,23 @@ public record Placement(long version, List<Member> members, List<Integer> seats,
 
     /** The nodes that may hold shards and run checks. */
     public List<Integer> holders() {
-        return holders(members);
+        return holders(staying());
+    }
+
+    /** The members that are not leaving. */
+    public List<Member> staying() {
+        return retired.isEmpty()
+                ? members
+                : members.stream()
+                        .filter(member -> !retired.contains(member.id()))
+                        .toList();
+    }
+
+    /** Above every id that was ever used. */
+    public int nextId() {
+        return 1
+                + Stream.concat(members.stream().map(Member::id), retired.stream())
+                        .reduce(0, Math::max);
     }
 
     public List<Member> seatedMembers() {

@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -44,12 +45,15 @@ public final class NodeProcess {
     private static final long STOP_MILLIS = 4000;
 
     private final ClusterConfig config;
+    private final List<Member> added;
     private final Member self;
     private final Path data;
     private final Optional<Credentials> tls;
     private volatile Runnable windDown = () -> {};
 
-    public NodeProcess(ClusterConfig config, Member self, Path data, Optional<Credentials> tls) {
+    /** {@code added} are the members that came after the cluster was created, as far as they are known. */
+    public NodeProcess(ClusterConfig config, List<Member> added, Member self, Path data, Optional<Credentials> tls) {
+        this.added = added;
         this.config = config;
         this.self = self;
         this.data = data;
@@ -72,7 +76,7 @@ public final class NodeProcess {
             var transport = new TcpTransport(config.id(), self, tls);
             var warming = Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
             var ratis = RatisLog.open(
-                    config,
+                    config.knowing(added),
                     self.id(),
                     data.resolve("log").toAbsolutePath(),
                     tls,
@@ -104,6 +108,7 @@ public final class NodeProcess {
             var node = new Node(config, self.id(), machine);
             JvmMetrics.builder().register(node.metrics());
             try (var api = ApiServer.start(config, self, tls, node, node.metrics())) {
+                node.introduce(added);
                 node.start();
                 windDown = () -> stop(node, api);
                 logReadiness(node, damage);

@@ -1,9 +1,11 @@
 package ringwatch.node;
 
 import java.util.concurrent.CompletableFuture;
+import ringwatch.announce.Resize;
 import ringwatch.backup.Cursor;
 import ringwatch.backup.Part;
 import ringwatch.backup.Snapshot;
+import ringwatch.ledger.Placement;
 import ringwatch.sink.Read;
 
 /** What an operator's commands ask of a node. Any thread may call. Every future completes, and normally. */
@@ -19,4 +21,9 @@ public interface Controls {
      * it stops. False if that node still answers.
      */
     boolean declareLost(int node);
+
+    CompletableFuture<Read<Placement>> placement();
+
+    /** Tries once, and gives the placement after that. Trying again is harmless. */
+    CompletableFuture<Read<Placement>> resize(Resize resize);
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import ringwatch.announce.HandOver;
 import ringwatch.announce.Reporter;
+import ringwatch.announce.Resizer;
 import ringwatch.announce.Sequencer;
 import ringwatch.announce.Steward;
 import ringwatch.backtest.Backtester;
@@ -39,12 +40,14 @@ import ringwatch.ledger.Change;
 import ringwatch.ledger.Envelope;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.LedgerState;
+import ringwatch.ledger.Placement;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
 import ringwatch.metrics.Gauges;
 import ringwatch.metrics.Outlook;
 import ringwatch.metrics.Traffic;
 import ringwatch.model.Grant;
+import ringwatch.model.Member;
 import ringwatch.model.Saved;
 import ringwatch.sink.AccountLookup;
 import ringwatch.sink.AlertSink;
@@ -156,7 +159,7 @@ public final class Node implements Service {
         traffic = new Traffic(metrics, front, outbox);
         gauges = new Gauges(metrics, id, ledger, presence, storage::outlook);
         intake = traffic.watch(ingest);
-        controls = new NodeControls(config, inquiries, machine.log(), presence, steward);
+        controls = new NodeControls(config, inquiries, machine.log(), presence, steward, new Resizer(uplink));
         readiness = new Readiness(id, machine, ledger, outbox, writer, checks);
 
         var serveLoop = machine.loop("serve");
@@ -166,6 +169,12 @@ public final class Node implements Service {
                 machine.loop("follow"), mesh, machine.log(), ledger, presence, leadership, new FeedEvents());
         mesh.listen(Follower.LedgerWanted.class, front, (from, _) -> mesh.send(from, ledger.state()));
         presence.hear(ownStatus());
+    }
+
+    /** Before the start: the members that were added since the cluster was created, as far as its folder knows. */
+    public void introduce(List<Member> added) {
+        machine.transport().meet(added);
+        presence.introduce(added);
     }
 
     public void start() {
@@ -220,6 +229,11 @@ public final class Node implements Service {
 
     public PrometheusRegistry metrics() {
         return metrics;
+    }
+
+    @Override
+    public Placement placement() {
+        return ledger.placement();
     }
 
     @Override

@@ -1,12 +1,16 @@
 package ringwatch.node;
 
 import java.util.concurrent.CompletableFuture;
+import ringwatch.announce.Resize;
+import ringwatch.announce.Resizer;
 import ringwatch.announce.Steward;
 import ringwatch.backup.Cursor;
 import ringwatch.backup.Part;
 import ringwatch.backup.Snapshot;
 import ringwatch.cluster.Presence;
 import ringwatch.config.ClusterConfig;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.Placement;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.sink.Inquiries;
 import ringwatch.sink.Read;
@@ -18,8 +22,16 @@ final class NodeControls implements Controls {
     private final ReplicatedLog log;
     private final Presence presence;
     private final Steward steward;
+    private final Resizer resizer;
 
-    NodeControls(ClusterConfig config, Inquiries inquiries, ReplicatedLog log, Presence presence, Steward steward) {
+    NodeControls(
+            ClusterConfig config,
+            Inquiries inquiries,
+            ReplicatedLog log,
+            Presence presence,
+            Steward steward,
+            Resizer resizer) {
+        this.resizer = resizer;
         this.log = log;
         this.presence = presence;
         this.steward = steward;
@@ -53,5 +65,20 @@ final class NodeControls implements Controls {
         log.declareLost(node);
         steward.declareLost(node);
         return true;
+    }
+
+    @Override
+    public CompletableFuture<Read<Placement>> placement() {
+        return inquiries.ofLedger(Ledger::placement);
+    }
+
+    @Override
+    public CompletableFuture<Read<Placement>> resize(Resize resize) {
+        return inquiries
+                .ofLedger(ledger -> {
+                    resizer.propose(resize, ledger.placement());
+                    return ledger.placement();
+                })
+                .thenCompose(_ -> placement());
     }
 }

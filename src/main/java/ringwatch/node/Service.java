@@ -6,6 +6,7 @@ import ringwatch.backtest.Backtests;
 import ringwatch.casework.Casework;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.ingest.Intake;
+import ringwatch.ledger.Placement;
 import ringwatch.metrics.Outlook;
 import ringwatch.model.Grant;
 import ringwatch.sink.Results;
@@ -25,6 +26,9 @@ public interface Service {
     NodeStatus status();
 
     Outlook outlook();
+
+    /** As far as this node has followed the log. Does not wait. */
+    Placement placement();
 
     /** The last that each other node said of itself, for those heard from lately. */
     List<NodeStatus> peers();

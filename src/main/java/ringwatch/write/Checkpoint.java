@@ -15,7 +15,9 @@ import ringwatch.wire.Sealed;
 public record Checkpoint(String cluster, LedgerState ledger, byte[] manifest, int[] wholeShards) {
     public static final String FILE = "checkpoint";
 
-    private static final int FORMAT = 1;
+    /** Rises with any change to the bytes of the ledger or the stores. Backups hold the same bytes, and share it. */
+    public static final int FORMAT = 2;
+
     private static final Sealed<Checkpoint> SEALED = new Sealed<>(Checkpoint.class, FORMAT);
 
     /** The last one on the disk, or else the state of a node before the log's first entry. */

@@ -19,6 +19,7 @@ import ringwatch.graph.AccountView;
 import ringwatch.ingest.Intake;
 import ringwatch.ingest.Outcome;
 import ringwatch.ingest.Receipt;
+import ringwatch.ledger.Placement;
 import ringwatch.metrics.Outlook;
 import ringwatch.model.Alert;
 import ringwatch.model.Chunk;
@@ -108,6 +109,11 @@ class FakeService implements Service, Intake, Results {
     @Override
     public Outlook outlook() {
         return new Outlook(1, 2.5, Double.POSITIVE_INFINITY);
+    }
+
+    @Override
+    public Placement placement() {
+        return new Placement(0, List.of(), List.of(), List.of(List.of(0, 1, 2)), List.of());
     }
 
     @Override

@@ -114,7 +114,7 @@ public final class LocalCluster implements AutoCloseable {
     /** A new client of one node alone, which sends each call once. Closed with the cluster. */
     public RingwatchClient clientOf(int node) {
         return client(ClientSettings.of(folder)
-                .withNodes(List.of(folder.urls().get(node)))
+                .withNodes(List.of(folder.url(folder.member(node))))
                 .withRetryFor(Duration.ZERO));
     }
 
@@ -189,7 +189,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void awaitReady(int node) throws InterruptedException {
-        await("node " + node + " to be ready", () -> status().get(node).ready());
+        await(
+                "node " + node + " to be ready",
+                () -> status().stream().anyMatch(report -> report.id() == node && report.ready()));
     }
 
     /** Polls until the condition holds, and fails with the cluster's status if that takes minutes. */

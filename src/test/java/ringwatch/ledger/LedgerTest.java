@@ -129,7 +129,8 @@ class LedgerTest {
                 new Event.RulesChanged(Rules.DEFAULT, List.of(Rules.Field.FLOW_MIN_LEGS)),
                 new Event.TokenGranted(new Grant("hash", "name", Grant.Role.ADMIN)),
                 new Event.TokenRevoked("hash"));
-        var placement = new Placement(1, List.of(new Member(0, "host", 7400, true)), List.of(0), List.of(List.of(0)));
+        var placement = new Placement(
+                1, List.of(new Member(0, "host", 7400, true)), List.of(0), List.of(List.of(0)), List.of());
         var proposals = List.of(
                 new Proposal.Batch(new BatchId(1, 2), new Chunk("file", 3), events),
                 new Proposal.Notice(1, 3, new long[] {2}),
@@ -141,7 +142,7 @@ class LedgerTest {
                 Envelope.seal(5, proposals.stream().map(Proposal.CODEC::encode).toList());
 
         assertThat(HexFormat.of().formatHex(Digests.sha256().digest(entry)))
-                .isEqualTo("cf56137e8fd7b5ab8e063e283ea87218d2f1f980f4985d229d243766d2ece3bc");
+                .isEqualTo("7351150d1c783d6c1d4ba513bcbc9d66d715304287d5384611a135007b16de16");
         assertThat(Envelope.open(new ReplicatedLog.Entry(1, 1, entry)).proposals())
                 .usingRecursiveComparison()
                 .isEqualTo(proposals);

@@ -75,6 +75,7 @@ final class Host {
             logMember.onStarted();
             machine.io.deliver(() -> {
                 var node = new Node(config, id, machine);
+                node.introduce(shape.added());
                 node.start();
                 service = node;
             });

@@ -28,6 +28,24 @@ final class Mischief {
         }
     }
 
+    /** Faults come at random, and again whenever shards start or finish moving. */
+    void playResizing() {
+        long nanos = Nanos.seconds(7);
+        var operator = new Operator(cluster);
+        cluster.workload.spreadOver(nanos);
+        scheduler.runFor(scheduler.between(0, Nanos.seconds(3)));
+        operator.addLatecomers();
+        int leaving = scheduler.pick(hosts).id;
+        scheduler.after(scheduler.between(0, nanos / 2), () -> operator.remove(leaving));
+        for (int i = 0; i < 2; i++) {
+            scheduler.after(scheduler.between(0, nanos), () -> faults.restartGently(victim()));
+        }
+        plan(nanos);
+        scheduler.runFor(nanos + Nanos.millis(20));
+        faults.healAll();
+        cluster.runUntil("the cluster has its new size", operator::isSatisfied);
+    }
+
     /** Nothing else is wrong, so nobody may notice. */
     private void stallOneWriter() {
         cluster.workload.spreadOver(Nanos.millis(800));

@@ -3,6 +3,9 @@ package ringwatch.sim;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /** Random runs: a seed chooses the cluster, the workload, the faults and every delay. */
@@ -13,19 +16,35 @@ final class Seeds {
 
     /** Runs seeds in order on all cores. It prints each failure as it comes, since a long search takes a while. */
     static List<AssertionError> failuresAmong(long first, long count) {
+        return failuresAmong(first, count, Seeds::run);
+    }
+
+    static List<AssertionError> failuresAmong(long first, long count, LongConsumer run) {
         var next = new AtomicLong(first);
         return LongStream.range(0, count)
                 .parallel()
-                .mapToObj(_ -> failureOf(next.getAndIncrement()))
+                .mapToObj(_ -> failureOf(next.getAndIncrement(), run))
                 .flatMap(Optional::stream)
                 .toList();
     }
 
     /** Gives the run's fingerprint. */
     static long run(long seed) {
-        var cluster = new SimulatedCluster(seed, Shape::draw);
+        return run(seed, Shape::draw, Mischief::play);
+    }
+
+    /** A run in which nodes also join, leave and are restarted. */
+    static long runResizing(long seed) {
+        return run(
+                seed,
+                scheduler -> Shape.draw(scheduler).withLatecomers((int) scheduler.between(1, 2)),
+                Mischief::playResizing);
+    }
+
+    private static long run(long seed, Function<Scheduler, Shape> shape, Consumer<Mischief> story) {
+        var cluster = new SimulatedCluster(seed, shape);
         try {
-            new Mischief(cluster).play();
+            story.accept(new Mischief(cluster));
             cluster.healAndCheck();
             return cluster.scheduler.fingerprint();
         } catch (AssertionError | RuntimeException e) {
@@ -34,12 +53,12 @@ final class Seeds {
         }
     }
 
-    private static Optional<AssertionError> failureOf(long seed) {
+    private static Optional<AssertionError> failureOf(long seed, LongConsumer run) {
         if (seed > 0 && seed % PROGRESS_EVERY == 0) {
             System.out.println("At seed " + seed);
         }
         try {
-            run(seed);
+            run.accept(seed);
             return Optional.empty();
         } catch (AssertionError e) {
             System.out.println(e.getMessage());

@@ -13,12 +13,31 @@ import ringwatch.model.Member;
  * The make of a simulated cluster.
  *
  * @param logOnly how many of the first nodes hold no graph
+ * @param latecomers how many of the last nodes the cluster is created without
  */
-record Shape(int nodes, int logOnly, int shards, Duration checkpointEvery, Duration rebuildAfter) {
+record Shape(int nodes, int logOnly, int shards, Duration checkpointEvery, Duration rebuildAfter, int latecomers) {
     static final Shape FIVE_NODES = new Shape(5, 0, 8, Duration.ofMillis(500), Duration.ofMinutes(10));
 
     /** One node to spare, and little patience with one that is away. */
     static final Shape SIX_IMPATIENT_NODES = new Shape(6, 0, 8, Duration.ofMillis(500), Duration.ofSeconds(1));
+
+    Shape(int nodes, int logOnly, int shards, Duration checkpointEvery, Duration rebuildAfter) {
+        this(nodes, logOnly, shards, checkpointEvery, rebuildAfter, 0);
+    }
+
+    Shape withLatecomers(int count) {
+        return new Shape(nodes + count, logOnly, shards, checkpointEvery, rebuildAfter, count);
+    }
+
+    List<Member> members() {
+        return IntStream.range(0, nodes)
+                .mapToObj(id -> new Member(id, "simulated", 10 * id, id >= logOnly))
+                .toList();
+    }
+
+    List<Member> added() {
+        return members().subList(nodes - latecomers, nodes);
+    }
 
     static Shape draw(Scheduler scheduler) {
         int nodes = scheduler.pick(List.of(5, 5, 5, 5, 5, 5, 6, 6, 7, 9));
@@ -31,9 +50,7 @@ record Shape(int nodes, int logOnly, int shards, Duration checkpointEvery, Durat
     }
 
     ClusterConfig config(long keySeed) {
-        var members = IntStream.range(0, nodes)
-                .mapToObj(id -> new Member(id, "simulated", 10 * id, id >= logOnly))
-                .toList();
+        var members = members().subList(0, nodes - latecomers);
         return new ClusterConfig(
                 new UUID(0, 0),
                 keySeed,

@@ -1,0 +1,98 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import ringwatch.backup.Cursor;
+import ringwatch.backup.Horizon;
+import ringwatch.backup.Part;
+import ringwatch.graph.FactKey;
+import ringwatch.graph.Table;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Action;
+import ringwatch.model.Event;
+import ringwatch.model.Flag;
+import ringwatch.model.Name;
+import ringwatch.node.Controls;
+import ringwatch.sink.Read;
+
+class BackupTest {
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+
+    @Test
+    void whatIsSavedAfterASnapshotNeverShowsInItsPagesWhateverTheTable() {
+        writeToEveryTable("before");
+        var horizon = Horizon.of(ask(Controls::snapshot).ledger());
+        var unbounded = new Horizon(Long.MAX_VALUE, horizon.announcedThrough(), Long.MAX_VALUE, Long.MAX_VALUE);
+        var then = facts(unbounded);
+
+        writeToEveryTable("after");
+        cluster.faults.kill(cluster.followers().getFirst());
+
+        assertThat(facts(horizon)).isEqualTo(then);
+        var now = facts(unbounded);
+        assertThat(Table.values())
+                .allSatisfy(table -> assertThat(now.get(table))
+                        .as("%s", table)
+                        .hasSizeGreaterThan(then.get(table).size()));
+    }
+
+    @Test
+    void aCursorFromBeyondThisClustersPastIsRefused() {
+        var cursor = new Cursor(new Horizon(9, 9, 0, 0), 0, null, FactKey.NONE);
+        var answers = new ArrayList<Read<Part>>();
+
+        cluster.leader().call(node -> node.controls().part(cursor), answer -> answers.add(answer.orElseThrow()));
+        cluster.runUntil("it is answered", () -> !answers.isEmpty());
+
+        assertThat(answers).containsExactly(new Read.Missing<>());
+    }
+
+    private void writeToEveryTable(String name) {
+        var subject = Name.of(name);
+        cluster.clients.save(
+                cluster.leader(),
+                null,
+                List.of(
+                        new Event.HighRisk("KP", false),
+                        new Event.Flagged(subject, Flag.MULE, false),
+                        new Event.Acted(new Action(Action.Target.CASE, subject, Action.Verb.TAKE, "ada", 0, "", 0, 0)),
+                        new Event.Acted(
+                                new Action(Action.Target.TRANSFER, subject, Action.Verb.RELEASE, "ada", 0, "", 0, 0))));
+        var ring = cluster.openRing(3);
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "check", Nanos.millis(300)));
+        cluster.save(List.of(ring.closingLeg()));
+        cluster.runFor(ofSeconds(2));
+    }
+
+    private Map<Table, List<String>> facts(Horizon horizon) {
+        var facts = new TreeMap<Table, List<String>>();
+        for (int shard = 0; shard < Shape.FIVE_NODES.shards(); shard++) {
+            for (var next = new Cursor(horizon, shard, null, FactKey.NONE); next != null; ) {
+                var cursor = next;
+                var part = ask(controls -> controls.part(cursor));
+                part.facts()
+                        .forEach(fact -> facts.computeIfAbsent(fact.table(), _ -> new ArrayList<>())
+                                .add(HexFormat.of().formatHex(fact.key()) + "="
+                                        + HexFormat.of().formatHex(fact.value())));
+                next = part.next();
+            }
+        }
+        return facts;
+    }
+
+    private <T> T ask(Function<Controls, CompletableFuture<Read<T>>> question) {
+        var answers = new ArrayList<Read<T>>();
+        cluster.leader().call(node -> question.apply(node.controls()), answer -> answers.add(answer.orElseThrow()));
+        cluster.runUntil("it is answered", () -> !answers.isEmpty());
+        return ((Read.Found<T>) answers.getFirst()).value();
+    }
+}

@@ -1,0 +1,52 @@
+package ringwatch.sim;
+
+import java.util.ArrayDeque;
+import ringwatch.announce.Resize;
+import ringwatch.ledger.Placement;
+import ringwatch.loop.Nanos;
+import ringwatch.sink.Read;
+
+/** Adds and removes nodes as the commands do: one wish after another, each through any node until it is met. */
+final class Operator {
+    private static final long RETRY_NANOS = Nanos.millis(50);
+
+    private final SimulatedCluster cluster;
+    private final ArrayDeque<Resize> wishes = new ArrayDeque<>();
+
+    Operator(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    void addLatecomers() {
+        cluster.hosts.getFirst().shape.added().forEach(member -> wish(new Resize.Add(member)));
+    }
+
+    void remove(int node) {
+        wish(new Resize.Remove(node));
+    }
+
+    /** Every wish is met, all who were told to leave have left, and no shard is moving. */
+    boolean isSatisfied() {
+        var placement = cluster.witness.placement();
+        return wishes.isEmpty() && placement.staying().equals(placement.members()) && placement.moving() == 0;
+    }
+
+    private void wish(Resize resize) {
+        wishes.add(resize);
+        if (wishes.size() == 1) {
+            ask();
+        }
+    }
+
+    private void ask() {
+        var wish = wishes.element();
+        cluster.scheduler.pick(cluster.hosts).call(node -> node.controls().resize(wish), answer -> {
+            if (answer.orElse(null) instanceof Read.Found<Placement>(Placement placement) && wish.isMetBy(placement)) {
+                wishes.remove();
+            }
+            if (!wishes.isEmpty()) {
+                cluster.scheduler.after(RETRY_NANOS, this::ask);
+            }
+        });
+    }
+}

@@ -1,0 +1,99 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import ringwatch.announce.Resize;
+import ringwatch.model.Reason;
+import ringwatch.model.Row;
+
+class ResizingTest {
+    private static final Shape FIVE = new Shape(5, 0, 20, ofMillis(500), Duration.ofMinutes(10));
+
+    @Test
+    void aNewNodeGetsItsShareAndNoOtherCopyMoves() {
+        var cluster = SimulatedCluster.withSeed(1, FIVE.withLatecomers(1));
+        var ring = cluster.openRing(5);
+        var before = cluster.witness.placement();
+        var operator = new Operator(cluster);
+        cluster.flood(400, ofSeconds(6));
+
+        operator.addLatecomers();
+        cluster.runUntil(
+                "it has shards",
+                () -> operator.isSatisfied()
+                        && !cluster.witness.placement().shardsOf(5).isEmpty());
+        cluster.save(List.of(ring.closingLeg()));
+        cluster.healAndCheck();
+
+        var after = cluster.witness.placement();
+        assertThat(after.holders())
+                .hasSize(6)
+                .allMatch(node -> after.shardsOf(node).cardinality() == 10);
+        assertThat(before.holders())
+                .allMatch(node -> after.shardsOf(node).stream().allMatch(before.shardsOf(node)::get));
+        assertThat(cluster.rows()).noneMatch(Row::timedOut);
+        assertThat(cluster.alertsFor(ring.closingLeg())).hasSize(1);
+    }
+
+    @Test
+    void theLeaderLeavesAndNoMoreCopiesMoveThanEvenSharesNeed() {
+        var cluster = SimulatedCluster.withSeed(1, new Shape(6, 0, 20, ofMillis(500), Duration.ofMinutes(10)));
+        var before = cluster.witness.placement();
+        int leader = cluster.leader().id;
+        var operator = new Operator(cluster);
+        cluster.keepBusyFor(ofSeconds(6));
+
+        operator.remove(leader);
+        cluster.runUntil("it has left", operator::isSatisfied);
+
+        assertThat(cluster.log.seats()).doesNotContain(leader);
+        cluster.healAndCheck();
+        var after = cluster.witness.placement();
+        assertThat(after.holders())
+                .hasSize(5)
+                .allMatch(node -> after.shardsOf(node).cardinality() == 12);
+        // Two nodes have all ten of the leader's shards already, and so must each take two from the other three.
+        assertThat(after.holders().stream()
+                        .flatMapToInt(node -> after.shardsOf(node).stream()
+                                .filter(shard -> !before.shardsOf(node).get(shard))))
+                .hasSize(14);
+        assertThat(new Resize.Remove(5).objection(after)).get().asString().contains("Five nodes must stay");
+        assertThat(new Resize.Add(before.members().get(leader)).objection(after))
+                .get()
+                .asString()
+                .contains("never used again");
+    }
+
+    @Test
+    void anEmptyNodeFindsAClusterThatHasNoneOfItsFirstNodesLeft() {
+        var cluster = SimulatedCluster.withSeed(1, FIVE.withLatecomers(5));
+        var ring = cluster.openRing(4);
+        var operator = new Operator(cluster);
+        operator.addLatecomers();
+        IntStream.range(0, 5).forEach(operator::remove);
+        cluster.runUntil("all five have left", operator::isSatisfied);
+        cluster.awaitTrim();
+        cluster.hosts.subList(0, 5).forEach(cluster.faults::kill);
+
+        var emptied = cluster.hosts.getLast();
+        cluster.faults.emptyDisk(emptied).run();
+        cluster.runUntil("it is back", emptied::isReady);
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(cluster.decide(emptied, ring.closingLeg()).reasons()).containsExactly(Reason.RING);
+        cluster.healAndCheck();
+    }
+
+    /** A longer search sets {@code -DfirstSeed} and {@code -Dseeds}. */
+    @Test
+    void randomRunsThatGrowShrinkAndRestartKeepEveryPromise() {
+        assertThat(Seeds.failuresAmong(Long.getLong("firstSeed", 0), Long.getLong("seeds", 12), Seeds::runResizing))
+                .isEmpty();
+    }
+}
