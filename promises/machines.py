@@ -17,6 +17,7 @@ from pathlib import Path
 from record import Json
 from wire import Target
 
+CORES = len(os.sched_getaffinity(0))
 ROOMY = "size=64g"
 
 
@@ -132,8 +133,10 @@ class Machines:
 
     def _share(self) -> dict[str, str]:
         """Each node takes itself for the only one on its machine, so it is told its share."""
-        cores = max(2, len(os.sched_getaffinity(0)) // len(self.nodes))
-        return {"RINGWATCH_NODE_OPTS": f"-Xmx2g -XX:ActiveProcessorCount={min(cores, 4)}"} | os.environ
+        cores = CORES // len(self.nodes)
+        flags = f"-Xmx2g -XX:ActiveProcessorCount={min(max(cores, 2), 4)}"
+        # With less than two cores each, the optimising compilers of restarted nodes would take the whole machine.
+        return {"RINGWATCH_NODE_OPTS": flags + (" -XX:TieredStopAtLevel=1" if cores < 2 else "")} | os.environ
 
 
 def _address(node: int) -> str:

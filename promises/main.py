@@ -12,7 +12,7 @@ from pathlib import Path
 import crush
 import recorder
 import scenarios
-from machines import Machines
+from machines import CORES, Machines
 from suite import Report, Suite
 
 PLANS: dict[str, list[tuple[int, list[str], list[scenarios.Scenario]]]] = {
@@ -28,7 +28,12 @@ def parse() -> argparse.Namespace:
     add("command", nargs="?", default="short", choices=[*PLANS, "record", "flood", "stall", "check"])
     add("--timed", action="store_true", help="fail on the promises about time too; for dedicated machines")
     add("--seed", type=int, default=1, help="picks the stories and the victims (default: 1)")
-    add("--rate", type=float, default=15, help="stories a second, of about 7 transfers each (default: 15)")
+    add(
+        "--rate",
+        type=float,
+        default=min(15, CORES),
+        help="stories a second, of about 7 transfers each (default: one a core, up to 15)",
+    )
     add("--only", default="", metavar="TEXT", help="play only the faults whose name has this text")
     add("--launcher", type=Path, default=Path(__file__).resolve().parent.parent / "ringwatch")
     add("--record", type=Path, metavar="FOLDER", help="where the record is kept; a new folder, except for check")

@@ -43,15 +43,18 @@ class Tasks:
 
 
 class Recorder:
-    def __init__(self, wire: Wire, prefix: str, seed: int) -> None:
+    def __init__(self, wire: Wire, prefix: str, seed: int, stories_per_second: float) -> None:
         self._wire = wire
+        self._story_seconds = 1 / stories_per_second
+        # Reads cost the nodes as much as writes, so a light load has slower readers too.
+        self._read_seconds = max(0.065, self._story_seconds)
         self._rng = random.Random(seed)
         self._bank = Bank(wire, self._rng)
         self._stage = Stage(self._bank, prefix, self._rng)
         self._cursors = dict.fromkeys(FEEDS, "")
         self._probes = Tasks(OPEN_PROBES * len(wire.nodes))
 
-    async def drive(self, stories_per_second: float, seconds: float, stop: asyncio.Event) -> None:
+    async def drive(self, seconds: float, stop: asyncio.Event) -> None:
         readers = [asyncio.create_task(self._read(node)) for node in self._wire.nodes]
         stories = Tasks(OPEN_STORIES)
         await asyncio.wait_for(self._stage.set_up(), DRAIN_SECONDS)
@@ -62,7 +65,7 @@ class Recorder:
         while not stop.is_set():
             if stories.has_room():
                 stories.start(self._rng.choices(list(WEIGHTS), list(WEIGHTS.values()))[0](self._stage))
-            due += 1 / stories_per_second
+            due += self._story_seconds
             await asyncio.sleep(due - time.monotonic())
         await stories.finish(DRAIN_SECONDS)
         with suppress(TimeoutError):
@@ -108,7 +111,7 @@ class Recorder:
             cursor, more = await self._page(node, feed, cursor, self._rng.choice([7, 1000, 1000]))
             if not more:
                 self._cursors[feed] = cursor
-                await asyncio.sleep(0.25)
+                await asyncio.sleep(4 * self._read_seconds)
 
     async def _page(self, node: int, feed: str, cursor: str, limit: int) -> tuple[str, bool]:
         """Returns the next cursor, and whether the end of the feed is still to be seen."""
@@ -124,7 +127,7 @@ class Recorder:
         """Does not wait for replies, so a node that thaws or rejoins finds questions about what it has missed."""
         bank, rng = self._bank, self._rng
         while True:
-            await asyncio.sleep(0.07)
+            await asyncio.sleep(self._read_seconds)
             if not bank.recent or not self._probes.has_room():
                 continue
             feed = rng.choice(FEEDS)
@@ -141,8 +144,8 @@ async def record(cluster: Path, folder: Path, prefix: str, seed: int, rate: floa
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     log = CallLog(folder, "clients")
     wire = Wire(Target(cluster), log.add)
-    recorder = Recorder(wire, prefix, seed)
-    await recorder.drive(rate, seconds, stop)
+    recorder = Recorder(wire, prefix, seed, rate)
+    await recorder.drive(seconds, stop)
     swept_from = time.monotonic()
     await recorder.sweep()
     wire.close()

@@ -62,12 +62,12 @@ class Suite:
         machines, calm, faulty = self._machines, self._folder / "calm", self._folder / "faults"
         machines.start(*machines.nodes)
         machines.wait_until_ready()
-        self._record(calm, "C", "--rate=25", "--seconds=6").wait()
+        self._record(calm, "C", "--seconds=6").wait()
         self._report.doctor(calm)
         scenarios.back_up(machines)
         machines.wait_until_ready()
         faulty.mkdir()
-        with self._record(faulty, "F", f"--rate={self._rate}", "--seconds=7200") as recorder:
+        with self._record(faulty, "F", "--seconds=7200") as recorder:
             try:
                 time.sleep(2)
                 all(self._play(scenario, faulty) for scenario in plan)
@@ -79,7 +79,7 @@ class Suite:
 
     def _record(self, folder: Path, prefix: str, *options: str) -> subprocess.Popen[bytes]:
         places = [f"--dir={self._machines.cluster}", f"--record={folder}", f"--prefix={prefix}"]
-        return subprocess.Popen([*MAIN, "record", *places, f"--seed={self._seed}", *options])
+        return subprocess.Popen([*MAIN, "record", *places, f"--seed={self._seed}", f"--rate={self._rate}", *options])
 
     def _play(self, scenario: Scenario, folder: Path) -> bool:
         """Returns whether the cluster is fit for the next one."""

@@ -55,7 +55,7 @@ def figures(history: History) -> Iterator[str]:
     yield f"{'':58} {'decided':>8} {'p99 ms':>7} {'timeouts':>8} {'gap s':>6} {'alert s':>7} {'ready s':>7}"
     for fault in history.record.faults:
         during = [a for a in decided if _overlaps(a.call, fault) and a.call.node not in fault.nodes]
-        slowest = max((delay for saved, delay in delays if fault.begun - 1 <= saved <= fault.recovered), default=0)
+        slowest = max([0, *(delay for saved, delay in delays if fault.begun - 1 <= saved <= fault.recovered)])
         recovery = fault.recovered - fault.lifted
         yield f"{_line(fault.name, during)} {_gap(history, fault):6.2f} {slowest:7.1f} {recovery:7.1f}"
     yield _line("between faults", [a for a in decided if not any(_overlaps(a.call, f) for f in history.record.faults)])
