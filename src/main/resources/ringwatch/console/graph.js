@@ -57,6 +57,11 @@ const STYLE = [
   },
   { selector: "edge.rightward", style: { "source-endpoint": "50% 0%", "target-endpoint": "-50% 0%" } },
   { selector: "edge.leftward", style: { "source-endpoint": "-50% 0%", "target-endpoint": "50% 0%" } },
+  {
+    selector: "edge.upright[label != '']",
+    style: { "curve-style": "unbundled-bezier", "control-point-distances": 230 },
+  },
+  { selector: "edge.faint", style: { label: "", opacity: 0.35 } },
   { selector: "edge.both", style: { "source-arrow-shape": "triangle", "source-arrow-color": "#8b95a6" } },
   { selector: "edge.tie", style: { "line-style": "dashed", "target-arrow-shape": "none" } },
   {

@@ -133,7 +133,7 @@ function tilesOf(overview) {
     card(title, el("div", isBad ? "figure error" : "figure", figure), el("small", "soft", note));
   return [
     tile("Transfers a second", count(decisions / RECENT_SECONDS), `${count(overview.owed_checks)} being checked now`),
-    tile("Latency, p99", decisions ? `${count(p99)} ms` : "–", "in the worst second"),
+    tile("Latency, p99", decisions ? `${count(p99)} ms` : "–", "saved to decided, worst second"),
     tile(
       "Held",
       share(

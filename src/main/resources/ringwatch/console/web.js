@@ -47,6 +47,8 @@ export function expand(graph, around) {
       join(graph, centre.id(), data.id, group.tie, label);
     }
   }
+  graph.edges().addClass("faint");
+  centre.connectedEdges().removeClass("faint");
   const height = Math.max(MIN_HEIGHT, Math.min(MAX_HEIGHT, graph.elements().boundingBox().h + ROW));
   graph.container()?.style.setProperty("height", `${height}px`);
   fit(graph.resize());
@@ -118,7 +120,7 @@ function join(graph, centre, other, tie, label) {
     back.addClass("both").data("label", "both ways");
   } else if (graph.getElementById(id).empty()) {
     const [from = 0, to = 0] = [source, target].map((end = "") => graph.getElementById(end).position("x"));
-    const heading = from < to ? "rightward" : from > to ? "leftward" : "";
+    const heading = from < to ? "rightward" : from > to ? "leftward" : "upright";
     graph.add({ data: { id, source, target, label }, classes: isPayment ? heading : `${heading} tie` });
   }
 }
