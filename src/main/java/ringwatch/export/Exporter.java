@@ -71,7 +71,7 @@ final class Exporter {
 
     private List<Source.Pending> askAfter(Bookmark bookmark) {
         return Stream.of(Feed.values())
-                .map(feed -> source.ask(feed, bookmark.cursor(feed), feed.pageSize()))
+                .map(feed -> source.ask(feed, bookmark.cursor(feed)))
                 .toList();
     }
 

@@ -1,52 +1,51 @@
 package ringwatch.export;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cli.Failure;
 import ringwatch.client.CallFailed;
-import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The cluster's feeds. */
 final class Source {
+    private static final int REQUESTS_PER_PAGE = 5;
+
     private final RingwatchClient client;
 
     /** A page that has been asked for. */
-    record Pending(Feed feed, @Nullable String after, CompletableFuture<Reply> reply) {
-        Page await() {
-            var page = answer().json();
-            var items = page.required("items").valueStream().toList();
-            if (feed == Feed.CASES) {
-                items.forEach(Source::dropAlerts);
-            }
-            return new Page(feed, after, items, page.required("next").asString());
-        }
-
-        private Reply answer() {
-            Reply answer;
-            try {
-                answer = reply.join();
-            } catch (CompletionException e) {
-                throw e.getCause() instanceof CallFailed failed ? new Setback("Cluster: " + failed.getMessage()) : e;
-            }
-            return switch (answer.status()) {
-                case 200 -> answer;
-                case 400 -> throw foreign(feed);
-                case 401, 403, 404 -> throw new Failure(answer.problem());
-                default -> throw new Setback("Cluster: " + answer.problem());
-            };
-        }
+    interface Pending {
+        Page await();
     }
 
     Source(RingwatchClient client) {
         this.client = client;
     }
 
-    Pending ask(Feed feed, @Nullable String after, int limit) {
-        return new Pending(feed, after, client.page(feed.label(), after, limit));
+    /** Reads a page on a thread of its own. */
+    Pending ask(Feed feed, @Nullable String after) {
+        var page = CompletableFuture.supplyAsync(() -> read(feed, after, feed.pageSize()), Thread.ofVirtual()::start);
+        return () -> join(page);
+    }
+
+    /** Gathers a page from small requests, one at a time: a node that builds a large reply keeps its decisions waiting. */
+    Page read(Feed feed, @Nullable String after, int limit) {
+        var items = new ArrayList<JsonNode>();
+        var cursor = after;
+        while (true) {
+            int wanted = Math.min(limit - items.size(), feed.pageSize() / REQUESTS_PER_PAGE);
+            var reply = request(feed, cursor, wanted);
+            var found = reply.required("items");
+            found.forEach(item -> items.add(feed == Feed.CASES ? withoutAlerts(item) : item));
+            cursor = reply.required("next").asString();
+            if (found.size() < wanted || items.size() == limit) {
+                return new Page(feed, after, items, cursor);
+            }
+        }
     }
 
     /**
@@ -60,14 +59,36 @@ final class Source {
     }
 
     private void confirm(Feed feed, Bookmark.Mark mark) {
-        var page = ask(feed, mark.pageAfter(), mark.pageItems()).await();
+        var page = read(feed, mark.pageAfter(), mark.pageItems());
         int left = mark.pageItems() - page.items().size();
         while (left > 0 && !page.items().isEmpty()) {
-            page = ask(feed, page.next(), left).await();
+            page = read(feed, page.next(), left);
             left -= page.items().size();
         }
         if (left > 0 || !feed.fingerprint(page.items().getLast()).equals(mark.last())) {
             throw foreign(feed);
+        }
+    }
+
+    private JsonNode request(Feed feed, @Nullable String after, int limit) {
+        var reply = join(client.page(feed.label(), after, limit));
+        return switch (reply.status()) {
+            case 200 -> reply.json();
+            case 400 -> throw foreign(feed);
+            case 401, 403, 404 -> throw new Failure(reply.problem());
+            default -> throw new Setback("Cluster: " + reply.problem());
+        };
+    }
+
+    private static <T> T join(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw switch (e.getCause()) {
+                case CallFailed failed -> new Setback("Cluster: " + failed.getMessage());
+                case RuntimeException cause -> cause;
+                case null, default -> e;
+            };
         }
     }
 
@@ -77,8 +98,7 @@ final class Source {
     }
 
     /** A case's list of alerts grows, so a copy of it would go stale. Each alert names its case instead. */
-    private static void dropAlerts(JsonNode found) {
-        ((ObjectNode) found).remove("alerts");
-        ((ObjectNode) found).remove("alerts_next");
+    private static JsonNode withoutAlerts(JsonNode found) {
+        return ((ObjectNode) found).remove(List.of("alerts", "alerts_next"));
     }
 }

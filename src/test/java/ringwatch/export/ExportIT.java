@@ -46,7 +46,7 @@ class ExportIT {
                 .post("/v1/flags", "{\"subject\":\"MULE\",\"flag\":\"mule\"}")
                 .join()
                 .orThrow();
-        Payments.send(cluster.client(), "first");
+        Payments.send(cluster.client(), "first", 1);
         awaitAllChecks();
     }
 
@@ -169,6 +169,19 @@ class ExportIT {
     }
 
     @Test
+    void aBacklogOfSeveralPagesIsExportedAndThenTakenUpAgain() throws Exception {
+        Payments.send(cluster.client(), "backlog", 320);
+        for (int round = 0; round < 2; round++) {
+            awaitAllChecks();
+            assertThat(cluster.feed("cases")).hasSizeGreaterThan(Feed.CASES.pageSize());
+            exportOnce(postgres.arguments("backlog")).succeeded();
+            assertHoldsTheFeeds(postgres, "backlog");
+            Payments.send(cluster.client(), "after" + round, 1);
+        }
+        awaitAllChecks();
+    }
+
+    @Test
     void anAnalystsTokenAndOneNodeAreEnoughButABanksIsNot() throws Exception {
         var node = "--nodes=" + cluster.folder().urls().getLast();
 
@@ -219,7 +232,7 @@ class ExportIT {
     }
 
     private Page firstPage(Feed feed, int items) {
-        return new Source(cluster.client()).ask(feed, null, items).await();
+        return new Source(cluster.client()).read(feed, null, items);
     }
 
     /** The server may still be starting. */

@@ -22,18 +22,19 @@ final class Payments implements AutoCloseable {
         done = CompletableFuture.runAsync(
                 () -> {
                     for (int round = 0; round < MAX_ROUNDS && !stop.get(); round++) {
-                        send(client, series + round);
+                        send(client, series + round, 1);
                         LockSupport.parkNanos(50_000_000);
                     }
                 },
                 Thread.ofPlatform().daemon()::start);
     }
 
-    /** For each awkward text, a ring of three and a payment to the account {@code MULE}. */
-    static void send(RingwatchClient client, String series) {
+    /** For each awkward text, so many times, a ring of three and a payment to the account {@code MULE}. */
+    static void send(RingwatchClient client, String series, int times) {
         var lines = new ArrayList<byte[]>();
-        for (var text : AWKWARD) {
-            var name = text + series;
+        for (int i = 0; i < times * AWKWARD.size(); i++) {
+            var text = AWKWARD.get(i % AWKWARD.size());
+            var name = text + series + "." + i;
             for (int leg = 0; leg < 3; leg++) {
                 lines.add(transfer(name + "/" + leg, leg + name, (leg + 1) % 3 + name));
             }

@@ -1,0 +1,52 @@
+# Exporting each result once
+
+**Problem.** Results must reach PostgreSQL and Kafka once each, through crashes of anything and with two exporters running,
+at 30,000 decisions a second and without slowing decisions.
+
+## One bookmark, moved by compare-and-set
+
+The cursors of all three feeds are one value, committed with the results. PostgreSQL updates it only where it still equals
+the value that the exporter read. In Kafka the shared transactional id does that job. We considered a loop and a cursor for
+each feed, and did not build it: exporters of two clusters could each have claimed a different feed of one empty target.
+
+Inserts have no `ON CONFLICT`. It would hide a fault in the cursors, and a violated key shows one.
+
+A Kafka session first commits a record of its own to the bookmark's topic, and reads as far as that. Reading to the end that
+a broker reports would make the guarantee rest on how fresh that answer is just after a crash.
+
+## Whose results are these?
+
+Storing the cluster's id was the obvious way, but it gives the wrong answer for a restored cluster whichever id that has. The
+export may go on if the target is behind the backup, and must not if it is ahead. So the bookmark names the last item of each
+feed by id and microsecond, and each session reads that item again. Cursors are opaque and cannot step back, so the bookmark
+also keeps the cursor before the last page.
+
+## Cases
+
+We expected the feed of cases to be the limit, since it reads each case's alerts, and thought of deriving cases from alerts.
+In Kafka that needs the set of all cases so far. One reader got 1,500 cases in 0.12 to 0.25 s, two to four times what is
+needed, so the exporter follows the feed and the server is unchanged.
+
+## Small requests
+
+The first version (b8da78a) asked for 10,000 decisions, 2,500 alerts and 1,500 cases at once. All figures are from a
+32-core machine that other work held at a load of 50 to 200, with `bench --rate 500` for 15 s as the probe.
+
+While two such exporters caught up, the probe's p99 was 178, 354 and 487 ms, against 74 and 124 without them. We cut the
+requests to a fifth, and it got worse: 1,004 and 2,712 ms, where the old build gave 560 in between. That experiment was
+wrong. Exporters, targets, nodes and a compiler were sharing one scheduling group on a full machine, so it measured their
+fight for cores. A light reader at a fixed 30,000 decisions, 5,000 alerts and 3,000 cases a second separated the two:
+
+| Reader | p99 in three rounds, ms | Timeouts, % |
+| --- | --- | --- |
+| None | 144, 90, 72 | 0.87, 0, 0 |
+| Whole pages | 107, 128, 178 | 0.01, 0.09, 0.45 |
+| Fifths | 68, 86, 69 | 0, 0, 0 |
+
+Fifths won every round. A node writes a reply's JSON on the event loop that also answers transfers, which is the likely
+cause; we did not profile it. A transaction still takes up to five requests of each feed. The price is more round trips:
+catching up went from 38,000-46,000 decisions a second to 36,000-39,000 for PostgreSQL, and from 57,000-68,000 to
+45,000-56,000 for Kafka, though the later runs had a busier machine and more alerts for each decision.
+
+A page goes to PostgreSQL as one JSON parameter of `json_to_recordset`. `COPY` should be faster, but needs our own escaping
+of text inside arrays. It was not tried, as this was fast enough.
