@@ -3,6 +3,7 @@ package ringwatch.announce;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import ringwatch.cluster.Intermission;
 import ringwatch.cluster.Presence;
 import ringwatch.config.ClusterConfig;
 import ringwatch.log.ReplicatedLog;
@@ -10,16 +11,18 @@ import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
 
 /**
- * Passes the lead on without a timeout. A new term times out every undecided transfer, so the leader first takes no
- * more batches and lets the verdicts in. Their senders offer the batches to the next leader. Owned by the front loop.
+ * Passes the lead on without a timeout. A new term times out every undecided transfer, so the leader first calls an
+ * intermission, and lets the verdicts in for what is under way. Owned by the front loop.
  */
 public final class HandOver {
     private static final Logger LOG = LoggerFactory.getLogger(HandOver.class);
 
-    /** The batches that are held back have deadlines too, so a long check is not waited for. */
-    private static final long DRAIN_NANOS = Nanos.millis(50);
+    /** Batches that left before the word reached their senders arrive within this time. */
+    private static final long STRAGGLERS_NANOS = Nanos.millis(10);
 
-    private static final long GIVE_UP_NANOS = Nanos.millis(400);
+    /** By then all that was under way has timed out anyway. */
+    private static final long DRAIN_NANOS = Nanos.millis(150);
+
     private static final long REST_NANOS = Nanos.seconds(5);
 
     /** A stuck writer stops its node from reading the log in the end, and a leader then announces nothing more. */
@@ -36,11 +39,14 @@ public final class HandOver {
     private final ReplicatedLog log;
     private final Sequencer sequencer;
     private final Presence presence;
+    private final Intermission intermission;
     private Step step = Step.NONE;
     private boolean stopping;
     private long beganNanos;
 
-    public HandOver(Loop loop, int self, ReplicatedLog log, Sequencer sequencer, Presence presence) {
+    public HandOver(
+            Loop loop, int self, ReplicatedLog log, Sequencer sequencer, Presence presence, Intermission intermission) {
+        this.intermission = intermission;
         this.loop = loop;
         this.self = self;
         this.log = log;
@@ -66,18 +72,23 @@ public final class HandOver {
             LOG.info(
                     "Giving up the lead, since {}", stopping ? "this node is stopping" : "this node's writer is stuck");
             beganNanos = now;
+            intermission.call(log.state().term());
             moveTo(Step.DRAINING);
-        } else if (step != Step.NONE && (!sequencer.leads() || now - beganNanos > GIVE_UP_NANOS)) {
+        } else if (step != Step.NONE && (!sequencer.leads() || now - beganNanos > Intermission.LONGEST_NANOS)) {
             moveTo(Step.NONE);
         }
         onApplied();
     }
 
     public void onApplied() {
-        if (step == Step.DRAINING && (sequencer.isDrained() || loop.nowNanos() - beganNanos > DRAIN_NANOS)) {
+        if (step == Step.DRAINING && isDrained(loop.nowNanos() - beganNanos)) {
             moveTo(Step.PASSING);
             log.handOver();
         }
+    }
+
+    private boolean isDrained(long waitedNanos) {
+        return waitedNanos > DRAIN_NANOS || (waitedNanos >= STRAGGLERS_NANOS && sequencer.isDrained());
     }
 
     private boolean isWanted(long now) {
@@ -100,6 +111,6 @@ public final class HandOver {
 
     private void moveTo(Step next) {
         step = next;
-        sequencer.refuseBatches(next != Step.NONE);
+        sequencer.refuseBatches(next == Step.PASSING);
     }
 }

@@ -2,6 +2,7 @@ package ringwatch.ingest;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.Intermission;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.cluster.Outbox;
 import ringwatch.cluster.Presence;
@@ -30,6 +31,7 @@ public final class Headroom {
     private final Ledger ledger;
     private final Presence presence;
     private final Outbox outbox;
+    private final Intermission intermission;
     private final int self;
     private final RecentPast saved = new RecentPast();
     private final RecentPast live = new RecentPast();
@@ -37,7 +39,8 @@ public final class Headroom {
     private boolean writersLag;
     private boolean hasLiveTraffic;
 
-    public Headroom(int self, Ledger ledger, Presence presence, Outbox outbox) {
+    public Headroom(int self, Ledger ledger, Presence presence, Outbox outbox, Intermission intermission) {
+        this.intermission = intermission;
         this.self = self;
         this.ledger = ledger;
         this.presence = presence;
@@ -49,6 +52,10 @@ public final class Headroom {
         return outbox.unsavedBytes() > MAX_UNSAVED_BYTES
                 ? Optional.of("Too much is waiting to be saved")
                 : Optional.ofNullable(refusal);
+    }
+
+    boolean isLeadPassing() {
+        return intermission.isOn();
     }
 
     boolean writersLag() {

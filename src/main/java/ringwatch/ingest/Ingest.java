@@ -26,6 +26,9 @@ public final class Ingest implements Intake {
     /** About what one loop checks within the budget. */
     private static final int FIRST_PER_CHECK_LOOP = 300;
 
+    /** While the lead passes, a request waits this long at most, which leaves it time to be checked. */
+    private static final long MAX_HELD_NANOS = Nanos.millis(60);
+
     private static final String OVERLOADED = "More transfers are under way than can be decided in time";
 
     private final Loop loop;
@@ -105,6 +108,10 @@ public final class Ingest implements Intake {
     private void gather() {
         long now = loop.nowNanos();
         var refusal = headroom.refusal();
+        if (refusal.isEmpty() && headroom.isLeadPassing()) {
+            hold(now);
+            return;
+        }
         for (var submission = arrived.poll(); submission != null; submission = arrived.poll()) {
             if (refusal.isPresent()) {
                 admission.onRefusedForWantOfHeadroom();
@@ -116,6 +123,16 @@ public final class Ingest implements Intake {
         refusal.ifPresentOrElse(
                 pacer::refuseAll, () -> pacer.letIn((submission, lines) -> letIn(submission, lines, now)));
         send();
+    }
+
+    private void hold(long now) {
+        while (!arrived.isEmpty() && now - arrived.element().arrivedNanos > MAX_HELD_NANOS) {
+            admission.onRefusedForWantOfHeadroom();
+            arrived.remove().refuseRest("The log is changing its leader");
+        }
+        if (!arrived.isEmpty() || pacer.canLetIn()) {
+            outbox.wake();
+        }
     }
 
     private boolean take(Submission submission, long now) {

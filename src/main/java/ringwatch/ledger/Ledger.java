@@ -96,6 +96,10 @@ public final class Ledger {
         return index;
     }
 
+    public long term() {
+        return term;
+    }
+
     public long lastPosition() {
         return lastPosition;
     }

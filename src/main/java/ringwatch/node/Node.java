@@ -23,6 +23,7 @@ import ringwatch.check.trail.FlowCheck;
 import ringwatch.check.trail.RingCheck;
 import ringwatch.cluster.FeedServer;
 import ringwatch.cluster.Follower;
+import ringwatch.cluster.Intermission;
 import ringwatch.cluster.Job;
 import ringwatch.cluster.Leadership;
 import ringwatch.cluster.Mesh;
@@ -134,7 +135,8 @@ public final class Node implements Service {
         reporter = new Reporter(front, ledger, uplink);
         dispatcher = new Dispatcher(front, id, ledger, uplink, presence, shards.quick(), checks);
         sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros);
-        handOver = new HandOver(front, id, machine.log(), sequencer, presence);
+        var intermission = new Intermission(front, mesh, ledger);
+        handOver = new HandOver(front, id, machine.log(), sequencer, presence, intermission);
         steward = new Steward(front, ledger, presence, sequencer, config.rebuildAfter());
 
         var writeLoops = new Rebuilder.Loops(storage.writeLoop, storage.upkeepLoop, shards.query());
@@ -150,7 +152,12 @@ public final class Node implements Service {
 
         var lookup = new TransferLookup(keys, ledger, shards.front());
         ingest = new Ingest(
-                front, ledger, outbox, new Headroom(id, ledger, presence, outbox), lookup, machine.checkLoops());
+                front,
+                ledger,
+                outbox,
+                new Headroom(id, ledger, presence, outbox, intermission),
+                lookup,
+                machine.checkLoops());
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         queries = new Queries(keys, inquiries, lookup, accounts);
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));

@@ -26,6 +26,9 @@ final class SimulatedLog {
     /** The share of proposals that a leader drops. */
     double loss;
 
+    /** How long the log is without a leader when one passes the lead on, beyond the wait for the next beat. */
+    long handOverNanos;
+
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final Consumer<Entry> witness;
@@ -113,7 +116,7 @@ final class SimulatedLog {
     void depose(LogMember member) {
         if (leads(member)) {
             member.leader = NOBODY;
-            electionDueNanos = scheduler.now();
+            electionDueNanos = scheduler.now() + handOverNanos;
             deposedIn = term;
         }
     }

@@ -31,6 +31,22 @@ class StoppingTest {
     }
 
     @Test
+    void ifTheLeadTakesLongerToPassThanADeadlineTransfersAreRefusedAndNoneTimesOut() {
+        var cluster = SimulatedCluster.withSeed(1);
+        cluster.log.handOverNanos = Nanos.millis(400);
+        var sent = cluster.flood(2000, ofSeconds(1));
+        cluster.runFor(ofMillis(102));
+
+        cluster.faults.restartGently(cluster.leader());
+        cluster.runFor(ofSeconds(1));
+
+        cluster.healAndCheck();
+        assertThat(cluster.rows())
+                .hasSizeBetween(sent.size() / 3, sent.size() * 2 / 3)
+                .noneMatch(Row::timedOut);
+    }
+
+    @Test
     void whenAllStopAtOnceNobodyWaitsToHandOverAndEachHasACheckpoint() {
         var cluster = SimulatedCluster.withSeed(1, new Shape(5, 0, 8, ofSeconds(20), ofSeconds(600)));
         cluster.openRing(3);
