@@ -31,7 +31,7 @@ sort by. It also rules out later pages: a second page cannot know cheaply which 
 
 Only the order by value has an index of its own. The orders by age read the feed of alerts, which saves a write for each
 alert and costs a long scan under a narrow filter. The benchmark shows both sides: 10 to 18 ms without a filter, and with a
-filter that 0.2% of alerts pass, 80 to 260 ms and an incomplete answer once 10,000 cases were closed. Every scan is cut
+filter that 0.2% of alerts pass, 82 to 168 ms, or up to 351 ms and an incomplete answer once 10,000 cases were closed. Every scan is cut
 into questions of 1,000 entries, so one query never keeps a node's query lane for long.
 
 The two facts for each alert (by value, and from its transfer) were expected to cost a few microseconds each. They cost
