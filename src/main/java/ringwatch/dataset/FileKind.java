@@ -4,13 +4,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 
-/** The files of a data set, in the order they are loaded: a flag set last finds its account's neighbours in place. */
+/** The files of a data set, in the order they are loaded: history comes last, so that a backtest of it sees the flags. */
 enum FileKind {
     ACCOUNTS(List.of("account"), List.of("customer", "bank", "country", "remove")),
     IDENTIFIERS(List.of("customer", "kind", "value"), List.of("remove")),
-    HISTORY(List.of("id", "payer", "payee", "amount", "time"), List.of("currency", "payee_country")),
     HIGH_RISK(List.of("country"), List.of("remove")),
     FLAGS(List.of("subject", "flag"), List.of("remove")),
+    HISTORY(List.of("id", "payer", "payee", "amount", "time"), List.of("currency", "payee_country")),
     LIVE(List.of("id", "payer", "payee", "amount"), List.of("time", "currency", "payee_country"));
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
     private final List<String> required, columns;
