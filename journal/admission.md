@@ -44,5 +44,5 @@ node cannot know what the cluster will take, and a lower floor would refuse harm
 ## Large requests
 
 Lines of a request of over 100 are not refused but wait, and their deadline starts when they are let in. They have a window of their
-own, which starts at 16 and is cut by a third when a sixteenth of its answers take over 70 ms. Cutting on any one slow answer would
-keep it at the floor, because some searches are long however light the load.
+own. At first it had its own rule, and grew only while nine answers in ten took under 45 ms. That failed in the same way: on a busy
+machine it stayed at 16 lines, and `submit` managed 260 a second. It is now steered like the bound, with a cap of 95 ms on the tail.

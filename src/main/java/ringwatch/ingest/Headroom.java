@@ -1,6 +1,7 @@
 package ringwatch.ingest;
 
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Intermission;
 import ringwatch.cluster.NodeStatus;
@@ -33,14 +34,23 @@ public final class Headroom {
     private final Outbox outbox;
     private final Intermission intermission;
     private final int self;
+    private final BooleanSupplier isHeapNearlyFull;
+    private long heapRoomNanos;
     private final RecentPast saved = new RecentPast();
     private final RecentPast live = new RecentPast();
     private @Nullable String refusal = "This node is starting";
     private boolean writersLag;
     private boolean hasLiveTraffic;
 
-    public Headroom(int self, Ledger ledger, Presence presence, Outbox outbox, Intermission intermission) {
+    public Headroom(
+            int self,
+            Ledger ledger,
+            Presence presence,
+            Outbox outbox,
+            Intermission intermission,
+            BooleanSupplier isHeapNearlyFull) {
         this.intermission = intermission;
+        this.isHeapNearlyFull = isHeapNearlyFull;
         this.self = self;
         this.ledger = ledger;
         this.presence = presence;
@@ -73,7 +83,11 @@ public final class Headroom {
         long allowedLagNanos = hasLiveTraffic ? IMPORT_LAG_NANOS : LONE_IMPORT_LAG_NANOS;
         writersLag =
                 presence.statuses().anyMatch(status -> status.ready() && status.writerLagNanos() > allowedLagNanos);
-        refusal = findRefusal(saved.at(nowNanos - OVERDUE_NANOS));
+        heapRoomNanos = isHeapNearlyFull.getAsBoolean() ? heapRoomNanos : nowNanos;
+        // A heap is often nearly full just before a collection, so it counts only if it stays so.
+        refusal = nowNanos - heapRoomNanos > OVERDUE_NANOS
+                ? "Memory is nearly full"
+                : findRefusal(saved.at(nowNanos - OVERDUE_NANOS));
     }
 
     private @Nullable String findRefusal(long overdueThrough) {

@@ -35,7 +35,7 @@ public final class Ingest implements Intake {
     private final Outbox outbox;
     private final Headroom headroom;
     private final Admission admission;
-    private final Pacer pacer = new Pacer();
+    private final Pacer pacer;
     private final Replies replies;
     private final Importer importer;
 
@@ -49,6 +49,7 @@ public final class Ingest implements Intake {
         this.outbox = outbox;
         this.headroom = headroom;
         this.admission = new Admission(FIRST_PER_CHECK_LOOP * checkLoops, loop.nowNanos());
+        this.pacer = new Pacer(loop.nowNanos());
         this.replies = new Replies(loop, ledger, lookup, this::onAnswered);
         this.importer = new Importer(loop, outbox, headroom, lookup);
         outbox.addSource(this::gather);
@@ -101,6 +102,7 @@ public final class Ingest implements Intake {
         long now = loop.nowNanos();
         headroom.tick(now);
         admission.tick(now);
+        pacer.tick(now);
         replies.tick();
         importer.tick();
     }
@@ -137,7 +139,7 @@ public final class Ingest implements Intake {
 
     private boolean take(Submission submission, long now) {
         if (submission.isPaced()) {
-            return pacer.add(submission, now);
+            return pacer.add(submission);
         }
         // One that has used up its time just to get here would only time out. Refused, it can be sent again.
         boolean admitted = now - submission.arrivedNanos < CHECK_BUDGET_NANOS
@@ -182,7 +184,7 @@ public final class Ingest implements Intake {
         long now = loop.nowNanos();
         long tookNanos = now - ticket.arrivedNanos;
         if (ticket.submission.isPaced()) {
-            pacer.onAnswered(tookNanos, now);
+            pacer.onAnswered(tookNanos);
             if (pacer.canLetIn()) {
                 outbox.wake();
             }

@@ -2,36 +2,36 @@ package ringwatch.ingest;
 
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
-import ringwatch.loop.Nanos;
 
 /**
- * Lets the lines of large requests in only as fast as they are decided. They share one window, which grows while
- * answers are quick and shrinks well before they near the deadline. Requests take turns. Owned by the front loop.
+ * Lets the lines of large requests in only as fast as they are decided. They share one window, which starts small and is
+ * steered to stay well inside the deadline. Requests take turns. Owned by the front loop.
  */
 final class Pacer {
-    private static final int MIN_WINDOW = 16;
     private static final int MAX_WINDOW = 2048;
     private static final int LINES_PER_TURN = 64;
     private static final int MAX_WAITING_PER_SENDER = 10 * Intake.MAX_EVENTS;
-    private static final long QUICK_NANOS = Nanos.millis(45);
-    private static final long SLOW_NANOS = Nanos.millis(70);
 
-    /** After this long without an answer, the window says nothing about the cluster any more. */
-    private static final long IDLE_NANOS = Nanos.seconds(1);
+    /** Waiting lines lose nothing, so past this the window shrinks however slow the machines usually are. */
+    private static final double MAX_TAIL_MILLIS = 95;
+
+    /** After this many periods without an answer, the window says nothing about the cluster any more. */
+    private static final int IDLE_PERIODS = 10;
 
     private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
-    private int window = MIN_WINDOW;
+    private final Steering steering = new Steering();
+    private double window = Steering.FLOOR;
     private int underWay;
-    private int answered;
-    private int quick;
-    private int slow;
-    private long answeredNanos;
+    private boolean wasFull;
+    private int idlePeriods;
+    private long periodStartNanos;
+
+    Pacer(long nowNanos) {
+        periodStartNanos = nowNanos;
+    }
 
     /** Returns false if the sender has too much waiting already. */
-    boolean add(Submission submission, long nowNanos) {
-        if (underWay == 0 && nowNanos - answeredNanos > IDLE_NANOS) {
-            window = MIN_WINDOW;
-        }
+    boolean add(Submission submission) {
         int own = waiting.stream()
                 .filter(other -> other.sender.equals(submission.sender))
                 .mapToInt(Submission::waiting)
@@ -40,19 +40,20 @@ final class Pacer {
     }
 
     boolean canLetIn() {
-        return underWay < window && !waiting.isEmpty();
+        return underWay < (int) window && !waiting.isEmpty();
     }
 
     void letIn(BiConsumer<Submission, Integer> lines) {
         while (canLetIn()) {
             var next = waiting.remove();
-            int count = Math.min(next.waiting(), Math.min(LINES_PER_TURN, window - underWay));
+            int count = Math.min(next.waiting(), Math.min(LINES_PER_TURN, (int) window - underWay));
             underWay += count;
             lines.accept(next, count);
             if (next.waiting() > 0) {
                 waiting.add(next);
             }
         }
+        wasFull |= !waiting.isEmpty();
     }
 
     void refuseAll(String cause) {
@@ -60,19 +61,25 @@ final class Pacer {
         waiting.clear();
     }
 
-    /** Judges by shares of a whole window, since a few checks are long however light the load. */
-    void onAnswered(long tookNanos, long nowNanos) {
+    void onAnswered(long tookNanos) {
         underWay--;
-        answeredNanos = nowNanos;
-        quick += tookNanos < QUICK_NANOS ? 1 : 0;
-        slow += tookNanos > SLOW_NANOS ? 1 : 0;
-        boolean tooSlow = slow > window / 16;
-        if (++answered >= window || tooSlow) {
-            int next = tooSlow ? window * 2 / 3 : quick > window * 9 / 10 ? window + window / 8 : window;
-            window = Math.clamp(next, MIN_WINDOW, MAX_WINDOW);
-            answered = 0;
-            quick = 0;
-            slow = 0;
+        if (steering.record(tookNanos)) {
+            window = Math.max(Steering.FLOOR, window - 1);
         }
+    }
+
+    void tick(long nowNanos) {
+        if (nowNanos - periodStartNanos < Steering.PERIOD_NANOS) {
+            return;
+        }
+        var period = steering.endPeriod(window, true);
+        idlePeriods = period.isPresent() ? 0 : Math.min(idlePeriods + 1, IDLE_PERIODS);
+        double change = period.map(answers -> Math.min(answers.change(), MAX_TAIL_MILLIS / answers.tailMillis()))
+                .orElse(1.0);
+        window = idlePeriods == IDLE_PERIODS
+                ? Steering.FLOOR
+                : Math.clamp(window * (wasFull ? change : Math.min(1, change)), Steering.FLOOR, MAX_WINDOW);
+        periodStartNanos = nowNanos;
+        wasFull = false;
     }
 }

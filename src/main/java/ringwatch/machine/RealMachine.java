@@ -115,6 +115,12 @@ public final class RealMachine implements Machine, AutoCloseable {
     }
 
     @Override
+    public boolean isHeapNearlyFull() {
+        var heap = Runtime.getRuntime();
+        return heap.totalMemory() - heap.freeMemory() > heap.maxMemory() / 20 * 19;
+    }
+
+    @Override
     public boolean isWarm() {
         return isWarm.getAsBoolean();
     }

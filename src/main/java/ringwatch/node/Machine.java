@@ -29,6 +29,10 @@ public interface Machine {
     /** A number that no other start of any node gets. */
     long incarnation();
 
+    default boolean isHeapNearlyFull() {
+        return false;
+    }
+
     /** What is left of this node's memory once all its edges are in it. It may wait for the disk. */
     default long freeMemoryBytes() {
         return Long.MAX_VALUE;

@@ -155,7 +155,7 @@ public final class Node implements Service {
                 front,
                 ledger,
                 outbox,
-                new Headroom(id, ledger, presence, outbox, intermission),
+                new Headroom(id, ledger, presence, outbox, intermission, machine::isHeapNearlyFull),
                 lookup,
                 machine.checkLoops());
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());

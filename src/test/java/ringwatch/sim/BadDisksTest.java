@@ -114,6 +114,18 @@ class BadDisksTest {
         assertTheRingCloses(ring);
     }
 
+    @Test
+    void aNodeWhoseHeapStaysFullRefusesUntilThereIsRoomAgain() {
+        var ring = cluster.openRing(3);
+
+        first.heapIsFull = true;
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(cluster.submit(first, ring.closingLeg())).isInstanceOf(Outcome.Refused.class);
+        first.heapIsFull = false;
+        assertTheRingCloses(ring);
+    }
+
     private void assertTheRingCloses(World.Ring ring) {
         faults.healAll();
         cluster.save(List.of(ring.closingLeg()));

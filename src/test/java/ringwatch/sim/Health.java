@@ -79,6 +79,7 @@ final class Health {
                 || host.stopping
                 || host.cuts > 0
                 || host.drive.isImpaired()
+                || host.heapIsFull
                 || host.logMember.lagNanos > 0
                 || scheduler.now() < host.otherwiseStalledUntilNanos;
     }

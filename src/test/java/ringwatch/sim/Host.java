@@ -33,6 +33,7 @@ final class Host {
     final List<CrashPoint> crashes = new ArrayList<>();
     long wallSkewMicros;
     boolean stopping;
+    boolean heapIsFull;
 
     /** How many faults of the network single out this host. */
     int cuts;

@@ -54,6 +54,11 @@ final class SimulatedMachine implements Machine, Transport {
     }
 
     @Override
+    public boolean isHeapNearlyFull() {
+        return host.heapIsFull;
+    }
+
+    @Override
     public int checkLoops() {
         return 1 + host.id % 2;
     }
