@@ -34,7 +34,7 @@ public final class ApiServer implements AutoCloseable {
     private static final int EVENT_LOOPS = Math.clamp(CORES / 2, 1, 4);
     private static final int WORKERS = Math.clamp(CORES / 2, 2, 4);
     private static final int ACCEPT_BACKLOG = 4096;
-    private static final int CLOSE_SECONDS = 3;
+    private static final int DRAIN_SECONDS = 3;
 
     /** Enough for a few connections to carry peak traffic through a stall of the cluster. */
     private static final int STREAMS_PER_CONNECTION = 4096;
@@ -112,20 +112,16 @@ public final class ApiServer implements AutoCloseable {
     /** Sends clients elsewhere. Completes once all that was under way is answered, or after a few seconds. */
     public CompletableFuture<?> drain() {
         var drained = listeners.stream()
-                .map(listener -> listener.drain(Duration.ofSeconds(CLOSE_SECONDS)))
+                .map(listener -> listener.drain(Duration.ofSeconds(DRAIN_SECONDS)))
                 .toList();
         return Future.join(drained).otherwiseEmpty().toCompletionStage().toCompletableFuture();
     }
 
-    /** Does not wait long for a client that has stopped reading. */
+    /** Cuts off whatever is still under way. When it returns, the port is free. */
     @Override
     public void close() {
-        vertx.close()
-                .map(true)
-                .toCompletionStage()
-                .toCompletableFuture()
-                .completeOnTimeout(false, CLOSE_SECONDS, TimeUnit.SECONDS)
-                .join();
+        listeners.stream().filter(Listener::isListening).forEach(Listener::dropAll);
+        vertx.close().toCompletionStage().toCompletableFuture().join();
         workers.shutdown();
     }
 

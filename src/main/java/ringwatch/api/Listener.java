@@ -41,7 +41,9 @@ final class Listener extends VerticleBase implements Executor {
     private final Shared shared;
     private final HttpServerOptions options;
     private final Set<Exchange> open = new HashSet<>();
+    private final Set<HttpConnection> connections = new HashSet<>();
     private volatile @Nullable HttpServer server;
+    private boolean closing;
 
     Listener(Shared shared, HttpServerOptions options) {
         this.shared = shared;
@@ -77,6 +79,18 @@ final class Listener extends VerticleBase implements Executor {
         return Objects.requireNonNull(server).shutdown(patience);
     }
 
+    boolean isListening() {
+        return server != null;
+    }
+
+    /** From any thread. Cuts every connection, now and from now on, so that closing waits for no client. */
+    void dropAll() {
+        execute(() -> {
+            closing = true;
+            List.copyOf(connections).forEach(Listener::drop);
+        });
+    }
+
     @Override
     public void execute(Runnable task) {
         if (Context.isOnEventLoopThread() && context.equals(Vertx.currentContext())) {
@@ -92,8 +106,12 @@ final class Listener extends VerticleBase implements Executor {
 
     private void onConnection(HttpConnection connection) {
         connection.exceptionHandler(Listener::onBrokenConnection);
-        if (shared.connections().tryAcquire()) {
-            connection.closeHandler(_ -> shared.connections().release());
+        if (!closing && shared.connections().tryAcquire()) {
+            connections.add(connection);
+            connection.closeHandler(_ -> {
+                connections.remove(connection);
+                shared.connections().release();
+            });
             GatheredWrites.enable(connection);
         } else {
             drop(connection);
