@@ -20,8 +20,10 @@ import ringwatch.loop.Nanos;
  * entries are small and prompt when the load is low, and grow with it. Owned by the front loop.
  */
 public final class Sequencer {
-    private static final int MAX_UNDER_WAY = Integer.getInteger("underway", 2);
-    private static final long GAP_NANOS = Nanos.micros(Integer.getInteger("gap", 1000));
+    private static final int MAX_UNDER_WAY = 3;
+
+    /** An entry costs the leader about half this in CPU. Closer entries only queue behind each other. */
+    private static final long GAP_NANOS = Nanos.millis(3);
 
     /** An entry not seen in the log after this long is taken for lost, which frees its slot. */
     private static final long LOST_NANOS = Nanos.millis(100);

@@ -17,6 +17,9 @@ public final class NodeJvm {
     /** The graph lies off the heap, in mapped files, and needs most of the memory. */
     private static final int HEAP_SHARE_DIVISOR = 4;
 
+    /** Little on the heap lives long, so without a floor G1 may shrink it and then pause more often. */
+    private static final int LEAST_HEAP_DIVISOR = 4;
+
     private static final int MIN_CORES = 2;
     private static final int CROWDED_NODES_PER_CORE = 4;
 
@@ -72,6 +75,8 @@ public final class NodeJvm {
                 "-Dringwatch.log.level=INFO",
                 "-Dringwatch.memory.bytes=" + ((memoryMib / sharing) << 20),
                 "-Xmx" + heapMib + "m",
+                "-Xms" + heapMib / LEAST_HEAP_DIVISOR + "m",
+                "-XX:+UseTransparentHugePages",
                 "-XX:ActiveProcessorCount=" + Math.max(MIN_CORES, Math.ceilDiv(cores, sharing)),
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UseCompactObjectHeaders",

@@ -17,7 +17,7 @@ public final class Uplink {
     /** A packet costs the leader about this much, so the gap between a node's messages grows with the cluster. */
     private static final long GAP_NANOS_PER_NODE = Nanos.micros(60);
 
-    private static final long MIN_GAP_NANOS = Nanos.micros(Integer.getInteger("uplink", 500));
+    private static final long MIN_GAP_NANOS = Nanos.micros(500);
 
     /** A writer's report: for these shards it holds everything through a position, and these above {@code from} are void. */
     public record Held(long[] shards, long from, long through, long[] voids) {}

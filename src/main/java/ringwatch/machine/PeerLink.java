@@ -17,7 +17,7 @@ final class PeerLink {
     private static final long RECONNECT_NANOS = Nanos.millis(20);
 
     /** A packet costs ten times what a frame in it does, so a busy link sends no more than one in this time. */
-    private static final long GAP_NANOS = Nanos.micros(Integer.getInteger("link", 500));
+    private static final long GAP_NANOS = Nanos.micros(500);
 
     private final Bootstrap bootstrap;
     private final EventLoop loop;
