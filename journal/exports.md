@@ -14,6 +14,11 @@ Inserts have no `ON CONFLICT`. It would hide a fault in the cursors, and a viola
 A Kafka session first commits a record of its own to the bookmark's topic, and reads as far as that. Reading to the end that
 a broker reports would make the guarantee rest on how fresh that answer is just after a crash.
 
+An ousted exporter first waited 2 s, as after any setback. When the fault test took 93 s in place of 47, we worked out that two
+Kafka exporters whose start takes longer than that could fence each other for ever. The wait is now 10 to 30 s, at random.
+But that was the wrong guess about the test. The next run's logs showed every exporter waiting a minute for a frozen node, so
+a request now ends after 10 s.
+
 ## Whose results are these?
 
 Storing the cluster's id was the obvious way, but it gives the wrong answer for a restored cluster whichever id that has. The

@@ -13,9 +13,6 @@ final class Exporter {
     /** Every read costs the cluster a barrier through its log, so short pages are not asked for more often. */
     private static final Duration ROUND = Duration.ofMillis(200);
 
-    /** Also how long a rival exporter is left in peace. */
-    private static final Duration PAUSE_AFTER_SETBACK = Duration.ofSeconds(2);
-
     private static final Duration REPORT_EVERY = Duration.ofMinutes(1);
 
     private final Source source;
@@ -39,7 +36,7 @@ final class Exporter {
                 return;
             } catch (Setback setback) {
                 say(setback.getMessage() + " (trying again)");
-                Thread.sleep(PAUSE_AFTER_SETBACK);
+                Thread.sleep(setback.pause());
             }
         }
     }

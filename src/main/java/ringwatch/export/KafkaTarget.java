@@ -130,7 +130,7 @@ final class KafkaTarget implements Target {
             return new Failure("Kafka: sasl.jaas.config is malformed");
         }
         if (root instanceof ProducerFencedException || root instanceof InvalidProducerEpochException) {
-            return new Setback("Another exporter has taken over these topics, or a transaction ran out of time");
+            return Setback.byRival("Another exporter has taken over these topics, or a transaction ran out of time");
         }
         var message = "Kafka: " + Objects.requireNonNullElse(root.getMessage(), root.toString());
         return causes.stream().anyMatch(KafkaTarget::isLasting) ? new Failure(message) : new Setback(message);

@@ -91,7 +91,7 @@ final class PostgresSession implements Target.Session {
         try {
             // The row's lock makes a rival wait here, and then find the value changed.
             if (update("UPDATE bookmark SET value = ? WHERE value = ?", after.json(), stored) != 1) {
-                throw new Setback("Another exporter is writing to this schema");
+                throw Setback.byRival("Another exporter is writing to this schema");
             }
             for (var page : pages) {
                 update(insertInto(page.feed()), JsonMapper.shared().writeValueAsString(page.items()));

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cli.Failure;
 import ringwatch.client.CallFailed;
@@ -14,6 +16,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** The cluster's feeds. */
 final class Source {
     private static final int REQUESTS_PER_PAGE = 5;
+
+    /** A node that runs gives a query up before this. The client would wait a minute for one that is frozen. */
+    private static final long PATIENCE_SECONDS = 10;
 
     private final RingwatchClient client;
 
@@ -71,7 +76,7 @@ final class Source {
     }
 
     private JsonNode request(Feed feed, @Nullable String after, int limit) {
-        var reply = join(client.page(feed.label(), after, limit));
+        var reply = join(client.page(feed.label(), after, limit).orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS));
         return switch (reply.status()) {
             case 200 -> reply.json();
             case 400 -> throw foreign(feed);
@@ -86,6 +91,7 @@ final class Source {
         } catch (CompletionException e) {
             throw switch (e.getCause()) {
                 case CallFailed failed -> new Setback("Cluster: " + failed.getMessage());
+                case TimeoutException _ -> new Setback("Cluster: no answer in " + PATIENCE_SECONDS + " s");
                 case RuntimeException cause -> cause;
                 case null, default -> e;
             };
