@@ -30,3 +30,17 @@ On a shared machine at a load of 150, four in five transfers timed out, and ever
   machine the fault was lifted before there was one. It is now held until five probes are approved, for up to 60 s. The check stayed.
 - In the first run three frozen nodes were found dead. They had died while stopped, at the moment when the shell that had
   started the suite in the background ended. It did not recur once runs were detached from their shell.
+- The first load, 100 transfers and about 200 reads a second, made five nodes on two cores time out every transfer before any
+  fault. The load now follows the cores, and nodes with under two cores each use only the quick compiler. Two slow or shared cores
+  can still fail the rule that decisions go on without timeouts. That rule was left as it is.
+
+## What it found
+
+No run lost a saved transfer or gave a wrong decision, alert, case or read. It did find:
+
+- A node that dropped its data to fetch it again bound its HTTP port before the old server had let go, and exited. This happened
+  four times, after an old disk or a long freeze. In the same window one client got 500.
+- A one-way cut of the leader, just after another cut had healed, stopped all decisions for 5.3 s, and for 4.5 s in a second run,
+  though a new leader was elected within a second. After the log began to replace silent connections, it took 0.4 s.
+- In the first two seconds of a flood, nearly all of the 21,000 transfers that were let in timed out.
+- Nodes say that they are ready some seconds before they decide in time. The two runs on eight machines timed out 0.3 and 1.9 percent.
