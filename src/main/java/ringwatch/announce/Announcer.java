@@ -14,6 +14,9 @@ import ringwatch.ledger.Proposal;
  * one stalled writer delays nobody. Reports state facts that never go stale, so any leader may use any of them.
  */
 final class Announcer {
+    /** A notice must fit an entry of the log, so it ends at this many voids, and the next goes on from there. */
+    private static final int MAX_VOIDS = 50_000;
+
     private final int shards;
     private final Map<Integer, Held> reports = new TreeMap<>();
 
@@ -40,8 +43,10 @@ final class Announcer {
                 .filter(position -> position > from && position <= through)
                 .sorted()
                 .distinct()
+                .limit(MAX_VOIDS)
                 .toArray();
-        return Optional.of(new Proposal.Notice(from, through, voids));
+        return Optional.of(
+                new Proposal.Notice(from, voids.length == MAX_VOIDS ? voids[MAX_VOIDS - 1] : through, voids));
     }
 
     private long heldOnEveryShard() {

@@ -2,6 +2,7 @@ package ringwatch.api;
 
 import java.util.List;
 import java.util.concurrent.CompletionStage;
+import ringwatch.ingest.Intake;
 import ringwatch.ingest.Receipt;
 import ringwatch.input.BadInput;
 import ringwatch.input.ImportChunk;
@@ -26,12 +27,16 @@ final class ImportRoutes {
     }
 
     private CompletionStage<Reply> load(Call call) {
+        // Every node's ledger keeps a bit for each number up to a file's highest, for ever.
         var chunk = new Chunk(
-                digest(call), Integer.parseInt(matching(call, "chunk", "[0-9]{1,9}", "a number of 1 to 9 digits")));
+                digest(call), Integer.parseInt(matching(call, "chunk", "[0-9]{1,6}", "a number of 1 to 6 digits")));
         var body = call.body().take();
         // Whatever type the body claims, it has to fit in one entry of the log.
         BodyType.BINARY.checkSize(body.length);
         var events = ImportChunk.decodeChecked(body).events();
+        if (events.size() > Intake.MAX_EVENTS) {
+            throw new Problem(413, "body: got over " + Intake.MAX_EVENTS + " rows. Send them in several chunks");
+        }
         return call.after(service.intake().load(chunk, events), receipt -> {
             if (receipt instanceof Receipt.Loaded(List<Integer> conflicts)) {
                 return numbers("conflicts", conflicts);

@@ -35,7 +35,7 @@ public final class Dispatcher {
     private static final long REST_NANOS_PER_CHECK = Nanos.micros(2);
 
     /** So many fit an entry of the log even if each cites the longest ids that there can be. */
-    private static final int MAX_VERDICTS_PER_PROPOSAL = 200;
+    private static final int MAX_VERDICTS_PER_PROPOSAL = 100;
 
     private record Offered(List<Verdict> verdicts, Resend resend) {}
 

@@ -86,7 +86,7 @@ final class RecordCodec implements Codec<Object> {
 
         @Nullable
         Object read(Input in) {
-            return !optional || in.readBoolean() ? codec.read(in) : null;
+            return !optional || in.readBoolean() ? Objects.requireNonNull(codec.read(in)) : null;
         }
     }
 }

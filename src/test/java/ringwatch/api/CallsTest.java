@@ -6,6 +6,7 @@ import static ringwatch.api.Caller.tree;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.AutoClose;
@@ -149,6 +150,22 @@ class CallsTest {
 
         assertThat(put(chunk(new Event.HighRisk("IR", false))).ok()).isEqualTo(tree("{'conflicts':[3]}"));
         assertThat(admin.get("/v1/imports/abc").ok()).isEqualTo(tree("{'chunks':[0,2]}"));
+    }
+
+    @Test
+    void aChunkThatWouldBurdenOrStopANodeIsRefused() {
+        var row = new Event.HighRisk("IR", false);
+        admin.send(
+                        "PUT",
+                        "/v1/imports/abc/1000000",
+                        chunk(row),
+                        request -> request.header("Content-Type", "application/octet-stream"))
+                .isProblem(400, "chunk");
+        put(Codec.of(ImportChunk.class).encode(new ImportChunk(Collections.nCopies(10_001, row))))
+                .isProblem(413, "10000 rows");
+        byte[] nullForACountry = {1, chunk(row)[1], (byte) 0x80, 0};
+        put(nullForACountry).isProblem(400, "not a chunk");
+        assertThat(node.saved).isEmpty();
     }
 
     @Test
