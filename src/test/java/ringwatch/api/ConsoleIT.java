@@ -174,7 +174,7 @@ class ConsoleIT {
         }
         var suspect = timeouts("suspect");
         var clean = timeouts("clean");
-        assertThat(suspect).anyMatch(id -> id.startsWith("bad"));
+        assertThat(suspect).anyMatch(id -> id.startsWith("bad")).noneMatch(id -> id.startsWith("good"));
         assertThat(clean).isNotEmpty().noneMatch(id -> id.startsWith("bad"));
 
         browser.press("Timeouts");

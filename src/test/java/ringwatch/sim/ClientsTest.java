@@ -60,7 +60,7 @@ class ClientsTest {
 
     @Test
     void aRequestOfThousandsCausesNoTimeout() {
-        cluster.limitCapacity();
+        cluster.limitCapacity(2000);
         var transfers = Stream.generate(cluster.world::harmless).limit(2000).toList();
 
         cluster.clients.submitOnce(node, transfers, _ -> {});
@@ -71,12 +71,13 @@ class ClientsTest {
 
     @Test
     void underTenTimesItsCapacityTheClusterRefusesDecidesTheRestInTimeAndRecovers() {
-        cluster.limitCapacity();
+        int capacity = 4000;
+        cluster.limitCapacity(capacity);
 
-        var sent = cluster.flood(10 * SimulatedCluster.LIMITED_CAPACITY, ofSeconds(5));
-        cluster.runFor(ofSeconds(6));
+        var sent = cluster.flood(10 * capacity, ofSeconds(4));
+        cluster.runFor(ofSeconds(5));
 
-        var late = sent.subList(sent.size() * 3 / 5, sent.size()).stream()
+        var late = sent.subList(sent.size() / 2, sent.size()).stream()
                 .flatMap(transfer -> cluster.clients.outcomes(transfer.id()).stream())
                 .toList();
         var rows = late.stream()
@@ -84,8 +85,8 @@ class ClientsTest {
                 .toList();
         assertThat(late).anyMatch(Outcome.Refused.class::isInstance);
         assertThat(rows)
-                .as("what was let in once the flood had stood for 3 s")
-                .hasSizeGreaterThan(SimulatedCluster.LIMITED_CAPACITY)
+                .as("what was let in once the flood had stood for 2 s")
+                .hasSizeGreaterThan(capacity)
                 .noneMatch(Row::timedOut);
         assertThat(cluster.decide(node, cluster.world.harmless()).decision()).isEqualTo(Decision.APPROVE);
         cluster.healAndCheck();

@@ -59,6 +59,9 @@ class ResizingTest {
                 .hasSize(5)
                 .allMatch(node -> after.shardsOf(node).cardinality() == 12);
         // Two nodes have all ten of the leader's shards already, and so must each take two from the other three.
+        assertThat(before.holders())
+                .filteredOn(node -> node != leader && before.shardsOf(node).equals(before.shardsOf(leader)))
+                .hasSize(2);
         assertThat(after.holders().stream()
                         .flatMapToInt(node -> after.shardsOf(node).stream()
                                 .filter(shard -> !before.shardsOf(node).get(shard))))

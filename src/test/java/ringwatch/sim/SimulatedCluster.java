@@ -22,7 +22,6 @@ import ringwatch.sink.Results;
 
 /** A running cluster with its clients and readers. Every checker watches every run, whatever story a test tells. */
 final class SimulatedCluster {
-    static final int LIMITED_CAPACITY = 4000;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     final Scheduler scheduler;
@@ -158,9 +157,9 @@ final class SimulatedCluster {
                         .allMatch(host -> host.logMember.floor >= index));
     }
 
-    /** Slows every node, so that five decide about {@link #LIMITED_CAPACITY} transfers a second. */
-    void limitCapacity() {
-        hosts.forEach(host -> faults.slowDisk(host, Drive.USUAL_SYNC_NANOS, Nanos.micros(80)));
+    /** Slows every node, so that five decide about this many transfers a second. */
+    void limitCapacity(int perSecond) {
+        hosts.forEach(host -> faults.slowDisk(host, Drive.USUAL_SYNC_NANOS, Nanos.millis(320) / perSecond));
     }
 
     long crashesAt(CrashPoint point) {

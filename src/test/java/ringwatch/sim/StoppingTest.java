@@ -6,15 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Row;
 
 class StoppingTest {
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
-    void restartingEveryNodeInTurnUnderLoadCausesNoTimeout(long seed) {
+    @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "1, 400", "2, 400"})
+    void restartingEveryNodeInTurnUnderLoadCausesNoTimeout(long seed, long handOverMillis) {
         var cluster = SimulatedCluster.withSeed(seed);
+        cluster.log.handOverNanos = Nanos.millis(handOverMillis);
         long term = cluster.log.term();
 
         for (var host : cluster.hosts) {
@@ -64,9 +66,11 @@ class StoppingTest {
         assertThat(cluster.hosts).allMatch(host -> host.status().orElseThrow().checkpointIndex() >= index);
     }
 
-    @Test
-    void aLeaderWhoseWriterIsStuckHandsOverWithoutATimeout() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 400})
+    void aLeaderWhoseWriterIsStuckHandsOverWithoutATimeout(long handOverMillis) {
         var cluster = SimulatedCluster.withSeed(1);
+        cluster.log.handOverNanos = Nanos.millis(handOverMillis);
         var leader = cluster.leader();
         cluster.flood(2000, ofSeconds(2));
 

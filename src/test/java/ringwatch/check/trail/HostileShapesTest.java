@@ -27,13 +27,13 @@ final class HostileShapesTest {
     @Test
     void layersOfVariedAmounts() {
         layers(14, 7, 100_000, _ -> AMOUNT + random.nextInt(30_000));
-        assertNoRingWithin(1_500_000);
+        assertNoRingWithin(1_000_000);
     }
 
     @Test
     void layersOfAmountsThatRiseWithTime() {
         layers(5, 5, 100_000, time -> AMOUNT + time % 100_000 / 8 + (7 - time / 100_000) * 13_000);
-        assertNoRingWithin(3_000_000);
+        assertNoRingWithin(2_500_000);
     }
 
     @Test
@@ -47,7 +47,7 @@ final class HostileShapesTest {
             bank.pay("V", any("L", 20), 130_000, during(1000, 1000));
             bank.pay(any("R", 20), "U", AMOUNT, during(2_000_000, 1000));
         }
-        assertNoRingWithin(4_000_000);
+        assertNoRingWithin(2_500_000);
     }
 
     @Test
@@ -118,7 +118,7 @@ final class HostileShapesTest {
     void searchThatRunsOutOfRoomStillEndsWithTheRightAnswer() {
         bank = new Bank(new Keys(1, 8), Integer.MAX_VALUE, 1, 4000, DeadEnds.Limits.DEFAULT);
         layers(14, 7, 10_000, _ -> AMOUNT + random.nextInt(30_000));
-        assertNoRingWithin(1_000_000);
+        assertNoRingWithin(200_000);
 
         bank.pay("V", "BRIDGE", 125_000, 1);
         bank.pay("BRIDGE", "R3-0", 125_000, 2);

@@ -81,10 +81,8 @@ class OldDisksTest extends OnMembers {
         members.rollBack(c);
         members.drop(rest, List.of(c));
         members.start(c);
-        members.await(
-                "c has learned the term",
-                () -> members.log(c).state().term() >= now.term()
-                        || members.log(c).state().counts());
+        members.await("c has learned the term", () -> members.log(c).state().term() >= now.term());
+        members.watch(() -> assertThat(members.log(c).state().counts()).isFalse());
 
         try (var deposed = members.script(a, c)) {
             assertThat(deposed.append(before.term(), before).join())

@@ -75,12 +75,7 @@ class RatisLogTest extends OnMembers {
         members.commit("kept", List.of(a, b, c));
         for (int node : List.of(a, b, c)) {
             members.log(node).trim(point);
-            members.await(
-                    "the disk is freed",
-                    () -> members.segments(node).stream()
-                                    .mapToLong(file -> file.toFile().length())
-                                    .sum()
-                            <= 2L * Settings.MAX_ENTRY_BYTES + (1 << 20));
+            members.await("the disk is freed", () -> isFreedBelow(point, node));
         }
         members.start(List.of(d, e));
         members.commit("later", FIVE);
@@ -92,5 +87,15 @@ class RatisLogTest extends OnMembers {
             assertThat(members.log(node).read(point - 1, 1)).isEqualTo(new ReplicatedLog.Trimmed());
             assertThat(members.log(node).read(point, 1)).isInstanceOf(ReplicatedLog.Entries.class);
         }
+    }
+
+    /** Each election starts a segment, so their number says nothing. A closed one is named {@code log_FIRST-LAST}. */
+    private boolean isFreedBelow(long point, int node) {
+        var segments = members.segments(node);
+        long bytes = segments.stream().mapToLong(file -> file.toFile().length()).sum();
+        return bytes <= 2L * Settings.MAX_ENTRY_BYTES + (1 << 20)
+                && segments.stream()
+                        .map(file -> file.getFileName().toString().split("-", -1))
+                        .noneMatch(name -> name.length == 2 && Long.parseLong(name[1]) < point);
     }
 }
