@@ -27,7 +27,8 @@ while retries of the refused kept it in that mode.
 
 With a fixed threshold of 70 ms the same happened whenever the machines were noisy: offered 4,000 a second it decided 1,100 to 2,100, and
 a tenth of those still timed out. Refusing does not cure a slow machine. So the target follows what is usual, and the node learns that
-whenever it refuses nobody or is near its floor. `AdmissionTest` keeps that case.
+whenever it refuses nobody or is near its floor. `AdmissionTest` keeps that case, but only after 5 s of calm traffic.
+Flooded from its start, the same model falls from a capacity of 10,000 a second to 224, and needs 14 s to reach it. That is not solved.
 
 Steps of fixed size probed until some answers timed out, and then backed off. A step that shrinks as the tail nears the target does not.
 

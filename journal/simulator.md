@@ -56,13 +56,16 @@ second, nearly all of which time out, because a calm node allows 1,000 under way
 For another 1 to 1.5 s about a fifth of what they let in times out; the guess, not confirmed, is that one node's check loop still
 has a backlog while the node calls itself prompt. After that timeouts are rare.
 
-The story asks for no timeout from the third second on. That limit was chosen after seeing these numbers, as was the capacity (at
-2,000 a second a few timeouts kept coming), and it is met on the story's seed but not on most others.
+The story first asked for no timeout after 2 s at a capacity of 2,000. After seeing these numbers it was eased to 3 s at 4,000, which
+was met on the story's seed but not on most others.
 
 Commit cc79fc3 made the bound grow more readily, and the story failed: up to 1.6 percent of a half second's transfers timed out
 long after the onset. Halving the bound when a tenth of the answers were late changed almost nothing. What helped was to grow only
 slowly once answers pass 80 ms, and not to give a late answer's place to another transfer while a queue stands. These were tried
 only in the simulator.
+
+With the [steered bound](admission.md) the story is back at 2 s, which seeds 1 to 6 all meet at a capacity of 4,000. At 2,000 all six
+still miss it: 21 to 215 transfers time out in the third second, and 0 to 17 in the fourth. So the capacity stays eased.
 
 ## The long search
 
