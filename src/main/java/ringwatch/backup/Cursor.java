@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Reads;
 import ringwatch.graph.FactKey;
 import ringwatch.graph.Table;
+import ringwatch.graph.runs.RunEdgeStore;
 import ringwatch.wire.Sealed;
 import ringwatch.write.ShardPages;
 
@@ -28,7 +29,8 @@ public record Cursor(Horizon horizon, int shard, @Nullable Table table, byte[] f
     /** Empty unless {@link #text} made it. */
     public static Optional<Cursor> parse(String text) {
         try {
-            return SEALED.open(Base64.getUrlDecoder().decode(text));
+            return SEALED.open(Base64.getUrlDecoder().decode(text))
+                    .filter(cursor -> cursor.table != null || RunEdgeStore.isPageStart(cursor.from));
         } catch (IllegalArgumentException | KryoException | IndexOutOfBoundsException _) {
             return Optional.empty();
         }

@@ -14,13 +14,17 @@ final class Pages {
     private Pages() {}
 
     static Page write(List<Source> sources, long maxRef, byte[] from, int maxEdges) {
-        var merge = new Merge(sources, from.length == 0 ? Merge.Place.FIRST : PLACE.decode(from), maxRef);
+        var merge = new Merge(sources, placeOf(from), maxRef);
         var bytes = new ByteArrayOutputStream();
         var writer = new RunWriter(
                 block -> bytes.writeBytes(block.toArray(ValueLayout.JAVA_BYTE)), Source.boundsOf(sources));
         boolean more = writer.copy(merge, Math.max(1, maxEdges));
         writer.finish();
         return new Page(bytes.toByteArray(), more ? PLACE.encode(merge.place()) : new byte[0]);
+    }
+
+    static Merge.Place placeOf(byte[] from) {
+        return from.length == 0 ? Merge.Place.FIRST : PLACE.decode(from);
     }
 
     static Run read(Page page) {

@@ -1,5 +1,6 @@
 package ringwatch.graph.runs;
 
+import com.esotericsoftware.kryo.KryoException;
 import java.util.List;
 import java.util.function.Supplier;
 import ringwatch.graph.Direction;
@@ -103,6 +104,15 @@ public final class RunEdgeStore implements EdgeStore {
     public Page page(int shard, long position, byte[] from, int maxEdges) {
         long maxRef = lastRefOf(position);
         return Pages.write(shards.get(shard).sources(), maxRef, from, maxEdges);
+    }
+
+    /** Whether {@link #page} can start from these bytes. */
+    public static boolean isPageStart(byte[] from) {
+        try {
+            return Pages.placeOf(from).sortKey() >= 0;
+        } catch (KryoException | IndexOutOfBoundsException _) {
+            return false;
+        }
     }
 
     @Override
