@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import ringwatch.log.ReplicatedLog;
+import ringwatch.model.Action;
 import ringwatch.model.Chunk;
 import ringwatch.model.Decision;
 import ringwatch.model.Digests;
@@ -146,6 +147,14 @@ class LedgerTest {
         assertThat(Envelope.open(new ReplicatedLog.Entry(1, 1, entry)).proposals())
                 .usingRecursiveComparison()
                 .isEqualTo(proposals);
+    }
+
+    @Test
+    void theBytesOfAnAnalystsActionStayAsTheyAre() {
+        var action = new Action(Action.Target.ACCOUNT, Name.of("A"), Action.Verb.UNEXEMPT, "ana", 1, "why", 2, 3);
+
+        assertThat(HexFormat.of().formatHex(Codec.of(Event.class).encode(new Event.Acted(action))))
+                .isEqualTo("09020200410b616ee1017768f90203");
     }
 
     private void apply(Proposal... proposals) {
