@@ -20,7 +20,6 @@ import ringwatch.loop.Nanos;
  * entries are small and prompt when the load is low, and grow with it. Owned by the front loop.
  */
 public final class Sequencer {
-    private static final int MAX_UNDER_WAY = 3;
 
     /** An entry costs the leader about half this in CPU. Closer entries only queue behind each other. */
     private static final long GAP_NANOS = Nanos.millis(3);
@@ -37,6 +36,7 @@ public final class Sequencer {
     private final ReplicatedLog log;
     private final Ledger ledger;
     private final int self;
+    private final int maxUnderWay;
     private final LongSupplier wallMicros;
     private final Announcer announcer;
     private final Deadlines deadlines = new Deadlines();
@@ -49,7 +49,8 @@ public final class Sequencer {
     private long noticedThrough;
     private boolean refusesBatches;
 
-    public Sequencer(Loop loop, Mesh mesh, ReplicatedLog log, Ledger ledger, LongSupplier wallMicros) {
+    public Sequencer(Loop loop, Mesh mesh, ReplicatedLog log, Ledger ledger, LongSupplier wallMicros, int maxUnderWay) {
+        this.maxUnderWay = maxUnderWay;
         this.loop = loop;
         this.log = log;
         this.ledger = ledger;
@@ -128,7 +129,7 @@ public final class Sequencer {
         while (!underWayNanos.isEmpty() && now - underWayNanos.firstLong() > LOST_NANOS) {
             underWayNanos.dequeueLong();
         }
-        if (underWayNanos.size() < MAX_UNDER_WAY) {
+        if (underWayNanos.size() < maxUnderWay) {
             var proposals = nextEntry(now);
             // A new leader appends until one entry gets through: in a new cluster, no node speaks before it has seen
             // one.

@@ -3,7 +3,9 @@ package ringwatch.check;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import ringwatch.cluster.Job;
@@ -12,6 +14,7 @@ import ringwatch.cluster.Resend;
 import ringwatch.cluster.Router;
 import ringwatch.cluster.Uplink;
 import ringwatch.ledger.Change;
+import ringwatch.ledger.Envelope;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.Proposal;
 import ringwatch.ledger.RecentPast;
@@ -25,7 +28,7 @@ import ringwatch.model.Subject;
  * always safe, so another node takes over as soon as the owner seems slow. Owned by the front loop.
  */
 public final class Dispatcher {
-    /** A check this old has its owner asked whether it is still there. */
+    /** A check this old has its owner asked whether it is still there, unless that has just decided another. */
     private static final long OVERDUE_NANOS = Nanos.millis(20);
 
     /** The second in line starts after this long even if the owner is up, and the third after twice this. */
@@ -53,6 +56,9 @@ public final class Dispatcher {
 
     private final Queue<Verdict> finished = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Offered> offered = new ArrayDeque<>();
+    /** When the log last showed verdicts from each node. */
+    private final Map<Integer, Long> workedNanos = new HashMap<>();
+
     private long nextSweepNanos;
     private int nextRouter;
 
@@ -82,6 +88,15 @@ public final class Dispatcher {
             start(notice.subjects().stream()
                     .filter(subject -> rota.owner(subject.position()) == self)
                     .toList());
+        }
+    }
+
+    /** Verdicts in the log show that their checker is at work, which spares asking it. */
+    public void onApplied(Envelope.Opened entry) {
+        for (var proposal : entry.proposals()) {
+            if (proposal instanceof Proposal.Verdicts verdicts) {
+                workedNanos.put(verdicts.checker(), loop.nowNanos());
+            }
         }
     }
 
@@ -115,7 +130,7 @@ public final class Dispatcher {
         for (var subject : overdue) {
             var line = rota.line(subject.position());
             int place = line.indexOf(self);
-            if (place > 0) {
+            if (place > 0 && now - workedNanos.getOrDefault(line.getInt(0), now - OVERDUE_NANOS) >= OVERDUE_NANOS) {
                 presence.doubt(line.getInt(0));
             }
             if (place >= 0 && subject.position() <= mineThrough[place] && !started.containsKey(subject.position())) {
@@ -157,7 +172,7 @@ public final class Dispatcher {
             while (verdicts.size() < MAX_VERDICTS_PER_PROPOSAL && !finished.isEmpty()) {
                 verdicts.add(finished.remove());
             }
-            uplink.offer(Proposal.CODEC.encode(new Proposal.Verdicts(verdicts)));
+            uplink.offer(Proposal.CODEC.encode(new Proposal.Verdicts(self, verdicts)));
             offered.add(new Offered(verdicts, new Resend(loop.nowNanos(), uplink.term())));
         }
     }

@@ -20,9 +20,6 @@ public final class NodeJvm {
     /** Little on the heap lives long, so without a floor G1 may shrink it and then pause more often. */
     private static final int LEAST_HEAP_DIVISOR = 4;
 
-    private static final int MIN_CORES = 2;
-    private static final int CROWDED_NODES_PER_CORE = 4;
-
     private NodeJvm() {}
 
     /** Prints the flags for the launcher, given the arguments of {@code node}. */
@@ -77,7 +74,7 @@ public final class NodeJvm {
                 "-Xmx" + heapMib + "m",
                 "-Xms" + heapMib / LEAST_HEAP_DIVISOR + "m",
                 "-XX:+UseTransparentHugePages",
-                "-XX:ActiveProcessorCount=" + Math.max(MIN_CORES, Math.ceilDiv(cores, sharing)),
+                "-XX:ActiveProcessorCount=" + Math.ceilDiv(cores, sharing),
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UseCompactObjectHeaders",
                 // Otherwise a busy disk can stall a garbage collection that writes the JVM's counters to a file.
@@ -86,7 +83,7 @@ public final class NodeJvm {
                 "-XX:MaxGCPauseMillis=20",
                 // Deleted edge files are unmapped by asking for a collection, which must not stop the node.
                 "-XX:+ExplicitGCInvokesConcurrent"));
-        if (sharing > CROWDED_NODES_PER_CORE * cores) {
+        if (sharing > 1 && sharing >= cores) {
             // So many optimising compilers would take the cores for minutes.
             flags.add("-XX:TieredStopAtLevel=1");
         }

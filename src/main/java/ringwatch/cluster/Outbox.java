@@ -26,9 +26,12 @@ public final class Outbox {
     public static final long NO_DEADLINE = Long.MAX_VALUE;
 
     /** A quiet node sends a barrier this often, to know that it is still in touch. */
-    private static final long PROBE_NANOS = Nanos.millis(250);
+    private static final long PROBE_NANOS = Nanos.millis(400);
 
     private static final long IN_TOUCH_NANOS = Nanos.millis(1500);
+
+    /** Chunks queue at the leader for long. Sending them again meanwhile would fill the log with repeats. */
+    private static final long CHUNK_GRACE_NANOS = Nanos.seconds(2);
 
     private record Sent(
             BatchId id,
@@ -71,7 +74,13 @@ public final class Outbox {
         var id = new BatchId(sender, ++sequence);
         long now = loop.nowNanos();
         var bytes = Proposal.CODEC.encode(new Proposal.Batch(id, chunk, events));
-        var sent = new Sent(id, bytes, deadlineNanos, now, new Resend(now, uplink.term()), then);
+        var sent = new Sent(
+                id,
+                bytes,
+                deadlineNanos,
+                now,
+                new Resend(now + (chunk == null ? 0 : CHUNK_GRACE_NANOS), uplink.term()),
+                then);
         unsaved.add(sent);
         unsent.add(sent);
         unsavedBytes += bytes.length;

@@ -20,9 +20,14 @@ import ringwatch.model.Member;
 public final class Presence {
     private static final long ROUTINE_NANOS = Nanos.millis(250);
     private static final long URGENT_NANOS = Nanos.millis(20);
-    private static final long PATIENCE_NANOS = Nanos.millis(30);
+
     private static final long STALE_NANOS = Nanos.seconds(2);
-    private static final long LAGGING_NANOS = Nanos.millis(30);
+    private static final long MIN_PATIENCE_NANOS = Nanos.millis(30);
+
+    /** When all nodes are slow, moving work between them only adds to it. So patience grows with the usual round trip. */
+    private static final int PATIENCE_ROUND_TRIPS = 6;
+
+    private static final long MAX_ROUND_TRIP_NANOS = Nanos.millis(50);
 
     record Ping() {}
 
@@ -34,6 +39,7 @@ public final class Presence {
         long askedNanos;
         long unansweredSinceNanos;
         boolean unanswered;
+        long roundTripNanos;
 
         Peer(long nowNanos) {
             heardNanos = nowNanos;
@@ -47,6 +53,8 @@ public final class Presence {
     private final Leadership leadership;
     private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
     private volatile List<Member> introduced = List.of();
+
+    private volatile long patienceNanos = MIN_PATIENCE_NANOS;
 
     public Presence(Loop loop, Mesh mesh, Ledger ledger, Leadership leadership) {
         this.loop = loop;
@@ -69,12 +77,23 @@ public final class Presence {
                 watch(member.id(), now);
             }
         }
+        long[] roundTrips = peers.values().stream()
+                .mapToLong(peer -> peer.roundTripNanos)
+                .sorted()
+                .toArray();
+        // This node's own is 0, so with five nodes it takes three slow peers to move the median.
+        patienceNanos = Math.max(MIN_PATIENCE_NANOS, PATIENCE_ROUND_TRIPS * roundTrips[(roundTrips.length - 1) / 2]);
     }
 
     /** Tells everyone how this node is, without being asked. */
     public void tellAll() {
         var own = lastStatus(mesh.self()).orElseThrow();
         members().forEach(member -> mesh.send(member.id(), own));
+    }
+
+    /** How long a node may be silent or behind before work is taken from it. */
+    public long patienceNanos() {
+        return patienceNanos;
     }
 
     /** Something that the node should have done is overdue. */
@@ -92,7 +111,7 @@ public final class Presence {
     /** It is up, and its writer keeps pace. */
     public boolean isPrompt(int node) {
         var status = peer(node).status;
-        return isUp(node) && status != null && status.writerLagNanos() < LAGGING_NANOS;
+        return isUp(node) && status != null && status.writerLagNanos() < patienceNanos;
     }
 
     /** How long it has said nothing, at most since this node started. */
@@ -124,7 +143,7 @@ public final class Presence {
 
     private void watch(int node, long now) {
         var peer = peer(node);
-        if (peer.unanswered && now - peer.unansweredSinceNanos > PATIENCE_NANOS) {
+        if (peer.unanswered && now - peer.unansweredSinceNanos > patienceNanos) {
             peer.silent = true;
         }
         boolean urgent = peer.doubted || (!isPrompt(node) && awayNanos(node) < ROUTINE_NANOS);
@@ -144,6 +163,11 @@ public final class Presence {
         var peer = peer(status.id());
         peer.status = status;
         peer.heardNanos = loop.nowNanos();
+        if (peer.unanswered) {
+            peer.roundTripNanos +=
+                    (Math.min(peer.heardNanos - peer.unansweredSinceNanos, MAX_ROUND_TRIP_NANOS) - peer.roundTripNanos)
+                            / 4;
+        }
         peer.unanswered = false;
         peer.silent = false;
         leadership.hear(status.term(), status.leader());

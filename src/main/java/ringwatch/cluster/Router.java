@@ -20,7 +20,6 @@ import ringwatch.loop.Nanos;
  */
 public final class Router {
     private static final long SWEEP_NANOS = Nanos.millis(5);
-    private static final long QUICK_PATIENCE_NANOS = Nanos.millis(15);
     private static final long SLOW_PATIENCE_NANOS = Nanos.millis(100);
 
     /** A node that answers others is busy, not gone, and asking twice would only add to the load. It gets this many times longer. */
@@ -166,8 +165,10 @@ public final class Router {
             var waiting = all.next();
             if (waiting.job.isCalledOff()) {
                 all.remove();
-            } else if (now - waiting.sentNanos >= QUICK_PATIENCE_NANOS) {
-                shards.doubt(waiting.node);
+            } else if (now - waiting.sentNanos >= shards.quickPatienceNanos()) {
+                if (now - line(waiting.node, waiting.lane).heardNanos >= shards.quickPatienceNanos()) {
+                    shards.doubt(waiting.node);
+                }
                 if (isOverdue(waiting, now) || isMisplaced(waiting)) {
                     send(waiting);
                 }
@@ -187,7 +188,9 @@ public final class Router {
     }
 
     private boolean isOverdue(Pending waiting, long now) {
-        long patience = waiting.lane == Lane.QUICK ? QUICK_PATIENCE_NANOS : SLOW_PATIENCE_NANOS;
+        long patience = waiting.lane == Lane.QUICK
+                ? shards.quickPatienceNanos()
+                : SLOW_PATIENCE_NANOS + shards.quickPatienceNanos();
         long waited = now - waiting.sentNanos;
         if (waited < patience << Math.min((waiting.tries - 1) / 2, MAX_BACKOFF_DOUBLINGS)) {
             return false;

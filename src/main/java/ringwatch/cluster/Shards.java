@@ -85,6 +85,11 @@ public final class Shards {
         mesh.send(node, asks);
     }
 
+    /** Asking again is cheap, so it comes sooner than giving a node up. */
+    long quickPatienceNanos() {
+        return presence.patienceNanos() / 2;
+    }
+
     void doubt(int node) {
         presence.doubt(node);
     }

@@ -82,7 +82,7 @@ public final class Ledger {
             switch (proposal) {
                 case Proposal.Batch batch -> save(batch, entry.wallMicros(), changes);
                 case Proposal.Notice notice -> announce(notice, changes);
-                case Proposal.Verdicts(var verdicts) ->
+                case Proposal.Verdicts(int _, var verdicts) ->
                     verdicts.forEach(verdict -> owed.onVerdict(verdict, announcedThrough, entry.wallMicros(), changes));
                 case Proposal.Expired(var batches) -> expire(batches, entry.wallMicros(), changes);
                 case Proposal.Place(var next) -> place(next, changes);

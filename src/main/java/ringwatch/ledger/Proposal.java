@@ -16,8 +16,8 @@ public sealed interface Proposal {
     /** The committed notice: for every shard, some copy holds everything through a position. It lists the void positions above {@code from}. */
     record Notice(long from, long through, long[] voids) implements Proposal {}
 
-    /** Finished checks. The first for a position wins. */
-    record Verdicts(List<Verdict> verdicts) implements Proposal {}
+    /** Checks that a node has finished. The first for a position wins. */
+    record Verdicts(int checker, List<Verdict> verdicts) implements Proposal {}
 
     /** Batches whose time is up: what is still undecided in them is decided as a timeout. */
     record Expired(List<BatchId> batches) implements Proposal {}

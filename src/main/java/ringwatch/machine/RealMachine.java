@@ -120,6 +120,12 @@ public final class RealMachine implements Machine, AutoCloseable {
         return heap.totalMemory() - heap.freeMemory() > heap.maxMemory() / 20 * 19;
     }
 
+    /** Each entry costs every member some CPU. Without a core to spare, more of them would only queue. */
+    @Override
+    public int entriesUnderWay() {
+        return CORES == 1 ? 1 : Machine.super.entriesUnderWay();
+    }
+
     @Override
     public boolean isWarm() {
         return isWarm.getAsBoolean();

@@ -29,6 +29,11 @@ public interface Machine {
     /** A number that no other start of any node gets. */
     long incarnation();
 
+    /** How many entries a leader here may have on their way into the log at once. */
+    default int entriesUnderWay() {
+        return 3;
+    }
+
     default boolean isHeapNearlyFull() {
         return false;
     }

@@ -69,6 +69,8 @@ import ringwatch.write.ShardPages;
 public final class Node implements Service {
     private static final long TICK_NANOS = Nanos.millis(10);
 
+    private static final int WARM_UP_BARRIERS = 150;
+
     private final int id;
     private final Machine machine;
     private final Grant firstAdmin;
@@ -101,6 +103,7 @@ public final class Node implements Service {
     private final Intake intake;
     private final Controls controls;
     private final Readiness readiness;
+    private int warmUpBarriersLeft = WARM_UP_BARRIERS;
     private boolean begun;
     private boolean caughtUp;
 
@@ -134,7 +137,7 @@ public final class Node implements Service {
         outbox = new Outbox(front, uplink, machine.incarnation());
         reporter = new Reporter(front, ledger, uplink);
         dispatcher = new Dispatcher(front, id, ledger, uplink, presence, shards.quick(), checks);
-        sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros);
+        sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros, machine.entriesUnderWay());
         var intermission = new Intermission(front, mesh, ledger);
         handOver = new HandOver(front, id, machine.log(), sequencer, presence, intermission);
         steward = new Steward(front, ledger, presence, sequencer, config.rebuildAfter());
@@ -304,6 +307,7 @@ public final class Node implements Service {
         sequencer.onApplied(entry);
         handOver.onApplied();
         steward.onApplied(entry);
+        dispatcher.onApplied(entry);
         if (caughtUp) {
             traffic.onChanges(changes);
         }
@@ -342,7 +346,8 @@ public final class Node implements Service {
         ingest.tick();
         if (begun) {
             outbox.tick();
-            if (!machine.isWarm() && outbox.unsavedBytes() == 0) {
+            if (warmUpBarriersLeft > 0 && !machine.isWarm() && outbox.unsavedBytes() == 0) {
+                warmUpBarriersLeft--;
                 outbox.barrier(() -> {}); // The log's own code needs warming too.
             }
             reporter.tick();

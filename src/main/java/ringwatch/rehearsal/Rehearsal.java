@@ -60,7 +60,7 @@ public final class Rehearsal {
     /** It ends after the most rounds, or once it has had both the fewest and its time. */
     private static final int MOST_ROUNDS = 400;
 
-    private static final int FEWEST_ROUNDS = 60;
+    private static final int FEWEST_ROUNDS = 12;
     private static final long TIME_NANOS = Nanos.seconds(3);
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 

@@ -174,7 +174,7 @@ class LedgerTest {
     }
 
     private static Proposal verdict(Evidence... findings) {
-        return new Proposal.Verdicts(List.of(new Verdict(1, List.of(findings))));
+        return new Proposal.Verdicts(4, List.of(new Verdict(1, List.of(findings))));
     }
 
     private static Proposal expiry() {
