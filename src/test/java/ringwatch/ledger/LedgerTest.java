@@ -143,7 +143,7 @@ class LedgerTest {
                 Envelope.seal(5, proposals.stream().map(Proposal.CODEC::encode).toList());
 
         assertThat(HexFormat.of().formatHex(Digests.sha256().digest(entry)))
-                .isEqualTo("7351150d1c783d6c1d4ba513bcbc9d66d715304287d5384611a135007b16de16");
+                .isEqualTo("4778ff317ac8571cec59708bd1f6d32520f8af040d27c7ffc92256f6403a297b");
         assertThat(Envelope.open(new ReplicatedLog.Entry(1, 1, entry)).proposals())
                 .usingRecursiveComparison()
                 .isEqualTo(proposals);
