@@ -58,10 +58,14 @@ public final class Rehearsal {
     private static final int REQUESTS_AT_ONCE = 16;
 
     /** It ends after the most rounds, or once it has had both the fewest and its time. */
-    private static final int MOST_ROUNDS = 400;
+    private static final int MOST_ROUNDS = 1000;
 
     private static final int FEWEST_ROUNDS = 12;
-    private static final long TIME_NANOS = Nanos.seconds(3);
+    private static final long LOCAL_TIME_NANOS = Nanos.seconds(3);
+
+    /** A node with TLS serves real banks, and has the ciphers to compile as well. */
+    private static final long TLS_TIME_NANOS = Nanos.seconds(7);
+
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final String token = UUID.randomUUID().toString();
@@ -130,9 +134,10 @@ public final class Rehearsal {
 
     private int submit(RingwatchClient client) {
         long startNanos = System.nanoTime();
+        long timeNanos = tls.isPresent() ? TLS_TIME_NANOS : LOCAL_TIME_NANOS;
         var slots = new Semaphore(REQUESTS_AT_ONCE);
         int round = 0;
-        for (; round < MOST_ROUNDS && (round < FEWEST_ROUNDS || System.nanoTime() - startNanos < TIME_NANOS); round++) {
+        for (; round < MOST_ROUNDS && (round < FEWEST_ROUNDS || System.nanoTime() - startNanos < timeNanos); round++) {
             var transfers = LongStream.range(2L * LINES * round, 2L * LINES * (round + 1))
                     .mapToObj(index -> Rows.json(data.live(index), config.currency()))
                     .toList();
