@@ -1,0 +1,52 @@
+# Batching and the collector on one machine
+
+Five nodes on 32 cores took about 40 ms for a decision at 10,000 a second, and used 12 to 16 cores for it. No thread was
+near a full core. In a profile, taken under overload, nearly a quarter of the time was in system calls, most of it switching threads.
+
+All runs here used seed 7 at scale 0.002, each once, on virtual machines whose hosts differed in load.
+
+## Batching
+
+A scratch build changed the settings every 4 s during one run at 14,000 a second, and timed the log's commits.
+Each figure covers 3 s. The first and last rows are the same setting, so their difference is the drift.
+
+| Entries under way | Gap between entries, ms | Gap on a link, µs | p50 ms, G1 | p50 ms, ZGC | Commit ms, G1 | Entries a second | Cores, with client |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 2 | 1 | 500 | 32 | 35 | 4.5 | 385 | 18.1 |
+| 2 | 1 | 0 | 29 | 34 | 4.0 | 418 | 17.9 |
+| 2 | 1 | 200 | 26 | 38 | 3.8 | 455 | 16.3 |
+| 1 | 1 | 200 | 23 | 31 | 2.9 | 286 | 15.4 |
+| 4 | 1 | 200 | 32 | 39 | 4.8 | 693 | 17.4 |
+| 3 | 3 | 200 | 24 | 30 | 3.2 | 317 | 15.3 |
+| 2 | 1 | 500 | 28 | 29 | 3.8 | 453 | 16.4 |
+
+We expected more entries under way to cut the wait. They raised it: each commit got slower, and a decision needs three.
+We chose three under way and 3 ms apart. It did as well as one at a time, and a slow or lost entry does not hold up the next.
+
+The link's gap stayed at 500 µs. A shorter one saved about 2 ms here, but packets cost far more between machines.
+An uplink gap of 1.5 ms instead of 0.5 was worse in both runs (31 and 52 ms). Using one or two check loops instead of three,
+or gathering questions for 0.5 ms, made no difference beyond the drift.
+
+## The collector
+
+| Flags | Pauses over 10 ms, five nodes | Longest, ms | At 14,000 a second | Cold ramp on a busy host: refusing by |
+| --- | ---: | ---: | --- | ---: |
+| G1 | 158 in 47 s | 61 | collapsed while warming | |
+| G1, huge pages, 6 GiB touched at start | 102 in 87 s | 96 | worst second's p99 76 ms | 10,000 (heap not touched) |
+| ZGC, 6 GiB touched at start | 4 in 97 s | 15 | worst second's p99 110 ms | 5,000 (heap not touched) |
+
+ZGC all but removes the pauses, yet it gave no better latency and fell over sooner when cold. We kept G1, with huge pages and a
+quarter of the heap as its floor, since a full initial heap would take memory from the mapped graph. The evidence is thin:
+ZGC on warm nodes over ten minutes is untested, and G1's pauses may be what spoils longer runs.
+A 400 MiB young generation with early promotion still paused for up to 50 ms. Pinning each node to six cores refused by 4,000,
+though the host was at its busiest then.
+
+## What is left
+
+- **A cold node is slow.** After 24 s of load the compilers of five nodes still took three to four cores. That spoiled most of
+  our short runs, and is why `bench/one-machine` warms first.
+- **Overload feeds itself.** Refused requests come back a second later, on top of the new ones. In one run commits took 5 ms and
+  checks 7 ms while 65,000 requests a second were refused, and the run never recovered.
+- **Hedges followed overload.** At 14,000 a second, mostly under 0.1% of questions were asked twice. In overload it reached
+  hundreds of thousands in 3 s at worst. We did not change them.
+- **The writer is the busiest thread,** and its largest cost is RocksDB's memtable. We did not change it.
