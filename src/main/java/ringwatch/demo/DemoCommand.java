@@ -17,6 +17,7 @@ import ringwatch.bench.Report;
 import ringwatch.bench.Schedule;
 import ringwatch.bench.Trial;
 import ringwatch.client.RingwatchClient;
+import ringwatch.config.ClusterConfig;
 import ringwatch.config.ClusterFolder;
 import ringwatch.generate.Loading;
 import ringwatch.generate.Meridian;
@@ -33,11 +34,16 @@ public final class DemoCommand implements Callable<Integer> {
     private static final Duration WARM_UP = Duration.ofSeconds(8);
     private static final Duration STREAM_FOR = Duration.ofSeconds(12);
 
-    /** The data and the rate grow with the machine, so that the demo takes about a minute on any. */
+    /** The data and the rate grow with the machine, so that the demo takes a minute or two on any. */
     private static final int MOST_CORES = 10;
 
     private static final double SCALE_PER_CORE = 0.000_05;
     private static final int RATE_PER_CORE = 150;
+
+    /** Nodes that share cores can take little, so they need longer to meet some planted fraud. */
+    private static final int CROWDED_RATE = 40;
+
+    private static final Duration CROWDED_STREAM_FOR = Duration.ofSeconds(45);
 
     /** A kept cluster gets gentle traffic for a while, from a block that lies beyond the measured stream. */
     private static final long KEPT_FIRST_BLOCK = 100;
@@ -59,7 +65,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        out().println("Ringwatch demo. It takes about a minute, and Ctrl-C stops it and cleans up.");
+        out().println("Ringwatch demo. It takes a minute or two, and Ctrl-C stops it and cleans up.");
         try (var cluster = new PassingCluster(out())) {
             heading("[1/4] Starting five nodes, each a process with its own port and disk folder");
             var folder = cluster.start();
@@ -90,9 +96,10 @@ public final class DemoCommand implements Callable<Integer> {
     }
 
     private Report stream(Records records) {
-        int rate = cores * RATE_PER_CORE;
+        boolean crowded = cores <= ClusterConfig.LOG_SEATS;
+        int rate = crowded ? CROWDED_RATE : cores * RATE_PER_CORE;
         heading(String.format(Locale.ROOT, "[3/4] Streaming %,d transfers a second, with fraud planted in them", rate));
-        var schedule = new Schedule(0, Share.WHOLE, rate, 1, WARM_UP, STREAM_FOR);
+        var schedule = new Schedule(0, Share.WHOLE, rate, 1, WARM_UP, crowded ? CROWDED_STREAM_FOR : STREAM_FOR);
         return new Trial(records, meridian, schedule)
                 .run(Duration.ZERO, APPROVALS_TO_CHECK, second -> out().println(second.line()));
     }
