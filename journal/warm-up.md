@@ -22,4 +22,7 @@ which makes them ask each other, and so warms the codecs too. It runs while the 
 The same request then had no timeout, on a machine with a load of 37. The warm-up took 4.3 to 7.3 s on four-core machines, for 2,400
 to 5,320 transfers, and is most of a small node's start.
 
+On five nodes that shared two cores the start took 152 s, mostly in five optimising compilers and a warm-up of at least 2,400 transfers.
+Nodes that share a core now use only the quick compiler, and the least is 480 transfers. That start takes 30 to 46 s.
+
 It is not enough for peak load. Forty seconds after a restart under traffic, the optimising compiler still used 24 to 40 percent of a core.
