@@ -43,6 +43,6 @@ stray timeout. Verdicts now name their checker.
 
 - Five nodes on two cores still time out a tenth of a paced `submit`, and most of the first request after a start. Idle, the leader alone uses
   over a quarter of a core.
-- On 34 machines no rate met the bar. The next things to try are pushing the log to nodes rather than answering their fetches, letting the
+- On 34 machines 5,000 a second met the bar, and 15,000 did not. The next things to try are pushing the log to nodes rather than answering their fetches, letting the
   leader tell them of commits directly, and sending reports and verdicts without waiting for a tick.
 - Every node decodes and hashes every event, about 2 µs each on the writer. That caps an import near 400,000 rows a second at any size.
