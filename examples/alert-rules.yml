@@ -57,6 +57,10 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "Unfinished checks are piling up"}
+      - alert: RingwatchAlertsAreLate
+        expr: min(ringwatch_late_checks) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A check has run for over 5 s"}
       - alert: RingwatchLeaderFlaps
         expr: max(changes(ringwatch_log_term[15m])) > 6
         for: 1m

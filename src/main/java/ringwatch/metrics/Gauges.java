@@ -11,16 +11,21 @@ import ringwatch.cluster.NodeStatus;
 import ringwatch.cluster.Presence;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.Placement;
+import ringwatch.ledger.RecentPast;
+import ringwatch.loop.Nanos;
 
 /** How a node and its cluster stand. Values are worked out when they are scraped, on the scraper's thread. */
 public final class Gauges {
-    private record Books(long index, long lastPosition, int owed) {}
+    private static final long ALERT_DUE_NANOS = Nanos.seconds(5);
+
+    private record Books(long index, long lastPosition, int owed, long late) {}
 
     private final PrometheusRegistry registry;
     private final Ledger ledger;
     private final Presence presence;
     private final int self;
-    private volatile Books books = new Books(0, 0, 0);
+    private volatile Books books = new Books(0, 0, 0, 0);
+    private final RecentPast saved = new RecentPast();
 
     public Gauges(PrometheusRegistry registry, int self, Ledger ledger, Presence presence, Supplier<Outlook> outlook) {
         this.registry = registry;
@@ -31,6 +36,7 @@ public final class Gauges {
         addCopies();
         add("ready", "1 if this node serves", () -> own().ready() ? 1 : 0);
         add("owed_checks", "Saved transfers whose checks have not finished", () -> books.owed);
+        add("late_checks", "Of those, the ones saved over 5 s ago, whose alerts are overdue", () -> books.late);
         add("disk_free_bytes", "Free on the data folder's disk", () -> own().freeDiskBytes());
         add("memory_free_bytes", "Memory left for edges", () -> outlook.get().freeMemoryBytes());
         add(
@@ -44,8 +50,10 @@ public final class Gauges {
     }
 
     /** On the front loop, which owns the ledger. */
-    public void tick() {
-        books = new Books(ledger.index(), ledger.lastPosition(), ledger.owed().size());
+    public void tick(long nowNanos) {
+        saved.note(nowNanos, ledger.lastPosition());
+        long late = ledger.owed().through(saved.at(nowNanos - ALERT_DUE_NANOS)).count();
+        books = new Books(ledger.index(), ledger.lastPosition(), ledger.owed().size(), late);
     }
 
     private void addLog() {

@@ -340,7 +340,7 @@ public final class Node implements Service {
     private void tick() {
         presence.hear(ownStatus());
         presence.tick();
-        gauges.tick();
+        gauges.tick(front.nowNanos());
         sequencer.wake();
         handOver.tick();
         ingest.tick();
