@@ -36,11 +36,35 @@ On a shared machine at a load of 150, four in five transfers timed out, and ever
 
 ## What it found
 
-No run lost a saved transfer or gave a wrong decision, alert, case or read. It did find:
+No record that was judged had a wrong decision, alert, case or read. The check did find:
 
+- A lost shard, on `e0868a5`. Node 2 came back with an old disk, fetched its shards, and said that it was ready 0.2 s after shard 55
+  arrived. About 1.5 s later the next fault killed all nodes and emptied the disks of 0 and 1, the shard's other holders. Node 2
+  returned without the last three shards that it had fetched. It got two from nodes 3 and 4, but no node had 55, and six minutes
+  later none was ready. The short suite and the runs on eight machines never lose disks in two faults so close together.
 - A node that dropped its data to fetch it again bound its HTTP port before the old server had let go, and exited. This happened
   four times, after an old disk or a long freeze. In the same window one client got 500.
 - A one-way cut of the leader, just after another cut had healed, stopped all decisions for 5.3 s, and for 4.5 s in a second run,
   though a new leader was elected within a second. After the log began to replace silent connections, it took 0.4 s.
 - In the first two seconds of a flood, nearly all of the 21,000 transfers that were let in timed out.
-- Nodes say that they are ready some seconds before they decide in time. The two runs on eight machines timed out 0.3 and 1.9 percent.
+- Nodes say that they are ready some seconds before they decide in time.
+
+## The runs on eight machines
+
+All three had the same 22 faults, and kept every promise that is not about time. The machines were new for the third.
+
+| Commit | Transfers | Ordinary p99, ms | Ordinary timeouts | Flood p99, ms | Flood timeouts | Leader's pause, s |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| `19d1a8c` | 172,012 | 168 | 204 of 67,480 | 623 | 25,329 of 75,268 | 0.32 to 0.79 |
+| `b6196dd` | 143,662 | 191 | 1,254 of 65,383 | 736 | 11,913 of 47,628 | 0.30 to 0.73 |
+| `e0868a5` | 272,811 | 164 | 412 of 73,404 | 177 | 610 of 176,011 | 0.30 to 0.71 |
+
+## A second look at the changes to the check
+
+Three changes followed failures, so they were reviewed apart from their author. None was undone.
+
+| Change | As strict? |
+| --- | --- |
+| The load follows the cores, and small machines use the quick compiler | No. The rules are the same, but two cores get 2 stories a second for 15, and readers slow down alike, so fewer races are tried. Under 10 cores no optimised code runs, which would hide [a compiler's bug](a-compiler-bug.md). The calm run fell from 25 stories a second to at most 15 everywhere. Runs on many machines keep their load and compiler |
+| A fault is held until five probes are approved | No. The rule's text stayed, but the suite now waits up to 60 s for what the rule asks. A cluster that times out everything for 50 s with one node down passes, unless `--timed` is given. It is stricter in asking for five approvals, and again after recovery. The earlier version was never committed, so this rests on the account above |
+| On eight machines, the flood's window grew from 14 to 16 s | Yes, in effect. Both groups have the same limits. Judged with the shorter window, the third record moves 320 transfers and no timeout to ordinary load, and both p99s stay. That flood ended 12 s into the window |
