@@ -36,12 +36,12 @@ On a shared machine at a load of 150, four in five transfers timed out, and ever
 
 ## What it found
 
-No record that was judged had a wrong decision, alert, case or read. The check did find:
+No run gave a wrong decision, alert or lookup. The check did find:
 
 - A lost shard, on `e0868a5`. Node 2 came back with an old disk, fetched its shards, and said that it was ready 0.2 s after shard 55
   arrived. About 1.5 s later the next fault killed all nodes and emptied the disks of 0 and 1, the shard's other holders. Node 2
   returned without the last three shards that it had fetched. It got two from nodes 3 and 4, but no node had 55, and six minutes
-  later none was ready. The short suite and the runs on eight machines never lose disks in two faults so close together.
+  later none was ready. That also failed the checks of feeds and cases, which need a final read. The short suite and the runs on eight machines never lose disks in two faults so close together.
 - A node that dropped its data to fetch it again bound its HTTP port before the old server had let go, and exited. This happened
   four times, after an old disk or a long freeze. In the same window one client got 500.
 - A one-way cut of the leader, just after another cut had healed, stopped all decisions for 5.3 s, and for 4.5 s in a second run,
