@@ -31,7 +31,7 @@ public final class Outbox {
     private static final long IN_TOUCH_NANOS = Nanos.millis(1500);
 
     /** Chunks queue at the leader for long. Sending them again meanwhile would fill the log with repeats. */
-    private static final long CHUNK_GRACE_NANOS = Nanos.seconds(2);
+    private static final long CHUNK_GRACE_NANOS = Nanos.millis(300);
 
     private record Sent(
             BatchId id,
@@ -117,12 +117,11 @@ public final class Outbox {
 
     public void tick() {
         long now = loop.nowNanos();
-        var oldest = unsaved.peek();
-        if (oldest == null) {
+        if (unsaved.isEmpty()) {
             if (!confirmed || now - confirmedNanos >= PROBE_NANOS) {
                 barrier(() -> {});
             }
-        } else if (oldest.resend.isDue(now, uplink.term())) {
+        } else if (unsaved.stream().anyMatch(sent -> sent.resend.isDue(now, uplink.term()))) {
             // The log takes no batch out of turn, so all behind a lost one go again too.
             unsaved.forEach(sent -> sent.resend.onResent(now, uplink.term()));
             unsent.clear();
