@@ -24,7 +24,7 @@ With 130 ms in all, a check of eight rounds then has no slack, and that is where
 
 | Seen | Cause | Change |
 | --- | --- | --- |
-| An import ran at 150,000 to 340,000 rows a second with most cores idle. The log carried about 50 full entries a second, over twice what the rows need | By our reading, chunks queued at the leader for longer than the 50 ms after which they were sent again | A chunk is sent again only after 2 s, or to a new leader |
+| An import ran at 150,000 to 340,000 rows a second with most cores idle. The log carried about 50 full entries a second, over twice what the rows need | By our reading, chunks queued at the leader for longer than the 50 ms after which they were sent again | A chunk waits 300 ms longer, unless live transfers are held up behind it |
 | Imports paused often | Among 34 nodes, one is nearly always 100 ms behind | With no live traffic they allow 700 ms. On its own this gained nothing |
 | The tunnels took about a core on each node | By our count, pings were half the packets: every check over 20 ms old had its owner pinged | Only an owner with no verdict in the log for 20 ms is pinged |
 | On two cores, ten questions were sent again for each one answered first time | A fixed patience of 15 ms | Patience is a multiple of the median round trip. Repeats fell to one in eleven |
@@ -38,6 +38,10 @@ with 3.4 and 3.7 percent timeouts, and the gap between entries had changed too.
 To tell that an owner was at work, we first looked at whether any position of its turn had just been decided. But when an owner stops,
 other nodes decide its positions, and a node that had not noticed yet took that for a sign of life. The simulator's flood showed it as one
 stray timeout. Verdicts now name their checker.
+
+We first gave a chunk 2 s. The fixed seeds passed, but 51 of 20,000 new ones did not: one lost chunk held up all batches behind it, until the
+node thought itself cut off. A 52nd showed that a leader gave up the lead after its writer had stalled for 1 s, which refused transfers during a
+stall that nobody should notice. It now waits 5 s. All 52 are kept as tests.
 
 ## Not solved
 

@@ -25,8 +25,8 @@ public final class HandOver {
 
     private static final long REST_NANOS = Nanos.seconds(5);
 
-    /** A stuck writer stops its node from reading the log in the end, and a leader then announces nothing more. */
-    private static final long STUCK_WRITER_NANOS = Nanos.seconds(1);
+    /** A stuck writer stops its node from reading the log in the end, and a leader then announces nothing more. A hand-over is felt by the banks and a shorter stall is not, so it waits about half the time that this takes at peak. */
+    private static final long STUCK_WRITER_NANOS = Nanos.seconds(5);
 
     private enum Step {
         NONE,

@@ -72,9 +72,13 @@ class StoppingTest {
         var cluster = SimulatedCluster.withSeed(1);
         cluster.log.handOverNanos = Nanos.millis(handOverMillis);
         var leader = cluster.leader();
-        cluster.flood(2000, ofSeconds(2));
+        cluster.flood(2000, ofSeconds(6));
 
-        cluster.faults.stall(leader, "write", Nanos.seconds(3));
+        cluster.faults.stall(leader, "write", Nanos.seconds(7));
+        cluster.runFor(ofSeconds(4));
+        assertThat(cluster.leader())
+                .as("a short stall is not worth a hand-over")
+                .isEqualTo(leader);
         cluster.runFor(ofSeconds(2));
 
         assertThat(cluster.leader()).isNotEqualTo(leader);
