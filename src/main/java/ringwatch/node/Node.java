@@ -170,7 +170,7 @@ public final class Node implements Service {
         gauges = new Gauges(metrics, id, ledger, presence, storage::outlook);
         intake = traffic.watch(ingest);
         controls = new NodeControls(config, inquiries, machine.log(), presence, steward, new Resizer(uplink));
-        readiness = new Readiness(id, machine, ledger, outbox, writer, checks);
+        readiness = new Readiness(id, machine, ledger, outbox, writer, checkpointer, checks);
 
         var serveLoop = machine.loop("serve");
         storage.watchDisk(serveLoop);
@@ -333,6 +333,7 @@ public final class Node implements Service {
             case Change.Trimmed(long throughIndex) -> {
                 machine.log().trim(throughIndex);
                 steward.onTrimmed(throughIndex);
+                checkpointer.onTrimmed(throughIndex);
             }
         }
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import ringwatch.check.Check;
 import ringwatch.cluster.Outbox;
 import ringwatch.ledger.Ledger;
+import ringwatch.write.Checkpointer;
 import ringwatch.write.GraphWriter;
 
 /** Says why a node should not be given work. Owned by the front loop. */
@@ -14,11 +15,20 @@ final class Readiness {
     private final Ledger ledger;
     private final Outbox outbox;
     private final GraphWriter writer;
+    private final Checkpointer checkpointer;
     private final List<Check> checks;
     private boolean hasBeenReady;
     private boolean stopping;
 
-    Readiness(int id, Machine machine, Ledger ledger, Outbox outbox, GraphWriter writer, List<Check> checks) {
+    Readiness(
+            int id,
+            Machine machine,
+            Ledger ledger,
+            Outbox outbox,
+            GraphWriter writer,
+            Checkpointer checkpointer,
+            List<Check> checks) {
+        this.checkpointer = checkpointer;
         this.id = id;
         this.machine = machine;
         this.ledger = ledger;
@@ -51,6 +61,10 @@ final class Readiness {
             return "This node is behind the log, or cannot reach three of its five members";
         } else if (!writer.hasCaughtUp()) {
             return "This node is bringing its shards up to date";
+        } else if (!hasBeenReady && !checkpointer.survivesRestart()) {
+            // Once it is ready, an operator may count on it as one of the three disks.
+            checkpointer.hurry();
+            return "This node is forcing its shards to disk";
         } else if (!hasBeenReady && !(machine.isWarm() && checks.stream().allMatch(Check::isWarm))) {
             return "This node is warming up";
         }

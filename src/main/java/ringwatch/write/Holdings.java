@@ -19,6 +19,11 @@ final class Holdings {
     /** Whole in the checkpoint that is being written, and not dropped since. */
     private final BitSet sealing = new BitSet();
 
+    /** Fetched from other copies, and in no checkpoint yet. */
+    private final BitSet fetched = new BitSet();
+
+    private volatile boolean anyFetched;
+
     Holdings(EdgeStore edges, FactStore facts, Rebuilder rebuilder) {
         this.edges = edges;
         this.facts = facts;
@@ -42,6 +47,7 @@ final class Holdings {
         whole.andNot(leaving);
         durable.andNot(leaving);
         sealing.andNot(leaving);
+        forgetFetched(leaving);
         shards.stream().filter(shard -> !held.get(shard)).forEach(shard -> rebuilder.add(shard, lastPosition));
         held.clear();
         held.or(shards);
@@ -54,6 +60,8 @@ final class Holdings {
 
     void onRebuilt(int shard) {
         whole.set(shard);
+        fetched.set(shard);
+        anyFetched = true;
     }
 
     int[] onFreeze() {
@@ -64,6 +72,12 @@ final class Holdings {
 
     void onCheckpointed() {
         durable.or(sealing);
+        forgetFetched(sealing);
+    }
+
+    /** From any thread. */
+    boolean hasFetchedWhatIsNotDurable() {
+        return anyFetched;
     }
 
     boolean holds(int shard) {
@@ -85,6 +99,11 @@ final class Holdings {
 
     int[] durable() {
         return durable.stream().toArray();
+    }
+
+    private void forgetFetched(BitSet shards) {
+        fetched.andNot(shards);
+        anyFetched = !fetched.isEmpty();
     }
 
     private void drop(int shard) {

@@ -3,8 +3,11 @@ package ringwatch.sim;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import ringwatch.cluster.NodeStatus;
 import ringwatch.ingest.Outcome;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Row;
@@ -24,6 +27,27 @@ class BadDisksTest {
         faults.emptyDisk(first);
         faults.emptyDisk(second);
 
+        assertTheRingCloses(ring);
+    }
+
+    @Test
+    void aRebuiltNodeCountsAsACopyFromTheMomentThatItIsReady() {
+        var ring = cluster.openRing(8);
+        var rebuilt = cluster.hosts.get(2);
+        cluster.awaitTrim();
+        faults.emptyDisk(rebuilt).run();
+        cluster.runUntil("it is ready", rebuilt::isReady);
+
+        var status = new ArrayList<NodeStatus>();
+        rebuilt.call(node -> CompletableFuture.completedFuture(node.status()), answer -> answer.ifPresent(status::add));
+        cluster.runUntil("it has answered", () -> !status.isEmpty());
+        assertThat(status.getFirst().durableShards())
+                .isNotEmpty()
+                .isEqualTo(status.getFirst().wholeShards());
+
+        faults.emptyDisk(first);
+        faults.emptyDisk(second);
+        cluster.hosts.forEach(faults::kill);
         assertTheRingCloses(ring);
     }
 
