@@ -3,8 +3,8 @@ package ringwatch.sim;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import ringwatch.graph.MemoryDisk;
 import ringwatch.graph.MemoryFacts;
@@ -27,26 +27,18 @@ final class Faults {
     private final List<Host> hosts;
     private final SimulatedNetwork network;
     private final SimulatedLog log;
-    private final Witness witness;
     private final Health health;
     private final List<Runnable> cures = new ArrayList<>();
 
-    /** For each host whose disk was spoilt and is not made good yet, how long the log was then. */
-    private final Map<Integer, Long> badDisks = new TreeMap<>();
+    /** The hosts whose disks were spoilt and are not made good yet. */
+    private final Set<Integer> badDisks = new TreeSet<>();
 
-    Faults(
-            Scheduler scheduler,
-            List<Host> hosts,
-            SimulatedNetwork network,
-            SimulatedLog log,
-            Witness witness,
-            Health health) {
+    Faults(Scheduler scheduler, List<Host> hosts, SimulatedNetwork network, SimulatedLog log, Health health) {
         this.health = health;
         this.scheduler = scheduler;
         this.hosts = hosts;
         this.network = network;
         this.log = log;
-        this.witness = witness;
     }
 
     Runnable kill(Host host) {
@@ -179,7 +171,7 @@ final class Faults {
     }
 
     private void forgetMendedDisks() {
-        badDisks.entrySet().removeIf(bad -> isMadeGood(hosts.get(bad.getKey()), bad.getValue()));
+        badDisks.removeIf(id -> isMadeGood(hosts.get(id)));
     }
 
     /** With two disks bad already, the host is only killed: nothing is promised for three. */
@@ -188,26 +180,20 @@ final class Faults {
         forgetMendedDisks();
         long othersBad = hosts.stream()
                 .filter(other -> other.id != host.id)
-                .filter(other -> badDisks.containsKey(other.id) || other.drive.hasCorruptFile())
+                .filter(other -> badDisks.contains(other.id) || other.drive.hasCorruptFile())
                 .count();
         if (othersBad < MAX_BAD_DISKS) {
             scheduler.trace(how + " disk", host.id);
-            badDisks.put(host.id, log.lastIndex());
+            badDisks.add(host.id);
             host.drive.wasSpoilt = true;
             damage.accept(host.drive);
         }
         return cure;
     }
 
-    private boolean isMadeGood(Host host, long spoiltAtIndex) {
-        var shards = witness.placement().shardsOf(host.id);
-        return host.isReady()
-                && !host.drive.factsAreRotten
-                && host.status()
-                        .filter(status -> status.checkpointIndex() > spoiltAtIndex)
-                        .filter(status -> shards.stream()
-                                .allMatch(shard -> Arrays.binarySearch(status.durableShards(), shard) >= 0))
-                        .isPresent();
+    /** Ready is all that an operator sees, so from then on the disk counts as good. */
+    private static boolean isMadeGood(Host host) {
+        return host.isReady() && !host.drive.factsAreRotten;
     }
 
     private Runnable curable(String fault, Runnable cure) {

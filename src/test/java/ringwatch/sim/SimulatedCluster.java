@@ -50,7 +50,7 @@ final class SimulatedCluster {
                 .mapToObj(id -> new Host(id, scheduler, shape, config, network, log))
                 .toList();
         health = new Health(scheduler, hosts, network, log);
-        faults = new Faults(scheduler, hosts, network, log, witness, health);
+        faults = new Faults(scheduler, hosts, network, log, health);
         world = new World(scheduler);
         clients = new Clients(scheduler, hosts, this::onSeen);
         workload = new Workload(scheduler, world, clients, hosts);
