@@ -30,6 +30,11 @@ would have bought little there. Facts are the slow part, since each goes through
 
 ## What we got wrong
 
+We called a node ready once its shards were whole, up to two seconds before the checkpoint that made them durable. The long fault suite killed
+all nodes in that gap and emptied two other disks, and a shard was gone. The simulator had missed it, because it counted a disk as good again
+only when its checkpoint was there, which is more than an operator knows. Now a node is ready only when its checkpoint and the log would give
+back all that it holds, and the simulator goes by readiness.
+
 A node that finds the log trimmed past it throws its data away and starts afresh. The simulator showed a wiped node doing that for
 ever: it began at the first entry of a member that had not trimmed yet, then met one that had. Only members that have caught up now
 serve the log, and a node asks for 300 ms before it gives up its data.

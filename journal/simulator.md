@@ -105,3 +105,9 @@ Trimming at one disk first failed only 1 seed, by a cluster that never came back
 Four breakages failed none of the 200: ending a move without waiting for the new copy's checkpoint, answering before a restart has
 caught up, accepting a notice after a gap, and expiring nothing at a new term. The first two are gaps in the simulator: its rebuilds
 take milliseconds, so the windows hardly open. The last two look guarded twice in the code, though that is not proven.
+
+## Open
+
+After the fixes to chunks and hand-overs, seeds 200,000 to 219,999 all passed. With disks counted as good from readiness, one of seeds 300,000 to
+307,999 failed: in 303219 an alert was recorded 0.1 s after its transfer, but a reader on a node that had been cut off, and then frozen, had not
+seen it 5 s after service returned. We guess at a query that was still backing off from the cut. It is not traced, and not among the fixed seeds.
