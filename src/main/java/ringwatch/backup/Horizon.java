@@ -21,6 +21,7 @@ public record Horizon(long lastPosition, long announcedThrough, long rows, long 
         return switch (fact.table()) {
             case IDS -> Transfers.positionIn(fact) <= lastPosition;
             case TRANSFERS, ACTIONS, COUNTRIES -> FactKey.number(fact.key()) <= lastPosition;
+            case SELF_PAYERS -> FactKey.number(fact.key()) <= announcedThrough;
             case ROWS -> FactKey.number(fact.value()) <= rows;
             case ROW_FEED, TIMEOUTS -> FactKey.number(fact.key()) <= rows;
             case ALERTS, CASE_ALERTS, CASE_FEED, TRANSFER_ALERTS -> FactKey.number(fact.key()) <= alerts;

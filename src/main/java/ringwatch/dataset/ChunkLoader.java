@@ -148,7 +148,13 @@ public final class ChunkLoader {
                         + HASH.hashBytesToLong(link.identifier().packed());
             case Event.Flagged flag -> HASH.hashBytesToLong(flag.subject().packed());
             case Event.HighRisk risk -> HASH.hashCharsToLong(risk.country());
-            case Event.Live _, Event.RulesChanged _, Event.TokenGranted _, Event.TokenRevoked _, Event.Acted _ ->
+            case Event.Live _,
+                    Event.RulesChanged _,
+                    Event.TokenGranted _,
+                    Event.TokenRevoked _,
+                    Event.Acted _,
+                    Event.RetentionChanged _,
+                    Event.Forgot _ ->
                 throw new IllegalArgumentException("Only history and reference data can be imported");
         };
     }

@@ -27,5 +27,7 @@ public enum Table {
     /** The number of a timeout in the feed of decisions, to its position. */
     TIMEOUTS,
     /** A position, to its change of the high-risk countries. */
-    COUNTRIES
+    COUNTRIES,
+    /** An account and the position of a transfer from it to itself, which makes no edge. */
+    SELF_PAYERS
 }

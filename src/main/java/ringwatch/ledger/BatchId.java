@@ -4,4 +4,7 @@ package ringwatch.ledger;
 public record BatchId(long sender, long sequence) {
     /** For checks that a restored cluster inherits. Nobody waits for those, so they never time out. */
     static final BatchId INHERITED = new BatchId(0, 0);
+
+    /** For the events that the ledger saves by itself. */
+    static final BatchId LEDGER = new BatchId(0, 1);
 }

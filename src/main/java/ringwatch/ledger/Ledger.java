@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Grant;
 import ringwatch.model.Invariant;
@@ -29,6 +30,8 @@ public final class Ledger {
     private OwedChecks owed;
     private Repeats repeats;
     private Policy policy;
+    private Aging aging;
+    private Cutoff announcedCutoff;
     private volatile Map<String, Grant> grants;
     private volatile Placement placement;
 
@@ -49,6 +52,8 @@ public final class Ledger {
         owed = new OwedChecks(state.decisions());
         repeats = new Repeats(state.seen());
         policy = state.policy();
+        aging = new Aging(state.aging());
+        announcedCutoff = state.announcedCutoff();
         grants = byHash(state.grants().stream());
         placement = state.placement();
     }
@@ -66,13 +71,16 @@ public final class Ledger {
                 policy,
                 grants(),
                 placement,
-                placementIndex);
+                placementIndex,
+                aging.state(),
+                announcedCutoff);
     }
 
     public List<Change> apply(Envelope.Opened entry) {
         Invariant.check(entry.index() > index, "entries come in order", entry.index());
         index = entry.index();
         var changes = new ArrayList<Change>();
+        age(entry, changes);
         if (entry.term() > term) {
             // The countdowns ended with the last leader, and no other clock can say that a verdict is in time.
             term = entry.term();
@@ -116,6 +124,18 @@ public final class Ledger {
         return policy;
     }
 
+    public Aging aging() {
+        return aging;
+    }
+
+    /** Every transfer through this position is announced, and its checks have ended. */
+    public long checkedThrough() {
+        return owed.through(announcedThrough)
+                .findFirst()
+                .map(oldest -> oldest.position() - 1)
+                .orElse(announcedThrough);
+    }
+
     public Placement placement() {
         return placement;
     }
@@ -135,6 +155,19 @@ public final class Ledger {
 
     public List<Integer> chunksOf(String fileDigest) {
         return repeats.chunksOf(fileDigest);
+    }
+
+    private void age(Envelope.Opened entry, List<Change> changes) {
+        aging.onEntry(
+                entry.wallMicros(),
+                entry.term() > term,
+                () -> new Aging.Progress(checkedThrough(), owed.rows(), owed.alerts()));
+        aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1).ifPresent(cutoff -> {
+            var saved = new Saved(++lastPosition, new Event.Forgot(cutoff));
+            policy = policy.after(saved);
+            unannounced.add(saved);
+            changes.add(new Change.Accepted(BatchId.LEDGER, List.of(saved)));
+        });
     }
 
     private void save(Proposal.Batch batch, long wallMicros, List<Change> changes) {
@@ -170,6 +203,7 @@ public final class Ledger {
             case Event.TokenRevoked(var hash) ->
                 grants = byHash(
                         grants().stream().filter(grant -> !grant.tokenHash().equals(hash)));
+            case Event.RetentionChanged(var retention) -> aging.set(retention);
             default -> policy = policy.after(saved);
         }
     }
@@ -196,6 +230,8 @@ public final class Ledger {
             events.add(saved);
             if (saved.event() instanceof Event.Live) {
                 subjects.add(owed.onAnnounced(saved.position(), timeouts));
+            } else if (saved.event() instanceof Event.Forgot(var cutoff)) {
+                announcedCutoff = cutoff;
             }
         }
         changes.add(new Change.Announced(announcedThrough, voids, events, subjects));

@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.config.ClusterConfig;
 import ringwatch.log.RestoredLog;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Grant;
 import ringwatch.model.Policy;
 import ringwatch.model.Row;
@@ -24,7 +25,9 @@ public record LedgerState(
         Policy policy,
         List<Grant> grants,
         Placement placement,
-        long placementIndex) {
+        long placementIndex,
+        Aging.State aging,
+        Cutoff announcedCutoff) {
 
     /** The counts of results, and the checks still owed. */
     public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {}
@@ -56,7 +59,17 @@ public record LedgerState(
                 Policy.DEFAULT,
                 List.of(),
                 Placement.first(config),
-                0);
+                0,
+                Aging.State.FIRST,
+                Cutoff.NONE);
+    }
+
+    /** What neither an owed check nor a replay from this state can need. */
+    public Cutoff erasable() {
+        return decisions.owed.isEmpty()
+                ? announcedCutoff
+                : announcedCutoff.orEarlier(
+                        decisions.owed.getFirst().subject.policy().cutoff());
     }
 
     /** The same past as the start of a new cluster, whose log, senders and placement begin afresh. */
@@ -76,6 +89,8 @@ public record LedgerState(
                 policy,
                 Stream.concat(grants.stream(), Stream.of(furtherGrant)).toList(),
                 Placement.first(config),
-                0);
+                0,
+                aging,
+                announcedCutoff);
     }
 }

@@ -39,4 +39,9 @@ public sealed interface Event {
     record TokenRevoked(String tokenHash) implements Event {}
 
     record Acted(Action action) implements Event {}
+
+    record RetentionChanged(Retention retention) implements Event {}
+
+    /** The ledger itself saves this, whenever more has outlived the retention. */
+    record Forgot(Cutoff cutoff) implements Event {}
 }

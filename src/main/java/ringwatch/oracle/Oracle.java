@@ -43,7 +43,13 @@ public final class Oracle {
             case Event.Account row -> add(position, row);
             case Event.Identifier identifier -> customers.add(position, identifier);
             case Event.Flagged flagged -> add(position, flagged);
-            case Event.HighRisk _, Event.RulesChanged _, Event.TokenGranted _, Event.TokenRevoked _, Event.Acted _ -> {}
+            case Event.HighRisk _,
+                    Event.RulesChanged _,
+                    Event.TokenGranted _,
+                    Event.TokenRevoked _,
+                    Event.Acted _,
+                    Event.RetentionChanged _,
+                    Event.Forgot _ -> {}
         }
     }
 

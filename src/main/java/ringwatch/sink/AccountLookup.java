@@ -12,6 +12,7 @@ import ringwatch.graph.AccountView;
 import ringwatch.graph.Direction;
 import ringwatch.graph.Edges;
 import ringwatch.graph.Facts;
+import ringwatch.graph.SelfPayers;
 import ringwatch.graph.reference.AccountState;
 import ringwatch.graph.reference.Names;
 import ringwatch.graph.reference.ReferenceData;
@@ -26,24 +27,22 @@ public final class AccountLookup {
 
     record IdentifiersOf(Name customer, @Nullable Name from, long position) implements Question.Query<Names> {}
 
-    record HasEdges(long account, long position) implements Question.Query<Boolean> {}
+    record HasTransfers(Name account, long position) implements Question.Query<Boolean> {}
 
     private final Keys keys;
     private final Edges edges;
+    private final Facts facts;
     private final ReferenceData reference;
 
     public AccountLookup(Keys keys, Edges edges, Facts facts) {
         this.edges = edges;
+        this.facts = facts;
         this.keys = keys;
         this.reference = new ReferenceData(keys, facts);
     }
 
     public void serve(Answers answers) {
-        answers.serve(
-                HasEdges.class,
-                Boolean.class,
-                (_, q) -> Arrays.stream(Direction.values())
-                        .anyMatch(list -> !edges.scan(q.account(), list, q.position(), (_, _, _, _) -> false)));
+        answers.serve(HasTransfers.class, Boolean.class, (_, q) -> hasTransfers(q.account(), q.position()));
         answers.serve(
                 StateOf.class, AccountState.class, (_, q) -> reference.account(q.account(), Span.at(q.position())));
         answers.serve(
@@ -52,12 +51,12 @@ public final class AccountLookup {
                 (_, q) -> reference.identifiersOf(q.customer(), q.from(), Span.at(q.position())));
     }
 
-    /** Whether anything is known of the account in a view: from the view itself, or from a leg that is announced. */
+    /** Whether anything is known of the account in a view: from the view itself, or from a transfer that is announced. */
     public void exists(AccountView view, long announcedThrough, Reads reads, Consumer<Boolean> then) {
         if (view.row() != null || !view.flags().isEmpty()) {
             then.accept(true);
         } else {
-            reads.ask(keys.shard(view.account()), new HasEdges(keys.key(view.account()), announcedThrough), then);
+            reads.ask(keys.shard(view.account()), new HasTransfers(view.account(), announcedThrough), then);
         }
     }
 
@@ -73,6 +72,12 @@ public final class AccountLookup {
                 collect(new IdentifiersOf(row.customer(), null, position), reads, identifiers, done);
             }
         });
+    }
+
+    private boolean hasTransfers(Name account, long position) {
+        return Arrays.stream(Direction.values())
+                        .anyMatch(list -> !edges.scan(keys.key(account), list, position, (_, _, _, _) -> false))
+                || SelfPayers.include(keys, facts, account, position);
     }
 
     private void collect(IdentifiersOf question, Reads reads, List<Name> identifiers, Runnable done) {

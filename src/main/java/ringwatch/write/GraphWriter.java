@@ -10,6 +10,7 @@ import ringwatch.cluster.Copies;
 import ringwatch.cluster.Uplink;
 import ringwatch.graph.EdgeStore;
 import ringwatch.graph.FactStore;
+import ringwatch.graph.SelfPayers;
 import ringwatch.graph.Transfers;
 import ringwatch.graph.reference.ReferenceData;
 import ringwatch.ledger.Change;
@@ -159,6 +160,11 @@ public final class GraphWriter {
         rulings.onAnnounced(announcedThrough);
         while (!unannounced.isEmpty() && unannounced.element().position() <= announcedThrough) {
             unannounced.remove();
+        }
+        for (var saved : notice.events()) {
+            SelfPayers.factOf(keys, saved)
+                    .filter(fact -> holdings.holds(fact.shard()))
+                    .ifPresent(batch::add);
         }
         if (!holdings.isAllWhole()) {
             notice.events().forEach(this::takeRulingFromNotice);

@@ -21,6 +21,7 @@ import ringwatch.model.Action;
 import ringwatch.model.Event;
 import ringwatch.model.Flag;
 import ringwatch.model.Name;
+import ringwatch.model.Transfer;
 import ringwatch.node.Controls;
 import ringwatch.sink.Read;
 
@@ -31,14 +32,13 @@ class BackupTest {
     void whatIsSavedAfterASnapshotNeverShowsInItsPagesWhateverTheTable() {
         writeToEveryTable("before");
         var horizon = Horizon.of(ask(Controls::snapshot).ledger());
-        var unbounded = new Horizon(Long.MAX_VALUE, horizon.announcedThrough(), Long.MAX_VALUE, Long.MAX_VALUE);
-        var then = facts(unbounded);
+        var then = facts(unbounded());
 
         writeToEveryTable("after");
         cluster.faults.kill(cluster.followers().getFirst());
 
         assertThat(facts(horizon)).isEqualTo(then);
-        var now = facts(unbounded);
+        var now = facts(unbounded());
         assertThat(Table.values())
                 .allSatisfy(table -> assertThat(now.get(table))
                         .as("%s", table)
@@ -56,6 +56,10 @@ class BackupTest {
         assertThat(answers).containsExactly(new Read.Missing<>());
     }
 
+    private Horizon unbounded() {
+        return new Horizon(Long.MAX_VALUE, cluster.witness.announcedThrough(), Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+
     private void writeToEveryTable(String name) {
         var subject = Name.of(name);
         cluster.clients.save(
@@ -67,6 +71,7 @@ class BackupTest {
                         new Event.Acted(new Action(Action.Target.CASE, subject, Action.Verb.TAKE, "ada", 0, "", 0, 0)),
                         new Event.Acted(
                                 new Action(Action.Target.TRANSFER, subject, Action.Verb.RELEASE, "ada", 0, "", 0, 0))));
+        cluster.save(List.of(new Transfer(subject, subject, subject, 1, 0, true, null)));
         var ring = cluster.openRing(3);
         cluster.hosts.forEach(host -> cluster.faults.stall(host, "check", Nanos.millis(300)));
         cluster.save(List.of(ring.closingLeg()));

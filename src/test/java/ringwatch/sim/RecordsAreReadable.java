@@ -76,6 +76,10 @@ final class RecordsAreReadable implements Checker {
         rows.forEach((account, row) -> read(
                 results -> results.account(account),
                 view -> require(Objects.equals(view.row(), row), "An account shows its last row", view, row)));
+        witness.firsts.values().stream()
+                .map(first -> first.transfer().payer())
+                .distinct()
+                .forEach(payer -> read(results -> results.account(payer), _ -> {}));
         var last = policy;
         read(Results::policy, shown -> require(shown.equals(last), "The last rules are in force", shown, last));
     }

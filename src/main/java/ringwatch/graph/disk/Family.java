@@ -24,7 +24,7 @@ enum Family {
         return switch (table) {
             case IDS -> IDS;
             case TRANSFERS, ROWS, ROW_FEED, ALERTS, CASE_FEED, TRANSFER_ALERTS, TIMEOUTS, COUNTRIES -> SEQUENCES;
-            case CASE_ALERTS, REFERENCE, ACTIONS, WORKLISTS -> LOOKUPS;
+            case CASE_ALERTS, REFERENCE, ACTIONS, WORKLISTS, SELF_PAYERS -> LOOKUPS;
         };
     }
 
