@@ -7,6 +7,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -154,6 +155,7 @@ public final class ApiServer implements AutoCloseable {
                 .setPerMessageWebSocketCompressionSupported(false);
         options.getInitialSettings().setMaxConcurrentStreams(STREAMS_PER_CONNECTION);
         tls.ifPresent(credentials -> options.setSsl(true)
+                .setSslEngineOptions(new OpenSSLEngineOptions())
                 .setUseAlpn(true)
                 .setKeyCertOptions(new PemKeyCertOptions()
                         .setCertPath(credentials.certificate().toString())

@@ -4,6 +4,7 @@ import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ final class Lane extends VerticleBase {
                 .setHttp2ConnectionWindowSize(WINDOW_BYTES)
                 .setConnectTimeout(CONNECT_LIMIT_MILLIS)
                 .setSsl("https".equals(settings.nodes().getFirst().getScheme()))
+                .setSslEngineOptions(new OpenSSLEngineOptions())
                 .setUseAlpn(true);
         options.getInitialSettings().setInitialWindowSize(WINDOW_BYTES);
         settings.authority()

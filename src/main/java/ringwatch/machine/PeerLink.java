@@ -45,6 +45,17 @@ final class PeerLink {
         }
     }
 
+    /** From any thread: sends on a connection that the other node made, from now on. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the old connection to close.
+    void adopt(Channel theirs) {
+        loop.execute(() -> {
+            if (channel != null) {
+                channel.close();
+            }
+            channel = theirs;
+        });
+    }
+
     private void write() {
         wroteNanos = System.nanoTime();
         writing.set(false);

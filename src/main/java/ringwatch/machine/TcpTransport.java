@@ -34,7 +34,10 @@ import ringwatch.config.Credentials;
 import ringwatch.model.Member;
 import ringwatch.wire.Codec;
 
-/** Frames over TCP, with one connection in each direction between two nodes. */
+/**
+ * Frames over TCP. Either node may connect, but both settle on the connection that the one with the lower id made, so that
+ * TCP's acknowledgements ride on answers instead of doubling the packets.
+ */
 final class TcpTransport implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
     private static final Codec<Hello> HELLO = Codec.of(Hello.class);
@@ -43,6 +46,7 @@ final class TcpTransport implements Transport {
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(4 << 20, 8 << 20);
 
     private static final int CONNECT_MILLIS = 500;
+    private static final int UNKNOWN = -1;
 
     /** After a partition, TCP would wait out a long back-off. A new connection is quicker. */
     private static final int UNACKNOWLEDGED_MILLIS = 1500;
@@ -68,6 +72,8 @@ final class TcpTransport implements Transport {
         new ServerBootstrap()
                 .group(group)
                 .channel(EpollServerSocketChannel.class)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
+                .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
                 .childHandler(initializer(this::setUpInbound))
                 .bind(self.host(), self.meshPort())
                 .syncUninterruptibly();
@@ -101,7 +107,7 @@ final class TcpTransport implements Transport {
                 .handler(initializer(channel -> {
                     tls.ifPresent(contexts -> channel.pipeline()
                             .addLast(contexts.connecting().newHandler(channel.alloc(), peer.host(), peer.meshPort())));
-                    channel.pipeline().addLast(new LengthFieldPrepender(Integer.BYTES), new CloseOnError());
+                    addFraming(channel, peer.id());
                 }));
         return new PeerLink(bootstrap, group.next(), HELLO.encode(new Hello(cluster, self.id(), peer.id())));
     }
@@ -109,10 +115,15 @@ final class TcpTransport implements Transport {
     private void setUpInbound(Channel channel) {
         tls.ifPresent(
                 contexts -> channel.pipeline().addLast(contexts.accepting().newHandler(channel.alloc())));
+        addFraming(channel, UNKNOWN);
+    }
+
+    private void addFraming(Channel channel, int peer) {
         channel.pipeline()
                 .addLast(
+                        new LengthFieldPrepender(Integer.BYTES),
                         new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
-                        new Inbound(),
+                        new Inbound(peer),
                         new CloseOnError());
     }
 
@@ -126,12 +137,16 @@ final class TcpTransport implements Transport {
     }
 
     private final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
-        private int from = -1;
+        private int from;
+
+        Inbound(int from) {
+            this.from = from;
+        }
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) throws IOException {
             var frame = ByteBufUtil.getBytes(buffer);
-            if (from >= 0) {
+            if (from != UNKNOWN) {
                 receiver.receive(from, frame);
             } else {
                 greet(HELLO.decode(frame), context.channel());
@@ -147,6 +162,10 @@ final class TcpTransport implements Transport {
             var replaced = inbound.put(from, channel);
             if (replaced != null) {
                 replaced.close();
+            }
+            var link = links.get(from);
+            if (link != null && from < self.id()) {
+                link.adopt(channel);
             }
         }
     }
