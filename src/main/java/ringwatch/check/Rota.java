@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import ringwatch.cluster.Presence;
+import ringwatch.ledger.Placement;
 
 /**
  * Whose turn it is to check a position, as this node sees the cluster now. Turns go by position, not by account, so a
@@ -12,12 +13,16 @@ import ringwatch.cluster.Presence;
 final class Rota {
     private static final int IN_LINE = 3;
 
+    /** So many neighbouring positions go to one node: one for each peer that it asks, so that questions share packets. */
+    private final int runLength;
+
     private final int[] nodes;
     private final boolean[] up;
     private final boolean[] prompt;
 
     Rota(List<Integer> holders, Presence presence) {
         nodes = holders.stream().mapToInt(Integer::intValue).toArray();
+        runLength = Math.max(1, nodes.length / Placement.COPIES);
         up = new boolean[nodes.length];
         prompt = new boolean[nodes.length];
         for (int i = 0; i < nodes.length; i++) {
@@ -50,7 +55,8 @@ final class Rota {
     }
 
     private int turn(long position, int place) {
-        long skip = place == 0 ? 0 : 1 + (position / nodes.length + place) % (nodes.length - 1);
-        return (int) ((position + skip) % nodes.length);
+        long run = position / runLength;
+        long skip = place == 0 ? 0 : 1 + (run / nodes.length + place) % (nodes.length - 1);
+        return (int) ((run + skip) % nodes.length);
     }
 }
