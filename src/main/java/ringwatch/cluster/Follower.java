@@ -3,7 +3,6 @@ package ringwatch.cluster;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import ringwatch.graph.Damaged;
 import ringwatch.ledger.Envelope;
 import ringwatch.ledger.Ledger;
@@ -21,7 +20,6 @@ public final class Follower {
     /** Entries that the writer has not got through yet. At the bound this node stops reading, and so falls behind. */
     private static final long MAX_BACKLOG_BYTES = 32 << 20;
 
-    private static final long SILENCE_NANOS = Nanos.millis(20);
     private static final long COPY_RETRY_NANOS = Nanos.millis(500);
 
     /** Members trim at their own pace, so each is asked several times before this node gives up its data. */
@@ -42,19 +40,18 @@ public final class Follower {
     private final Loop loop;
     private final Mesh mesh;
     private final ReplicatedLog log;
-    private final Ledger ledger;
+
     private final Presence presence;
     private final Leadership leadership;
     private final Listener listener;
     private final Coalescer reading;
+    private final FeedSource source;
     private final AtomicLong backlogBytes = new AtomicLong();
     private long through;
-    private long progressNanos;
-    private long localProgressNanos;
+
     private long copyAskedNanos;
     private long trimmedPast;
     private long trimmedPastNanos;
-    private int turn;
 
     public Follower(
             Loop loop,
@@ -67,23 +64,21 @@ public final class Follower {
         this.loop = loop;
         this.mesh = mesh;
         this.log = log;
-        this.ledger = ledger;
+
         this.presence = presence;
         this.leadership = leadership;
         this.listener = listener;
         this.reading = new Coalescer(loop, 0, this::readOwnSeat);
         this.through = ledger.index();
-        this.turn = mesh.self();
-        this.progressNanos = loop.nowNanos();
-        this.localProgressNanos = progressNanos - 2 * SILENCE_NANOS;
-        this.copyAskedNanos = progressNanos - COPY_RETRY_NANOS;
+        this.source = new FeedSource(loop, mesh, ledger, presence, leadership, this::isBackedUp);
+        this.copyAskedNanos = loop.nowNanos() - COPY_RETRY_NANOS;
         mesh.listen(FeedServer.Fetched.class, loop, this::onFetched);
         mesh.listen(LedgerState.class, loop, (_, state) -> onLedgerCopy(state));
     }
 
     public void start() {
         reading.request();
-        loop.every(SILENCE_NANOS / 2, this::fetchIfSilent);
+        loop.every(FeedSource.SILENCE_NANOS / 3, source::tick);
     }
 
     /** From any thread. */
@@ -109,34 +104,21 @@ public final class Follower {
         if (state.counts()
                 && !isBackedUp()
                 && log.read(through, FeedServer.SPAN_BYTES) instanceof ReplicatedLog.Entries span
-                && take(span)) {
-            localProgressNanos = loop.nowNanos();
+                && take(mesh.self(), span)) {
             reading.request();
-        }
-    }
-
-    private void fetchIfSilent() {
-        if (loop.nowNanos() - progressNanos >= SILENCE_NANOS) {
-            progressNanos = loop.nowNanos();
-            fetchFromNext();
         }
     }
 
     private void onFetched(int from, FeedServer.Fetched fetched) {
         leadership.hear(fetched.term(), fetched.leader());
         if (fetched.after() > through) {
-            return; // It answers a request from before this node last started.
+            return; // The span before it was lost, or it answers a request from before this node last started.
         }
         switch (fetched.span()) {
             case ReplicatedLog.Entries span -> {
-                if (take(span) && loop.nowNanos() - localProgressNanos >= 2 * SILENCE_NANOS) {
-                    // The leader has enough to do, so only a node that nobody else serves stays with it.
-                    if (from == fetched.leader()) {
-                        fetchFromNext();
-                    } else {
-                        fetch(from);
-                    }
-                }
+                take(from, span);
+                source.onStreamed(from);
+                source.confirm();
             }
             case ReplicatedLog.Trimmed _ -> {
                 if (fetched.after() == through) {
@@ -168,12 +150,13 @@ public final class Follower {
     private void onLedgerCopy(LedgerState state) {
         if (through == 0 && state.index() > 0) {
             through = state.index();
+            source.onProgress(mesh.self(), through);
             listener.onLedgerCopy(state);
             reading.request();
         }
     }
 
-    private boolean take(ReplicatedLog.Entries span) {
+    private boolean take(int from, ReplicatedLog.Entries span) {
         var entries = span.entries().stream()
                 .filter(entry -> entry.index() > through)
                 .map(Envelope::open)
@@ -183,29 +166,12 @@ public final class Follower {
             return false;
         }
         through = span.through();
-        progressNanos = loop.nowNanos();
+        source.onProgress(from, through);
         if (!entries.isEmpty()) {
             backlogBytes.addAndGet(
                     entries.stream().mapToLong(Envelope.Opened::bytes).sum());
             listener.onEntries(entries);
         }
         return true;
-    }
-
-    private void fetchFromNext() {
-        // The ledger's seats may be long out of date on a node that was away, so those who claim one count too.
-        var members = Stream.concat(
-                        ledger.placement().seats().stream(),
-                        presence.statuses().filter(NodeStatus::seated).map(NodeStatus::id))
-                .filter(node -> node != mesh.self())
-                .distinct()
-                .toList();
-        fetch(members.get(Math.floorMod(turn++, members.size())));
-    }
-
-    private void fetch(int from) {
-        if (!isBackedUp()) {
-            mesh.send(from, new FeedServer.Fetch(through));
-        }
     }
 }
