@@ -97,6 +97,7 @@ public final class ApiServer implements AutoCloseable {
         new ReferenceRoutes(service, parser).addTo(routes);
         new ResultRoutes(service).addTo(routes);
         new RuleRoutes(service).addTo(routes);
+        new RetentionRoutes(service).addTo(routes);
         new BacktestRoutes(service).addTo(routes);
         new TokenRoutes(service).addTo(routes);
         new ImportRoutes(service).addTo(routes);

@@ -26,14 +26,21 @@ final class Paging {
             long after = after(call);
             int limit = limit(call);
             call.reserve((long) limit * BYTES_PER_ITEM);
-            return call.read(
-                    feed.page(after, limit),
-                    () -> badCursor(Long.toString(after)),
-                    page -> Reply.ok(json -> {
-                        Json.objects(json, "items", page.items(), view);
-                        json.writeStringProperty("next", Long.toString(page.next()));
-                    }));
+            return call.read(feed.page(after, limit), () -> badCursor(Long.toString(after)), page -> reply(page, view));
         };
+    }
+
+    private static <T> Reply reply(Results.Page<T> page, Function<T, Json.Members> view) {
+        if (page.missed()) {
+            throw new Problem(
+                    410,
+                    "after: items that follow this cursor have outlived the retention. The oldest that is kept follows cursor "
+                            + page.next());
+        }
+        return Reply.ok(json -> {
+            Json.objects(json, "items", page.items(), view);
+            json.writeStringProperty("next", Long.toString(page.next()));
+        });
     }
 
     static long after(Call call) {

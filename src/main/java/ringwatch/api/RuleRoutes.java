@@ -82,7 +82,7 @@ final class RuleRoutes {
         return Integer.parseInt(text);
     }
 
-    private static long windowMicros(JsonRow row, String field) {
+    static long windowMicros(JsonRow row, String field) {
         var text = row.get(field);
         if (text == null) {
             return Rules.NO_WINDOW;
@@ -117,7 +117,7 @@ final class RuleRoutes {
         };
     }
 
-    private static @Nullable String window(long micros) {
+    static @Nullable String window(long micros) {
         return micros == Rules.NO_WINDOW
                 ? null
                 : Duration.of(micros, ChronoUnit.MICROS).toString();

@@ -13,14 +13,15 @@ import ringwatch.cluster.Reads;
 import ringwatch.graph.Countries;
 import ringwatch.graph.Facts;
 import ringwatch.graph.Transfers;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Keys;
 import ringwatch.model.Policy;
 import ringwatch.model.Transfer;
 
 /** Finds saved transfers by position. Nothing leads from a position to its id's shard, so every shard is asked. */
 final class Archive {
-    /** A transfer, with the countries that were high-risk at its position. */
-    record Entry(long position, Transfer transfer, List<String> highRiskCountries) {}
+    /** A transfer, with the countries that were high-risk at its position, and the present cutoff. */
+    record Entry(long position, Transfer transfer, List<String> highRiskCountries, Cutoff cutoff) {}
 
     record TransfersAt(long[] positions) implements Question.Query<Held> {}
 
@@ -46,9 +47,12 @@ final class Archive {
         answers.serve(CountriesAt.class, CountryLists.class, (_, question) -> countries(question.positions));
     }
 
-    /** The positions must be announced. Their transfers come in order. */
-    void find(long[] positions, Reads reads, Consumer<List<Entry>> then) {
-        reads.askEveryShard(keys.shards(), new TransfersAt(positions), shards -> {
+    /** The positions must be announced. Their transfers come in order, without those that have left the graph. */
+    void find(long[] positions, Cutoff cutoff, Reads reads, Consumer<List<Entry>> then) {
+        long[] kept = Arrays.stream(positions)
+                .filter(position -> position > cutoff.edges())
+                .toArray();
+        reads.askEveryShard(keys.shards(), new TransfersAt(kept), shards -> {
             var found = shards.stream()
                     .flatMap(shard -> shard.transfers.stream())
                     .sorted(Comparator.comparingLong(Placed::position))
@@ -57,8 +61,8 @@ final class Archive {
                     Countries.SHARD,
                     new CountriesAt(found.stream().mapToLong(Placed::position).toArray()),
                     countries -> then.accept(IntStream.range(0, found.size())
-                            .mapToObj(i ->
-                                    new Entry(found.get(i).position, found.get(i).transfer, countries.lists.get(i)))
+                            .mapToObj(i -> new Entry(
+                                    found.get(i).position, found.get(i).transfer, countries.lists.get(i), cutoff))
                             .toList()));
         });
     }

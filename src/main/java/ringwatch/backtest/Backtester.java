@@ -5,6 +5,7 @@ import ringwatch.cluster.Answers;
 import ringwatch.cluster.Router;
 import ringwatch.graph.Edges;
 import ringwatch.graph.Facts;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
 import ringwatch.model.Rules;
@@ -15,7 +16,7 @@ import ringwatch.sink.Read;
 public final class Backtester implements Backtests {
     private static final int MAX_OPEN_STEPS = 2;
 
-    private record Present(Notice notice, Rules rules) {}
+    private record Present(Notice notice, Rules rules, Cutoff cutoff) {}
 
     private final Inquiries inquiries;
     private final Router router;
@@ -41,7 +42,8 @@ public final class Backtester implements Backtests {
         return inquiries
                 .ofLedger(ledger -> new Present(
                         new Notice(ledger.index(), ledger.announcedThrough()),
-                        ledger.policy().rules()))
+                        ledger.policy().rules(),
+                        ledger.policy().cutoff()))
                 .thenComposeAsync(
                         read -> switch (read) {
                             case Read.Found<Present>(var present) -> begin(present, positions, change);
@@ -65,7 +67,7 @@ public final class Backtester implements Backtests {
                     openSteps--;
                     result.complete(read);
                 })
-                .start(archive, positions);
+                .start(archive, positions, present.cutoff);
         return result;
     }
 

@@ -58,7 +58,8 @@ final class Retrial {
 
     private Search begin(Check check, Rules rules) {
         var search = new Search();
-        var subject = new Subject(entry.position(), entry.transfer(), new Policy(rules, entry.highRiskCountries()));
+        var subject = new Subject(
+                entry.position(), entry.transfer(), new Policy(rules, entry.highRiskCountries(), entry.cutoff()));
         unended++;
         bench.run(
                 job,

@@ -10,6 +10,7 @@ import ringwatch.backtest.Backtests.Result;
 import ringwatch.cluster.Job;
 import ringwatch.cluster.Router;
 import ringwatch.loop.Nanos;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Rules;
 import ringwatch.sink.Read;
 
@@ -44,8 +45,8 @@ final class Step {
         this.done = done;
     }
 
-    void start(Archive archive, long[] positions) {
-        router.run(finding, reads -> archive.find(positions, reads, this::onFound));
+    void start(Archive archive, long[] positions, Cutoff cutoff) {
+        router.run(finding, reads -> archive.find(positions, cutoff, reads, this::onFound));
         router.loop().after(FINDING_NANOS, () -> {
             if (!finding.isCalledOff()) {
                 finding.callOff();

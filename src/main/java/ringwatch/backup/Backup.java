@@ -39,8 +39,11 @@ public final class Backup {
         var disk = new FolderDisk(folder);
         Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
         var horizon = Horizon.of(snapshot.ledger());
+        long needed = snapshot.ledger().erasable().since();
         var digests = Crew.run(
-                snapshot.shards(), SHARDS_AT_ONCE, shard -> new ShardFile(folder, shard).write(horizon, parts));
+                snapshot.shards(),
+                SHARDS_AT_ONCE,
+                shard -> new ShardFile(folder, shard).write(horizon, cursor -> whole(parts.apply(cursor), needed)));
         var manifest = new Manifest(UUID.randomUUID().toString(), snapshot, digests);
         disk.replace(Manifest.FILE, Manifest.SEALED.seal(manifest));
         return new Backup(folder, manifest);
@@ -81,6 +84,14 @@ public final class Backup {
 
     ShardFile file(int shard) {
         return new ShardFile(folder, shard);
+    }
+
+    private static Part whole(Part part, long neededSince) {
+        if (part.erasedSince() > neededSince) {
+            throw new CallFailed(
+                    "A node erased what had outlived the retention while the backup still needed it. Take it again");
+        }
+        return part;
     }
 
     private static void requireEmpty(Path folder) throws IOException {

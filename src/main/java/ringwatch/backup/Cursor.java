@@ -43,18 +43,18 @@ public record Cursor(Horizon horizon, int shard, @Nullable Table table, byte[] f
     /** Reads the page that starts here. The reads must be as of the horizon or later. */
     public void read(Reads reads, Consumer<Part> then) {
         if (table == null) {
-            reads.ask(
-                    shard,
-                    new ShardPages.EdgesFrom(horizon.announcedThrough(), from),
-                    page -> then.accept(
-                            new Part(page, List.of(), page.next().length > 0 ? at(page.next()) : nextTable())));
+            reads.ask(shard, new ShardPages.EdgesFrom(horizon.announcedThrough(), from), answer -> {
+                var page = answer.edges();
+                then.accept(new Part(
+                        page, List.of(), answer.erasedSince(), page.next().length > 0 ? at(page.next()) : nextTable()));
+            });
         } else {
             reads.ask(shard, new ShardPages.FactsFrom(table, from), page -> {
                 var next = page.isLast()
                         ? nextTable()
                         : at(FactKey.after(page.facts().getLast().key()));
                 then.accept(new Part(
-                        null, page.facts().stream().filter(horizon::includes).toList(), next));
+                        null, page.facts().stream().filter(horizon::includes).toList(), page.erasedSince(), next));
             });
         }
     }

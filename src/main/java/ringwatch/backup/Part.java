@@ -9,11 +9,13 @@ import ringwatch.wire.Sealed;
 /**
  * One page of a shard: some of its edges, or some of its facts.
  *
+ * @param erasedSince it lacks nothing that the cutoff set at this position keeps
  * @param next null after the last
  */
 public record Part(
         EdgeStore.@Nullable Page edges,
         List<FactStore.Fact> facts,
+        long erasedSince,
         @Nullable Cursor next) {
     public static final Sealed<Part> SEALED = new Sealed<>(Part.class, Manifest.FORMAT);
 }

@@ -69,7 +69,11 @@ final class Archive {
     History history(Action.Target target, Name subject) {
         History[] history = {History.EMPTY};
         var prefix = Indexes.actionsPrefix(keys, target, subject);
-        facts.scan(keys.shard(subject), Table.ACTIONS, prefix, prefix, (key, value) -> {
+        // What was done to a forgotten transfer does not pass to the next with its id.
+        long after = target == Action.Target.TRANSFER
+                ? Transfers.positionOf(facts, keys.shard(subject), subject).orElse(0)
+                : 0;
+        facts.scanNumbers(keys.shard(subject), Table.ACTIONS, prefix, after, Long.MAX_VALUE, (key, value) -> {
             history[0] = history[0].with(FactKey.number(key), Indexes.ACTION.decode(value));
             return true;
         });

@@ -1,7 +1,7 @@
 package ringwatch.casework;
 
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,7 +21,7 @@ import ringwatch.sink.AlertSink;
  * @param next the cursor for its further alerts, or 0 if there are none
  */
 public record CaseFile(CaseState state, List<Exhibit> exhibits, long alertsThrough, long next) {
-    /** An alert, its own transfer, and the transfers of its evidence in their order. */
+    /** An alert, its own transfer, and the transfers of its evidence in their order, or none of those if any is forgotten. */
     public record Exhibit(Alert alert, TransferFile subject, List<TransferFile> legs) {}
 
     record PageOf(String caseId, long after, long through, int limit) implements Question.Query<Page> {}
@@ -54,12 +54,16 @@ public record CaseFile(CaseState state, List<Exhibit> exhibits, long alertsThrou
     private static List<Exhibit> exhibits(List<Alert> alerts, List<TransferFile> files) {
         var byId =
                 files.stream().collect(Collectors.toMap(file -> file.transfer().id(), file -> file));
-        Function<Name, TransferFile> fileOf = id -> Objects.requireNonNull(byId.get(id), "A cited transfer is stored");
-        return alerts.stream()
-                .map(alert -> new Exhibit(
-                        alert,
-                        fileOf.apply(alert.transfer()),
-                        alert.evidence().transfers().stream().map(fileOf).toList()))
-                .toList();
+        return alerts.stream().flatMap(alert -> exhibit(alert, byId).stream()).toList();
+    }
+
+    /** A cited id may be forgotten, and even belong to a later transfer by now. */
+    private static Optional<Exhibit> exhibit(Alert alert, Map<Name, TransferFile> byId) {
+        Function<Name, Optional<TransferFile>> fileOf = id ->
+                Optional.ofNullable(byId.get(id)).filter(file -> file.stored().position() <= alert.position());
+        var cited = alert.evidence().transfers();
+        var legs = cited.stream().flatMap(id -> fileOf.apply(id).stream()).toList();
+        return fileOf.apply(alert.transfer())
+                .map(subject -> new Exhibit(alert, subject, legs.size() == cited.size() ? legs : List.of()));
     }
 }

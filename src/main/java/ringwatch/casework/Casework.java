@@ -48,7 +48,7 @@ public final class Casework {
 
     /** Asks the ledger first which checks have ended, so that the shards then have all that those found. */
     public CompletableFuture<Read<Listing<TimeoutQueue.Row>>> timeouts(List<TimeoutQueue.LateCheck> checks, int limit) {
-        return inquiries.ofLedger(Casework::checkedThrough).thenCompose(read -> switch (read) {
+        return inquiries.ofLedger(Ledger::checkedThrough).thenCompose(read -> switch (read) {
             case Read.Found<Long>(Long through) ->
                 inquiries.<Listing<TimeoutQueue.Row>>ofShards(
                         (_, reads, done) -> readers.timeouts.list(reads, checks, through, limit, found(done)));
@@ -123,14 +123,6 @@ public final class Casework {
             case ACCOUNT, CUSTOMER, IDENTIFIER ->
                 readers.neighbours.around(thing, moment, reads, around -> then.accept(!around.isEmpty()));
         }
-    }
-
-    private static long checkedThrough(Ledger ledger) {
-        return ledger.owed()
-                .through(Long.MAX_VALUE)
-                .findFirst()
-                .map(oldest -> oldest.position() - 1)
-                .orElse(ledger.lastPosition());
     }
 
     private static <T> Consumer<T> found(Consumer<Read<T>> done) {

@@ -102,6 +102,11 @@ public final class Indexes {
         };
     }
 
+    /** Whether a key of {@link Table#WORKLISTS} stands for an alert with this number or a lower one. */
+    public static boolean listsAlertThrough(byte[] key, long lastAlert) {
+        return FactKey.number(key) <= lastAlert && Worklist.CODEC.decode(key) instanceof Worklist.ByValue;
+    }
+
     static byte[] actionsPrefix(Keys keys, Action.Target target, Name subject) {
         return SUBJECT.encode(new Subject(keys.key(subject), target, subject));
     }

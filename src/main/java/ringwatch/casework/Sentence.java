@@ -15,6 +15,9 @@ public final class Sentence {
         var evidence = exhibit.alert().evidence();
         var legs = exhibit.legs().stream().map(TransferFile::transfer).toList();
         var paid = money(exhibit.subject().transfer(), currency);
+        if (legs.size() < evidence.transfers().size()) {
+            return "%s was sent. Transfers that the alert cites have outlived the retention.".formatted(paid);
+        }
         return switch (evidence.kind()) {
             case RING ->
                 "%s left an account and %s came back through %s in %s."

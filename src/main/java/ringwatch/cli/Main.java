@@ -40,6 +40,7 @@ import ringwatch.tuning.BacktestCommand;
             TokenCommand.class,
             NodesCommand.class,
             BackupCommand.class,
+            RetentionCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
             AuditCommand.class,

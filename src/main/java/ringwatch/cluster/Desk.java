@@ -7,6 +7,7 @@ import ringwatch.cluster.Questions.Asks;
 import ringwatch.cluster.Questions.Replies;
 import ringwatch.cluster.Questions.Reply;
 import ringwatch.graph.Damaged;
+import ringwatch.graph.Erased;
 import ringwatch.loop.Coalescer;
 import ringwatch.loop.Loop;
 
@@ -95,6 +96,8 @@ final class Desk {
         try {
             var answer = ask.kind().handler().answer(ask.shard(), ask.question());
             return copies.whole() == whole ? answer : null;
+        } catch (Erased _) {
+            return null; // The check has its verdict by now, and a query will be told to try again.
         } catch (Damaged e) {
             if (copies.whole() == whole) {
                 throw e;

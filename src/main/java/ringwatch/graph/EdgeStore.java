@@ -39,6 +39,9 @@ public interface EdgeStore extends Edges {
     /** Slow thread. The last manifest is durable, so files that only earlier ones name may go. */
     void onCheckpointed();
 
+    /** Slow thread. From now on merges leave out the edges through a position, and a run that has any needs a merge. */
+    void eraseThrough(long position);
+
     /** Slow thread. Merges runs of one shard, if any need it. Returns whether it did. */
     boolean compact();
 

@@ -1,5 +1,7 @@
 package ringwatch.graph;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
 /**
  * Reads the edges of this node's shards, from any thread and with no lock. Accounts are keys. A read names a position,
  * which must be announced, and sees nothing above it.
@@ -23,6 +25,20 @@ public interface Edges {
      */
     record Slice(long[] edges, long cutTime, long remaining) {
         public static final int STRIDE = 4;
+
+        /** The same cut, without the edges at or below a position. */
+        public Slice above(long position) {
+            if (position == 0) {
+                return this;
+            }
+            var kept = new LongArrayList(edges.length);
+            for (int at = 0; at < edges.length; at += STRIDE) {
+                if (Ref.position(edges[at + STRIDE - 1]) > position) {
+                    kept.addElements(kept.size(), edges, at, STRIDE);
+                }
+            }
+            return kept.size() == edges.length ? this : new Slice(kept.toLongArray(), cutTime, remaining);
+        }
     }
 
     /** Gives about {@code limit} edges, and always moves the cut on. It costs what it gives, whatever the list's size. */

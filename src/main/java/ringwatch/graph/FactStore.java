@@ -15,4 +15,13 @@ public interface FactStore extends Facts {
 
     /** Forgets all of a shard. */
     void drop(int shard);
+
+    /** Removes the facts with these keys. A crash may bring them back, as it may those of {@link #eraseBelow}. */
+    void erase(List<Fact> gone);
+
+    /** Removes the start of a table, at a cost that does not depend on its size. */
+    void eraseBelow(int shard, Table table, byte[] end);
+
+    /** Gives back some of the disk space of erased ranges, and returns whether there was any. Slow. */
+    boolean reclaim();
 }

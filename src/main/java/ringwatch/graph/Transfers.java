@@ -3,6 +3,7 @@ package ringwatch.graph;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Name;
 import ringwatch.wire.Codec;
@@ -14,11 +15,17 @@ public final class Transfers {
 
     private Transfers() {}
 
-    /** Only for the first transfer with its id. */
-    public static List<FactStore.Fact> factsOf(int shard, long position, Event.Payment payment) {
+    /** Only for the first transfer with its id. The cutoff is the one in force at its position. */
+    public static List<FactStore.Fact> factsOf(int shard, long position, Event.Payment payment, Cutoff cutoff) {
         return List.of(
-                new FactStore.Fact(shard, Table.IDS, payment.transfer().id().packed(), POSITION.encode(position)),
+                new FactStore.Fact(
+                        shard, Table.IDS, Ids.key(cutoff, payment.transfer().id()), POSITION.encode(position)),
                 new FactStore.Fact(shard, Table.TRANSFERS, FactKey.of(position), PAYMENT.encode(payment)));
+    }
+
+    /** Where nothing is forgotten. */
+    public static List<FactStore.Fact> factsOf(int shard, long position, Event.Payment payment) {
+        return factsOf(shard, position, payment, Cutoff.NONE);
     }
 
     public static OptionalLong positionOf(Facts facts, int shard, Name id) {

@@ -140,8 +140,8 @@ final class Importer {
         for (int row : load.doubtful) {
             var transfer = ((Event.Payment) load.events.get(row)).transfer();
             lookup.find(transfer.id(), Question.Lane.QUERY, load.job, first -> {
-                if (first.filter(stored -> transfer.repeats(stored.payment().transfer()))
-                        .isEmpty()) {
+                if (first.filter(stored -> !transfer.repeats(stored.payment().transfer()))
+                        .isPresent()) {
                     conflicts.add(row);
                 }
                 if (--missing[0] == 0) {

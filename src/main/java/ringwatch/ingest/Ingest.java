@@ -69,7 +69,10 @@ public final class Ingest implements Intake {
     @Override
     public CompletableFuture<Receipt> save(List<Event> events) {
         var result = new CompletableFuture<Receipt>();
+        // A shorter retention is the way out of a full disk or memory, so it is never refused for want of room.
+        boolean makesRoom = events.size() == 1 && events.getFirst() instanceof Event.RetentionChanged;
         loop.execute(() -> headroom.refusal()
+                .filter(_ -> !makesRoom)
                 .ifPresentOrElse(cause -> result.complete(new Receipt.Refused(cause)), () -> {
                     outbox.send(
                             null,

@@ -96,7 +96,11 @@ final class Replies {
 
     private void ask(Ticket ticket, Job job) {
         lookup.find(ticket.transfer.id(), Question.Lane.QUICK, job, found -> {
-            var first = found.orElseThrow();
+            if (found.isEmpty()) {
+                answer(ticket, new Outcome.Unknown()); // The first with its id has been forgotten since the ruling.
+                return;
+            }
+            var first = found.get();
             boolean withHistory = first.payment() instanceof Event.History;
             if (withHistory || !ticket.transfer.repeats(first.payment().transfer())) {
                 answer(ticket, new Outcome.Conflict(withHistory));

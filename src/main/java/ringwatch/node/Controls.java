@@ -1,11 +1,14 @@
 package ringwatch.node;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import ringwatch.announce.Resize;
 import ringwatch.backup.Cursor;
 import ringwatch.backup.Part;
 import ringwatch.backup.Snapshot;
 import ringwatch.ledger.Placement;
+import ringwatch.model.Retention;
+import ringwatch.retention.Forgetting;
 import ringwatch.sink.Read;
 
 /** What an operator's commands ask of a node. Any thread may call. Every future completes, and normally. */
@@ -26,4 +29,7 @@ public interface Controls {
 
     /** Tries once, and gives the placement after that. Trying again is harmless. */
     CompletableFuture<Read<Placement>> resize(Resize resize);
+
+    /** What a change of the retention in force would forget. It saves nothing. The change runs on the front loop, and must not throw. */
+    CompletableFuture<Read<Forgetting>> retention(UnaryOperator<Retention> change);
 }

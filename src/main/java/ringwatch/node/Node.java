@@ -50,6 +50,8 @@ import ringwatch.metrics.Traffic;
 import ringwatch.model.Grant;
 import ringwatch.model.Member;
 import ringwatch.model.Saved;
+import ringwatch.retention.Holds;
+import ringwatch.retention.Kept;
 import ringwatch.sink.AccountLookup;
 import ringwatch.sink.AlertSink;
 import ringwatch.sink.Inquiries;
@@ -120,17 +122,18 @@ public final class Node implements Service {
 
         var stores = storage.stores;
         var keys = stores.keys();
-        var accounts = new AccountLookup(keys, stores.edges(), stores.facts());
-        var readers = new Readers(keys, stores.edges(), stores.facts());
+        var kept = new Kept(stores.facts(), stores.cutoffs());
+        var accounts = new AccountLookup(keys, kept.of(stores.edges()), kept);
+        var readers = new Readers(keys, kept.of(stores.edges()), kept);
         checks = List.of(
-                new RingCheck(keys, stores.edges(), stores.facts()),
-                new MuleCheck(keys, stores.edges(), stores.facts()),
-                new FlowCheck(keys, stores.edges(), stores.facts()));
+                new RingCheck(keys, stores.edges(), kept),
+                new MuleCheck(keys, stores.edges(), kept),
+                new FlowCheck(keys, stores.edges(), kept));
         var quickLoops = IntStream.range(0, machine.checkLoops())
                 .mapToObj(i -> machine.loop("check-" + i))
                 .toList();
         var readLoops = new Shards.Loops(front, quickLoops, machine.loop("slow"), machine.loop("query"));
-        var questions = questions(stores, checks, accounts, readers);
+        var questions = questions(stores, kept, checks, accounts, readers);
         shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
 
         var uplink = new Uplink(front, mesh, leadership, config.members().size());
@@ -164,12 +167,13 @@ public final class Node implements Service {
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         queries = new Queries(keys, inquiries, lookup, accounts);
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
-        backtester = new Backtester(keys, stores.edges(), stores.facts(), inquiries, shards.query());
+        backtester = new Backtester(keys, stores.edges(), kept, inquiries, shards.query());
         backtester.serve(questions);
         traffic = new Traffic(metrics, front, outbox);
         gauges = new Gauges(metrics, id, ledger, presence, storage::outlook);
         intake = traffic.watch(ingest);
-        controls = new NodeControls(config, inquiries, machine.log(), presence, steward, new Resizer(uplink));
+        var holds = new Holds(front, mesh, ledger, checkpointer.eraser());
+        controls = new NodeControls(config, inquiries, machine.log(), presence, steward, new Resizer(uplink), holds);
         readiness = new Readiness(id, machine, ledger, outbox, writer, checkpointer, checks);
 
         var serveLoop = machine.loop("serve");
@@ -272,13 +276,13 @@ public final class Node implements Service {
     }
 
     private static Questions questions(
-            GraphWriter.Stores stores, List<Check> checks, AccountLookup accounts, Readers readers) {
+            GraphWriter.Stores stores, Kept kept, List<Check> checks, AccountLookup accounts, Readers readers) {
         var questions = new Questions();
         checks.forEach(check -> check.serve(questions));
         accounts.serve(questions);
-        new RowSink(stores.facts()).serve(questions);
-        new AlertSink(stores.facts()).serve(questions);
-        new ShardPages(stores.edges(), stores.facts()).serve(questions);
+        new RowSink(kept).serve(questions);
+        new AlertSink(kept).serve(questions);
+        new ShardPages(stores).serve(questions);
         readers.serve(questions);
         return questions;
     }

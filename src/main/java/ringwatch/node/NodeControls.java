@@ -1,6 +1,7 @@
 package ringwatch.node;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import ringwatch.announce.Resize;
 import ringwatch.announce.Resizer;
 import ringwatch.announce.Steward;
@@ -12,6 +13,9 @@ import ringwatch.config.ClusterConfig;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.Placement;
 import ringwatch.log.ReplicatedLog;
+import ringwatch.model.Retention;
+import ringwatch.retention.Forgetting;
+import ringwatch.retention.Holds;
 import ringwatch.sink.Inquiries;
 import ringwatch.sink.Read;
 
@@ -23,6 +27,7 @@ final class NodeControls implements Controls {
     private final Presence presence;
     private final Steward steward;
     private final Resizer resizer;
+    private final Holds holds;
 
     NodeControls(
             ClusterConfig config,
@@ -30,7 +35,9 @@ final class NodeControls implements Controls {
             ReplicatedLog log,
             Presence presence,
             Steward steward,
-            Resizer resizer) {
+            Resizer resizer,
+            Holds holds) {
+        this.holds = holds;
         this.resizer = resizer;
         this.log = log;
         this.presence = presence;
@@ -41,11 +48,13 @@ final class NodeControls implements Controls {
 
     @Override
     public CompletableFuture<Read<Snapshot>> snapshot() {
+        holds.renew();
         return inquiries.ofLedger(ledger -> Snapshot.of(config, ledger.state()));
     }
 
     @Override
     public CompletableFuture<Read<Part>> part(Cursor cursor) {
+        holds.renew();
         return inquiries.ofShards((moment, reads, done) -> {
             if (cursor.shard() < 0
                     || cursor.shard() >= config.shards()
@@ -55,6 +64,11 @@ final class NodeControls implements Controls {
                 cursor.read(reads, part -> done.accept(new Read.Found<>(part)));
             }
         });
+    }
+
+    @Override
+    public CompletableFuture<Read<Forgetting>> retention(UnaryOperator<Retention> change) {
+        return inquiries.ofLedger(ledger -> Forgetting.of(ledger, change));
     }
 
     @Override

@@ -8,6 +8,7 @@ import ringwatch.loop.Nanos;
 import ringwatch.metrics.Forecast;
 import ringwatch.metrics.Outlook;
 import ringwatch.model.Keys;
+import ringwatch.retention.Cutoffs;
 import ringwatch.write.Checkpoint;
 import ringwatch.write.GraphWriter;
 import ringwatch.write.WriteQueue;
@@ -33,7 +34,8 @@ final class Storage {
         var disk = machine.disk();
         restoredFrom = Checkpoint.readOrFirst(disk, config, id);
         var keys = new Keys(config.keySeed(), config.shards());
-        stores = new GraphWriter.Stores(keys, RunEdgeStore.open(disk, keys, restoredFrom.manifest()), machine.facts());
+        stores = new GraphWriter.Stores(
+                keys, RunEdgeStore.open(disk, keys, restoredFrom.manifest()), machine.facts(), new Cutoffs());
         writeLoop = machine.loop("write");
         upkeepLoop = machine.loop("upkeep");
         queue = new WriteQueue(writeLoop);

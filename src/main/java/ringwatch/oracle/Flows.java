@@ -28,7 +28,7 @@ record Flows(Leg last, Rules rules) {
     Stream<List<Leg>> extensions(List<Leg> chain) {
         var first = chain.getFirst();
         return first.payer.received.between(first.amount, first.amount * 5 / 4).stream()
-                .filter(leg -> leg.position <= last.position && first.follows(leg))
+                .filter(leg -> last.sees(leg) && first.follows(leg))
                 .map(leg -> Stream.concat(Stream.of(leg), chain.stream()).toList())
                 .filter(this::isChain);
     }

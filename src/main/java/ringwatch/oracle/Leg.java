@@ -8,18 +8,26 @@ import ringwatch.model.Name;
 final class Leg {
     final Name id;
     final long position;
+    /** The legs through this position do not count for this one. */
+    private final long forgottenThrough;
+
     final Account payer;
     final Account payee;
     final long amount;
     final long time;
 
-    Leg(Name id, long position, Account payer, Account payee, long amount, long time) {
+    Leg(Name id, long position, long forgottenThrough, Account payer, Account payee, long amount, long time) {
         this.id = id;
         this.position = position;
+        this.forgottenThrough = forgottenThrough;
         this.payer = payer;
         this.payee = payee;
         this.amount = amount;
         this.time = time;
+    }
+
+    boolean sees(Leg other) {
+        return other.position > forgottenThrough && other.position <= position;
     }
 
     boolean follows(Leg previous) {

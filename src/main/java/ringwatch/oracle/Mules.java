@@ -30,18 +30,20 @@ final class Mules {
         stale = true;
     }
 
-    boolean isNear(Account payee, long position) {
+    boolean isNear(Leg subject) {
+        var payee = subject.payee;
+        long position = subject.position;
         if (payee.isMule(position) || payee.isExempt(position)) {
             return false;
         }
         refresh();
-        return isBesideMule(payee, position)
+        return isBesideMule(payee, subject)
                 || everNeighbours(payee)
                         .filter(everBeside::containsKey)
                         .distinct()
                         .anyMatch(middle -> !middle.isExempt(position)
-                                && isBesideMule(middle, position)
-                                && isStep(payee, middle, position));
+                                && isBesideMule(middle, subject)
+                                && isStep(payee, middle, subject));
     }
 
     /** Whether the legs and links, each in order and with none left over, make the steps along a path of accounts. */
@@ -56,23 +58,23 @@ final class Mules {
                 || (byLink && makeSteps(rest(path), legs, rest(links), position));
     }
 
-    private boolean isBesideMule(Account account, long position) {
+    private boolean isBesideMule(Account account, Leg subject) {
         return everBeside.getOrDefault(account, Set.of()).stream()
-                .anyMatch(mule -> mule.isMule(position) && isStep(account, mule, position));
+                .anyMatch(mule -> mule.isMule(subject.position) && isStep(account, mule, subject));
     }
 
-    private boolean isStep(Account one, Account other, long position) {
+    private boolean isStep(Account one, Account other, Leg subject) {
         return !one.equals(other)
-                && (hasPaid(one, other, position)
-                        || hasPaid(other, one, position)
-                        || !customers.links(one, other, position).isEmpty());
+                && (hasPaid(one, other, subject)
+                        || hasPaid(other, one, subject)
+                        || !customers.links(one, other, subject.position).isEmpty());
     }
 
-    private static boolean hasPaid(Account payer, Account payee, long position) {
+    private static boolean hasPaid(Account payer, Account payee, Leg subject) {
         var paid = payer.paid.all();
         var received = payee.received.all();
         return (paid.size() < received.size() ? paid : received)
-                .stream().anyMatch(leg -> leg.position <= position && joins(leg, payer, payee));
+                .stream().anyMatch(leg -> subject.sees(leg) && joins(leg, payer, payee));
     }
 
     private static boolean joins(Leg leg, Account one, Account other) {

@@ -24,7 +24,9 @@ public final class Oracle {
     private record Entry(Leg leg, Transfer transfer, Policy policy) {}
 
     private final Map<Name, Account> accounts = new HashMap<>();
-    private final Map<Name, Leg> legs = new HashMap<>();
+    /** An id has a further leg for each time that it was forgotten and used again. */
+    private final Map<Name, Timeline<Leg>> legs = new HashMap<>();
+
     private final Map<Long, Entry> entries = new HashMap<>();
     private final Customers customers = new Customers();
     private final Mules mules = new Mules(customers);
@@ -63,7 +65,7 @@ public final class Oracle {
         if (entry.leg.payee.isMule(position)) {
             reasons.add(Reason.MULE);
         }
-        if (mules.isNear(entry.leg.payee, position)) {
+        if (mules.isNear(entry.leg)) {
             reasons.add(Reason.NEAR_MULE);
         }
         if (paysHighRisk(entry) && new Flows(entry.leg, entry.policy.rules()).exist()) {
@@ -74,16 +76,18 @@ public final class Oracle {
 
     /** What is wrong with evidence for the transfer at a position. Sound evidence proves that its reason holds. */
     public Optional<String> fault(long position, Evidence evidence) {
+        var entry = entry(position);
         var cited = new ArrayList<Leg>();
         for (var id : evidence.transfers()) {
-            var leg = legs.get(id);
-            if (leg == null || leg.position > position) {
+            var leg = legAt(id, position).orElse(null);
+            if (leg == null) {
                 return Optional.of("it cites " + id + ", which is not saved at or below position " + position);
+            } else if (!entry.leg.sees(leg)) {
+                return Optional.of("it cites " + id + ", which had left the graph");
             }
             cited.add(leg);
         }
         long highest = cited.stream().mapToLong(leg -> leg.position).max().orElse(0);
-        var entry = entry(position);
         var fault = switch (evidence.kind()) {
             case RING -> ringFault(entry, cited, evidence);
             case HIGH_RISK_FLOW -> flowFault(entry, cited, evidence);
@@ -149,8 +153,21 @@ public final class Oracle {
     private void add(long position, Transfer transfer) {
         var payer = account(transfer.payer());
         var payee = account(transfer.payee());
-        var leg = new Leg(transfer.id(), position, payer, payee, transfer.amountMinor(), transfer.timeMicros());
-        Invariant.check(legs.put(transfer.id(), leg) == null, "an id has one transfer", position);
+        var leg = new Leg(
+                transfer.id(),
+                position,
+                policy.cutoff().edges(),
+                payer,
+                payee,
+                transfer.amountMinor(),
+                transfer.timeMicros());
+        Invariant.check(
+                legAt(transfer.id(), position)
+                        .filter(last -> last.position > policy.cutoff().records())
+                        .isEmpty(),
+                "an id has one transfer",
+                position);
+        legs.computeIfAbsent(transfer.id(), _ -> new Timeline<>()).set(position, leg);
         entries.put(position, new Entry(leg, transfer, policy));
         if (transfer.isLeg()) {
             payer.paid.add(leg);
@@ -175,6 +192,10 @@ public final class Oracle {
             case EXEMPT_ACCOUNT -> account(flagged.subject()).exempt.set(position, !flagged.remove());
             case EXEMPT_IDENTIFIER -> customers.exempt(position, flagged.subject(), !flagged.remove());
         }
+    }
+
+    private Optional<Leg> legAt(Name id, long position) {
+        return Optional.ofNullable(legs.get(id)).flatMap(uses -> uses.at(position));
     }
 
     private Account account(Name name) {

@@ -126,7 +126,7 @@ record Rings(Leg subject, Rules rules) {
     /** Whether a leg could share a ring with the subject, going by these two alone. */
     private boolean isUsable(Leg leg) {
         boolean apart = !leg.payer.equals(subject.payer) && !leg.payee.equals(subject.payee);
-        return leg.position <= subject.position
+        return subject.sees(leg)
                 && (leg.equals(subject) || (apart && (isEarlier(leg) || isLater(leg))))
                 && Math.abs(leg.time - subject.time) <= rules.ringWindowMicros()
                 && !(rules.ringSkipsExempt() && leg.payer.isExempt(subject.position));

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Answers;
 import ringwatch.cluster.Question;
@@ -21,14 +23,19 @@ import ringwatch.wire.Codec;
 /** Alerts and the cases that gather them, on the case's shard. */
 public final class AlertSink {
     private static final Codec<Alert> ALERT = Codec.of(Alert.class);
+    private static final int MAX_LOOKS_PER_QUESTION = 1024;
 
     /** Asks for a shard's part of the feed of alerts, above one number and through another. */
     record Stretch(long after, long through) implements Question.Query<Alerts> {}
 
     record Alerts(List<Alert> alerts) {}
 
-    /** Asks for the first cases that a shard's alerts in a range opened. */
-    record Opened(long after, long through, int limit) implements Question.Query<Openings> {}
+    /**
+     * Asks for the first cases that a shard's alerts in a range opened.
+     *
+     * @param anyForgotten then a case stands at its oldest alert that is kept, which the table of openings cannot know
+     */
+    record Opened(long after, long through, int limit, boolean anyForgotten) implements Question.Query<Openings> {}
 
     record Opening(long number, String caseId) {}
 
@@ -36,7 +43,7 @@ public final class AlertSink {
     record Openings(List<Opening> cases, long completeThrough) {}
 
     /** Asks for a case, with its alerts in a range. */
-    record Contents(String caseId, long after, long through) implements Question.Query<Found> {}
+    record Contents(String caseId, long after, long through, int limit) implements Question.Query<Found> {}
 
     record Found(Results.@Nullable Case found) {}
 
@@ -67,6 +74,16 @@ public final class AlertSink {
                 : List.of(stored, listed, new FactStore.Fact(shard, Table.CASE_FEED, number, caseId.getBytes(UTF_8)));
     }
 
+    /** What the names in an alert take. */
+    static int bytesOf(Alert alert) {
+        var evidence = alert.evidence();
+        return Stream.of(List.of(alert.transfer()), evidence.transfers(), evidence.accounts())
+                        .flatMap(List::stream)
+                        .mapToInt(name -> name.packed().length)
+                        .sum()
+                + evidence.links().stream().mapToInt(String::length).sum();
+    }
+
     public void serve(Answers answers) {
         answers.serve(Stretch.class, Alerts.class, this::stretch);
         answers.serve(Opened.class, Openings.class, this::opened);
@@ -87,14 +104,22 @@ public final class AlertSink {
 
     private Openings opened(int shard, Opened opened) {
         var cases = new ArrayList<Opening>();
-        facts.scanNumbers(shard, Table.CASE_FEED, FactKey.NONE, opened.after, opened.through, (key, value) -> {
-            var opening = new Opening(FactKey.number(key), new String(value, UTF_8));
-            if (firstAlert(shard, opening.caseId) == opening.number) {
+        var firsts = new HashMap<String, Long>();
+        long[] completeThrough = {opened.through};
+        int[] looks = {0};
+        var table = opened.anyForgotten ? Table.ALERTS : Table.CASE_FEED;
+        facts.scanNumbers(shard, table, FactKey.NONE, opened.after, opened.through, (key, value) -> {
+            var opening = new Opening(
+                    FactKey.number(key),
+                    opened.anyForgotten ? ALERT.decode(value).caseId() : new String(value, UTF_8));
+            if (firsts.computeIfAbsent(opening.caseId, id -> firstAlert(shard, id)) == opening.number) {
                 cases.add(opening);
             }
-            return cases.size() < opened.limit;
+            boolean goesOn = cases.size() < opened.limit && ++looks[0] < MAX_LOOKS_PER_QUESTION;
+            completeThrough[0] = goesOn ? opened.through : opening.number;
+            return goesOn;
         });
-        return new Openings(cases, cases.size() < opened.limit ? opened.through : cases.getLast().number);
+        return new Openings(cases, completeThrough[0]);
     }
 
     private Found contents(int shard, Contents contents) {
@@ -106,7 +131,7 @@ public final class AlertSink {
         long[] moreAfter = {0};
         facts.scanNumbers(
                 shard, Table.CASE_ALERTS, prefix(contents.caseId), contents.after, contents.through, (key, value) -> {
-                    if (ids.size() == Results.MAX_PAGE) {
+                    if (ids.size() == contents.limit) {
                         moreAfter[0] = FactKey.number(key) - 1;
                         return false;
                     }

@@ -3,41 +3,52 @@ package ringwatch.sink;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Reads;
 import ringwatch.model.Keys;
 
 /** Gathers one page of the feed of cases, which are in the order of the alerts that opened them. Owned by the query loop. */
 final class CaseFeed {
-    private static final int CASES_PER_STEP = 512;
+    private static final int CASES_PER_STEP = 256;
 
-    /** A page ends early once its cases list this many alerts. */
-    private static final int MAX_ALERT_IDS = 200_000;
+    /** A case with more alerts than this is fetched again by itself, so that a step's answers stay small. */
+    private static final int ALERTS_AT_FIRST = 256;
+
+    /** After this many steps a page ends as soon as it has a case. */
+    private static final int USUAL_STEPS = 64;
 
     private final Keys keys;
     private final Reads reads;
-    private final long through;
+    private final Inquiries.Moment moment;
     private final int limit;
     private final Consumer<Results.Page<Results.Case>> done;
     private final List<Results.Case> cases = new ArrayList<>();
-    private long alertIds;
+    private long bytes;
+    private int steps;
 
-    CaseFeed(Keys keys, Reads reads, long through, int limit, Consumer<Results.Page<Results.Case>> done) {
+    CaseFeed(Keys keys, Reads reads, Inquiries.Moment moment, int limit, Consumer<Results.Page<Results.Case>> done) {
         this.keys = keys;
         this.reads = reads;
-        this.through = through;
+        this.moment = moment;
         this.limit = limit;
         this.done = done;
     }
 
     void gatherAfter(long after) {
-        if (after == through || cases.size() == limit || alertIds >= MAX_ALERT_IDS) {
+        if (after == moment.alerts()
+                || cases.size() == limit
+                || isFull()
+                || (++steps > USUAL_STEPS && !cases.isEmpty())) {
             done.accept(new Results.Page<>(cases, after));
             return;
         }
         int wanted = Math.min(CASES_PER_STEP, limit - cases.size());
-        var opened = new AlertSink.Opened(after, through, 2 * wanted / keys.shards() + 4);
+        var opened = new AlertSink.Opened(
+                after,
+                moment.alerts(),
+                2 * wanted / keys.shards() + 4,
+                moment.cutoff().alerts() > 0);
         reads.askEveryShard(keys.shards(), opened, shards -> {
             long complete = shards.stream()
                     .mapToLong(AlertSink.Openings::completeThrough)
@@ -57,13 +68,44 @@ final class CaseFeed {
         reads.<AlertSink.Opening, AlertSink.Found>askAll(
                 openings,
                 opening -> AlertSink.shardOf(keys, opening.caseId()),
-                opening -> new AlertSink.Contents(opening.caseId(), 0, through),
-                answers -> {
-                    for (var answer : answers) {
-                        cases.add(Objects.requireNonNull(answer.found()));
-                        alertIds += cases.getLast().alerts().size();
-                    }
-                    gatherAfter(cursor);
+                opening -> contents(opening, ALERTS_AT_FIRST),
+                answers -> takeFrom(0, openings, answers, cursor));
+    }
+
+    private void takeFrom(int first, List<AlertSink.Opening> openings, List<AlertSink.Found> answers, long cursor) {
+        for (int i = first; i < openings.size(); i++) {
+            var opening = openings.get(i);
+            var found = answers.get(i).found();
+            if (isFull()) {
+                gatherAfter(opening.number() - 1);
+                return;
+            } else if (found != null && found.moreAfter() > 0) {
+                int next = i + 1;
+                reads.ask(AlertSink.shardOf(keys, opening.caseId()), contents(opening, Results.MAX_PAGE), whole -> {
+                    take(whole.found());
+                    takeFrom(next, openings, answers, cursor);
                 });
+                return;
+            }
+            take(found);
+        }
+        gatherAfter(cursor);
+    }
+
+    /** There is none if it was forgotten a moment ago. */
+    private void take(Results.@Nullable Case found) {
+        if (found != null) {
+            cases.add(found);
+            bytes += AlertSink.bytesOf(found.first())
+                    + found.alerts().stream().mapToLong(String::length).sum();
+        }
+    }
+
+    private boolean isFull() {
+        return bytes >= Results.FULL_PAGE_BYTES;
+    }
+
+    private AlertSink.Contents contents(AlertSink.Opening opening, int alerts) {
+        return new AlertSink.Contents(opening.caseId(), 0, moment.alerts(), alerts);
     }
 }

@@ -14,6 +14,7 @@ import ringwatch.cluster.Router;
 import ringwatch.ledger.Ledger;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
+import ringwatch.model.Cutoff;
 
 /**
  * Runs queries so that none can give a stale answer: each first waits for a barrier through the log. Their number and
@@ -25,7 +26,7 @@ public final class Inquiries {
     private static final long PATIENCE_NANOS = Nanos.seconds(8);
 
     /** How far the ledger had come at a query's barrier. */
-    public record Moment(long lastPosition, long announcedThrough, long rows, long alerts) {}
+    public record Moment(long lastPosition, long announcedThrough, long rows, long alerts, Cutoff cutoff) {}
 
     /** A query that reads the shards. It runs on the query loop. */
     public interface OfShards<T> {
@@ -61,7 +62,8 @@ public final class Inquiries {
                     ledger.lastPosition(),
                     ledger.announcedThrough(),
                     ledger.owed().rows(),
-                    ledger.owed().alerts());
+                    ledger.owed().alerts(),
+                    ledger.policy().cutoff());
             router.run(job.asOf(ledger.index()), reads -> query.run(moment, reads, done));
         }));
     }

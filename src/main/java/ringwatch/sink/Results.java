@@ -15,12 +15,23 @@ import ringwatch.model.Row;
 public interface Results {
     int MAX_PAGE = 10_000;
 
+    /** A page ends early once the ids and names in it take this many bytes. */
+    int FULL_PAGE_BYTES = 4 << 20;
+
     /** The first transfer saved under an id. It has no row if it is history, or not decided yet. */
     record Stored(
             long position, Event.Payment payment, @Nullable Row row) {}
 
-    /** Part of a feed, and the cursor to go on from. */
-    record Page<T>(List<T> items, long next) {}
+    /**
+     * Part of a feed, and the cursor to go on from.
+     *
+     * @param missed items after the given cursor are forgotten. The page is empty, and the oldest that is kept comes next
+     */
+    record Page<T>(List<T> items, long next, boolean missed) {
+        public Page(List<T> items, long next) {
+            this(items, next, false);
+        }
+    }
 
     /**
      * A case and up to {@link #MAX_PAGE} of its alerts' ids, oldest first.

@@ -42,6 +42,11 @@ public final class RowSink {
                 new FactStore.Fact(shard, Table.ROWS, FactKey.of(decided.row().position()), number));
     }
 
+    /** The row in a fact of {@link Table#ROW_FEED}. */
+    public static Row rowIn(byte[] value) {
+        return ROW.decode(value);
+    }
+
     public void serve(Answers answers) {
         answers.serve(Find.class, Finding.class, this::find);
         answers.serve(Stretch.class, Rows.class, this::stretch);

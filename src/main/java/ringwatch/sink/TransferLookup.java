@@ -9,6 +9,7 @@ import ringwatch.ledger.Ledger;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
+import ringwatch.model.Retention;
 
 /** Finds the first transfer with an id, and its row if the ledger has given it one. Owned by the front loop. */
 public final class TransferLookup {
@@ -21,6 +22,11 @@ public final class TransferLookup {
         this.keys = keys;
         this.ledger = ledger;
         this.router = router;
+    }
+
+    boolean canForget() {
+        return ledger.aging().retention().recordsMicros() != Retention.FOREVER
+                || ledger.policy().cutoff().records() > 0;
     }
 
     /** Answers as of the ledger now or later, unless {@code job} is called off. */

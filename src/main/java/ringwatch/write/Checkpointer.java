@@ -6,6 +6,7 @@ import ringwatch.ledger.Ledger;
 import ringwatch.ledger.LedgerState;
 import ringwatch.loop.Coalescer;
 import ringwatch.loop.Nanos;
+import ringwatch.retention.Eraser;
 
 /**
  * Takes checkpoints while the writer goes on. The front loop notes the ledger, the writer sets its edges aside when it
@@ -30,6 +31,7 @@ public final class Checkpointer {
     private final Holdings holdings;
     private final long everyNanos;
     private final Coalescer merging;
+    private final Eraser eraser;
     private volatile Durable durable;
     private volatile boolean busy;
     private volatile boolean wantedSoon;
@@ -52,6 +54,8 @@ public final class Checkpointer {
         this.holdings = writer.holdings();
         this.everyNanos = every.toNanos();
         this.merging = new Coalescer(loops.upkeep(), 0, this::merge);
+        this.eraser =
+                new Eraser(loops.upkeep(), stores.keys().shards(), stores.edges(), stores.facts(), stores.cutoffs());
         this.durable = new Durable(last.ledger().index(), new int[0]);
         this.startedNanos = loops.write().nowNanos();
     }
@@ -59,6 +63,10 @@ public final class Checkpointer {
     /** From any thread. */
     public Durable durable() {
         return durable;
+    }
+
+    public Eraser eraser() {
+        return eraser;
     }
 
     /** On the write loop. A shard's move waits for its first checkpoint, so that is taken early. */
@@ -106,6 +114,7 @@ public final class Checkpointer {
             stores.facts().flush();
             checkpoint.writeTo(disk);
             stores.edges().onCheckpointed();
+            eraser.onCheckpointed(state.erasable());
             loops.write().execute(() -> onDurable(state.index()));
             merging.request();
         });

@@ -20,6 +20,7 @@ import ringwatch.model.Event;
 import ringwatch.model.Invariant;
 import ringwatch.model.Keys;
 import ringwatch.model.Saved;
+import ringwatch.retention.Cutoffs;
 import ringwatch.sink.AlertSink;
 import ringwatch.sink.RowSink;
 
@@ -29,7 +30,7 @@ import ringwatch.sink.RowSink;
  */
 public final class GraphWriter {
     /** The node's stores. */
-    public record Stores(Keys keys, EdgeStore edges, FactStore facts) {}
+    public record Stores(Keys keys, EdgeStore edges, FactStore facts, Cutoffs cutoffs) {}
 
     /** Called on the write loop. */
     public interface Listener {
@@ -46,6 +47,7 @@ public final class GraphWriter {
     private final Keys keys;
     private final EdgeStore edges;
     private final FactStore facts;
+    private final Cutoffs cutoffs;
     private final Copies copies;
     private final Listener listener;
     private final Rebuilder rebuilder;
@@ -64,6 +66,7 @@ public final class GraphWriter {
         this.keys = stores.keys;
         this.edges = stores.edges;
         this.facts = stores.facts;
+        this.cutoffs = stores.cutoffs;
         this.copies = copies;
         this.listener = listener;
         this.rebuilder = new Rebuilder(stores, loops, this::onRebuilt);
@@ -77,6 +80,7 @@ public final class GraphWriter {
         holdings.begin(whole, state.index() > 0, keys.shards());
         announcedThrough = state.announcedThrough();
         heldThrough = announcedThrough;
+        cutoffs.begin(state.announcedCutoff());
         edges.announce(announcedThrough, new long[0]);
         state.unannounced().forEach(this::save);
         holdings.assign(state.placement().shardsOf(self), heldThrough, this::publish);
@@ -132,6 +136,9 @@ public final class GraphWriter {
             // Whether it is void is known only on its id's shard, so its edges go in now and the notice annuls them.
             Writes.addEdges(keys, edges, saved.position(), payment.transfer(), holdings::holds);
             rule(saved, holdings::isWhole);
+        } else if (saved.event() instanceof Event.Forgot(var cutoff)) {
+            cutoffs.add(cutoff);
+            rule(saved, holdings::isWhole);
         } else if (saved.event() instanceof Event.Acted(var action)) {
             if (holdings.holds(keys.shard(action.subject()))) {
                 batch.addAll(Indexes.factsOf(keys, saved.position(), action));
@@ -144,12 +151,15 @@ public final class GraphWriter {
     }
 
     private void rule(Saved saved, IntPredicate onShard) {
-        if (saved.event() instanceof Event.Payment payment) {
+        if (saved.event() instanceof Event.Forgot) {
+            writeFacts(); // An id that was taken earlier in this batch may be free from here on.
+        } else if (saved.event() instanceof Event.Payment payment) {
+            var cutoff = cutoffs.at(saved.position());
             int shard = keys.shard(payment.transfer().id());
             if (onShard.test(shard)
                     && rulings.isFirst(
-                            shard, saved.position(), payment.transfer().id())) {
-                batch.addAll(Transfers.factsOf(shard, saved.position(), payment));
+                            shard, saved.position(), payment.transfer().id(), cutoff)) {
+                batch.addAll(Transfers.factsOf(shard, saved.position(), payment, cutoff));
             }
         }
     }
@@ -169,6 +179,7 @@ public final class GraphWriter {
         if (!holdings.isAllWhole()) {
             notice.events().forEach(this::takeRulingFromNotice);
         }
+        cutoffs.onAnnounced(announcedThrough);
         listener.onAnnounced(index, announcedThrough, notice.events());
     }
 
@@ -177,7 +188,7 @@ public final class GraphWriter {
         if (saved.event() instanceof Event.Payment payment) {
             int shard = keys.shard(payment.transfer().id());
             if (holdings.holds(shard) && !holdings.isWhole(shard)) {
-                batch.addAll(Transfers.factsOf(shard, saved.position(), payment));
+                batch.addAll(Transfers.factsOf(shard, saved.position(), payment, cutoffs.at(saved.position())));
             }
         }
     }

@@ -1,5 +1,6 @@
 package ringwatch.write;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
@@ -25,6 +26,9 @@ public final class Rebuilder {
     private final Map<Integer, Long> waiting = new TreeMap<>();
 
     private final Map<Integer, ShardFetch> fetching = new TreeMap<>();
+    /** Shards whose source had erased what the writer may still need, each with the position that ends the need. */
+    private final Map<Integer, Long> early = new TreeMap<>();
+
     private long index;
     private long announcedThrough;
 
@@ -40,6 +44,7 @@ public final class Rebuilder {
 
     void cancel(int shard) {
         waiting.remove(shard);
+        early.remove(shard);
         var fetch = fetching.remove(shard);
         if (fetch != null) {
             fetch.cancel();
@@ -49,6 +54,7 @@ public final class Rebuilder {
     void onWritten(long writtenIndex, long announced) {
         index = writtenIndex;
         announcedThrough = announced;
+        finishFetched();
         startMore();
     }
 
@@ -72,9 +78,20 @@ public final class Rebuilder {
     private void onFetched(int shard, Job job) {
         if (!job.isCalledOff()) {
             fetching.remove(shard);
-            LOG.info("Rebuilt shard {} from other copies; {} to go", shard, waiting.size() + fetching.size());
-            onRebuilt.accept(shard);
+            early.put(shard, stores.cutoffs().erasedSince());
+            finishFetched();
             startMore();
+        }
+    }
+
+    /** A copy that lacked ids would take a resend for a new transfer, so it is not whole until those are forgotten here too. */
+    private void finishFetched() {
+        for (var fetched : List.copyOf(early.keySet())) {
+            if (early.getOrDefault(fetched, Long.MAX_VALUE) <= announcedThrough) {
+                early.remove(fetched);
+                LOG.info("Rebuilt shard {} from other copies; {} to go", fetched, waiting.size() + fetching.size());
+                onRebuilt.accept(fetched);
+            }
         }
     }
 }

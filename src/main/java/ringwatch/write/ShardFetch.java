@@ -49,7 +49,9 @@ final class ShardFetch {
     }
 
     private void fetchEdges(EdgeStore.Loader into, byte[] from) {
-        fetch(new ShardPages.EdgesFrom(position, from), page -> {
+        fetch(new ShardPages.EdgesFrom(position, from), answer -> {
+            stores.cutoffs().onErased(answer.erasedSince());
+            var page = answer.edges();
             into.append(page);
             if (page.next().length > 0) {
                 fetchEdges(into, page.next());
@@ -67,6 +69,7 @@ final class ShardFetch {
             return;
         }
         fetch(new ShardPages.FactsFrom(Table.values()[table], from), page -> {
+            stores.cutoffs().onErased(page.erasedSince());
             stores.facts().write(page.facts());
             if (page.isLast()) {
                 fetchFacts(table + 1, FactKey.NONE);

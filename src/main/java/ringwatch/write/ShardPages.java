@@ -9,6 +9,7 @@ import ringwatch.graph.FactKey;
 import ringwatch.graph.FactStore;
 import ringwatch.graph.Facts;
 import ringwatch.graph.Table;
+import ringwatch.retention.Cutoffs;
 
 /** Hands out a shard in pages. It keeps no state, so whoever is copying can go on at any other copy. */
 public final class ShardPages {
@@ -16,27 +17,33 @@ public final class ShardPages {
     private static final int FACT_BYTES_PER_PAGE = 512 << 10;
 
     /** Asks for the next of a shard's edges at or below a position. */
-    public record EdgesFrom(long position, byte[] from) implements Question.Query<EdgeStore.Page> {}
+    public record EdgesFrom(long position, byte[] from) implements Question.Query<EdgePage> {}
+
+    /** It lacks nothing that the cutoff set at position {@code erasedSince} keeps. */
+    public record EdgePage(EdgeStore.Page edges, long erasedSince) {}
 
     /** Asks for the next facts of a table. */
     public record FactsFrom(Table table, byte[] from) implements Question.Query<FactPage> {}
 
-    /** Facts in the order of their keys. */
-    public record FactPage(List<FactStore.Fact> facts, boolean isLast) {}
+    /** Facts in the order of their keys, as whole as an {@link EdgePage}. */
+    public record FactPage(List<FactStore.Fact> facts, boolean isLast, long erasedSince) {}
 
     private final EdgeStore edges;
     private final Facts facts;
+    private final Cutoffs cutoffs;
 
-    public ShardPages(EdgeStore edges, Facts facts) {
-        this.edges = edges;
-        this.facts = facts;
+    public ShardPages(GraphWriter.Stores stores) {
+        this.edges = stores.edges();
+        this.facts = stores.facts();
+        this.cutoffs = stores.cutoffs();
     }
 
     public void serve(Answers answers) {
         answers.serve(
                 EdgesFrom.class,
-                EdgeStore.Page.class,
-                (shard, ask) -> edges.page(shard, ask.position, ask.from, EDGES_PER_PAGE));
+                EdgePage.class,
+                (shard, ask) ->
+                        new EdgePage(edges.page(shard, ask.position, ask.from, EDGES_PER_PAGE), cutoffs.erasedSince()));
         answers.serve(FactsFrom.class, FactPage.class, this::factPage);
     }
 
@@ -48,6 +55,6 @@ public final class ShardPages {
             bytes[0] += key.length + value.length;
             return bytes[0] < FACT_BYTES_PER_PAGE;
         });
-        return new FactPage(page, bytes[0] < FACT_BYTES_PER_PAGE);
+        return new FactPage(page, bytes[0] < FACT_BYTES_PER_PAGE, cutoffs.erasedSince());
     }
 }

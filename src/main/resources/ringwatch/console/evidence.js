@@ -16,6 +16,9 @@ const PER_ROW = 5;
  * @param {AbortSignal} signal
  */
 export function evidence(alert, signal) {
+  if (alert.legs.length < alert.transfers.length) {
+    return [card("Cited transfers, of which some are forgotten", el("p", "", alert.transfers.join(", ")))];
+  }
   const toMule = alert.kind === "mule" || alert.kind === "near_mule";
   const steps = toMule ? stepsToMule(alert) : alert.legs.map(stepOf);
   const isLow = alert.kind !== "ring" && steps.length < PER_ROW;

@@ -28,6 +28,7 @@ interface Alert {
   kind: Kind;
   number: number;
   amount: string;
+  transfers: string[];
   accounts: string[];
   links?: string[];
   made_at: string;

@@ -57,6 +57,26 @@ public final class MemoryFacts implements FactStore {
         undo.add(() -> tables.putAll(dropped));
     }
 
+    @Override
+    public synchronized void erase(List<Fact> gone) {
+        var held = gone.stream()
+                .filter(fact -> table(fact.shard(), fact.table()).remove(fact.key()) != null)
+                .toList();
+        undo.add(() -> held.forEach(fact -> table(fact.shard(), fact.table()).put(fact.key(), fact.value())));
+    }
+
+    @Override
+    public synchronized void eraseBelow(int shard, Table table, byte[] end) {
+        erase(table(shard, table).headMap(end).entrySet().stream()
+                .map(fact -> new Fact(shard, table, fact.getKey(), fact.getValue()))
+                .toList());
+    }
+
+    @Override
+    public boolean reclaim() {
+        return false;
+    }
+
     /** Keeps what was flushed, and some prefix of the later batches and drops. */
     public synchronized void crash(RandomGenerator random) {
         undo.subList(random.nextInt(undo.size() + 1), undo.size()).reversed().forEach(Runnable::run);

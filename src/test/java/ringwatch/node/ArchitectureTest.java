@@ -35,6 +35,7 @@ class ArchitectureTest {
         "ringwatch.cluster",
         "ringwatch.ingest",
         "ringwatch.write",
+        "ringwatch.retention",
         "ringwatch.announce",
         "ringwatch.check..",
         "ringwatch.sink",

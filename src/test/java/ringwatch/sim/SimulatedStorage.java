@@ -83,6 +83,23 @@ record SimulatedStorage(SimulatedMachine machine, Drive drive) implements Disk, 
     }
 
     @Override
+    public void erase(List<Fact> gone) {
+        drive.facts.erase(gone);
+        machine.pass(CrashPoint.AFTER_FACTS_ARE_WRITTEN);
+    }
+
+    @Override
+    public void eraseBelow(int shard, Table table, byte[] end) {
+        drive.facts.eraseBelow(shard, table, end);
+        machine.pass(CrashPoint.AFTER_FACTS_ARE_WRITTEN);
+    }
+
+    @Override
+    public boolean reclaim() {
+        return drive.facts.reclaim();
+    }
+
+    @Override
     public byte @Nullable [] get(int shard, Table table, byte[] key) {
         beforeReading();
         return drive.facts.get(shard, table, key);

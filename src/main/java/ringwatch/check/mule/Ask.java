@@ -132,6 +132,11 @@ final class Ask {
         }
     }
 
+    record AnyTransferAt(long position) implements Background<AnyLeg> {}
+
+    /** It has none if the transfer is erased, and then no check can use it as a step. */
+    record AnyLeg(@Nullable Leg leg) {}
+
     record MulesOf(@Nullable Name from, Span span) implements Background<Names> {}
 
     record StateOf(Name account, Span span) implements Background<AccountState> {}

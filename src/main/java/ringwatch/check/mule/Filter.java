@@ -52,6 +52,7 @@ final class Filter {
     private final KeyMap linkedAccounts = new KeyMap();
 
     private boolean hasUnnamed;
+    private long forgottenThrough;
 
     Filter(Object lock, Keys keys, Limits limits, long floor) {
         this.keys = keys;
@@ -104,6 +105,7 @@ final class Filter {
                 neighbourCircle.onIdentifier(identifier);
             }
             case Event.Flagged flagged -> onFlag(flagged, new FlagState(!flagged.remove(), position));
+            case Event.Forgot(var cutoff) -> onForgot(cutoff.edges());
             default -> {}
         }
         waste.settle(position);
@@ -116,6 +118,12 @@ final class Filter {
         } else if (mule != null) {
             addWitness(other, leg);
         }
+    }
+
+    /** Once the graph has turned over, about as much is stale as is not. */
+    private void onForgot(long through) {
+        forgottenThrough = through;
+        waste.addStale(through > floor ? size() : 0);
     }
 
     private void onRow(Name account, @Nullable Name customer) {
@@ -184,7 +192,9 @@ final class Filter {
 
     private void addWitness(Name account, Leg leg) {
         var neighbour = addNeighbour(account);
-        var known = neighbour.witness == null ? null : mules.get(neighbour.witness.otherThan(account));
+        var known = neighbour.witness == null || neighbour.witness.position() <= forgottenThrough
+                ? null
+                : mules.get(neighbour.witness.otherThan(account));
         if (known == null || !known.flag.set()) {
             neighbour.witness = leg;
         }

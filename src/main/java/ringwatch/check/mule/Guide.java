@@ -6,6 +6,7 @@ import java.util.function.Function;
 import ringwatch.check.mule.Stages.Stage;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
+import ringwatch.model.Subject;
 
 /** What the filter of a search's own node can tell it about one position. */
 final class Guide {
@@ -27,11 +28,13 @@ final class Guide {
     private final Keys keys;
     private final Filters filters;
     private final long position;
+    private final long forgottenThrough;
 
-    Guide(Keys keys, Filters filters, long position) {
+    Guide(Keys keys, Filters filters, Subject subject) {
         this.keys = keys;
         this.filters = filters;
-        this.position = position;
+        this.position = subject.position();
+        this.forgottenThrough = subject.forgottenThrough();
     }
 
     /** Whether the customer's accounts may be linked to an account that meets the goal. */
@@ -97,7 +100,11 @@ final class Guide {
         }
         var leg = middle.witness;
         var mule = leg == null ? null : leg.otherThan(path.end());
-        return leg != null && mule != null && leg.position() <= position && isSurelyMule(filter, mule)
+        return leg != null
+                        && mule != null
+                        && leg.position() <= position
+                        && leg.position() > forgottenThrough
+                        && isSurelyMule(filter, mule)
                 ? Optional.of(path.by(leg, mule))
                 : Optional.empty();
     }

@@ -7,6 +7,7 @@ import ringwatch.check.Check;
 import ringwatch.cluster.Answers;
 import ringwatch.cluster.Reads;
 import ringwatch.graph.Edges;
+import ringwatch.graph.Erased;
 import ringwatch.graph.Facts;
 import ringwatch.graph.Transfers;
 import ringwatch.graph.reference.AccountState;
@@ -48,6 +49,7 @@ public final class MuleCheck implements Check {
         var prober = new Prober(keys, edges, reference, filters, limits);
         answers.serve(Ask.Probe.class, Ask.Probed.class, (_, q) -> prober.answer(q));
         answers.serve(Ask.TransferAt.class, Ask.Leg.class, (shard, q) -> legAt(shard, q.position()));
+        answers.serve(Ask.AnyTransferAt.class, Ask.AnyLeg.class, (shard, q) -> anyLegAt(shard, q.position()));
         answers.serve(
                 Ask.AccountsOf.class,
                 Names.class,
@@ -66,8 +68,7 @@ public final class MuleCheck implements Check {
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
-        new MuleSearch(keys, new Guide(keys, filters, subject.position()), limits.misledQuestions(), subject, done)
-                .start(reads);
+        new MuleSearch(keys, new Guide(keys, filters, subject), limits.misledQuestions(), subject, done).start(reads);
     }
 
     @Override
@@ -87,6 +88,14 @@ public final class MuleCheck implements Check {
 
     private Ask.Leg legAt(int shard, long position) {
         return Ask.Leg.of(Transfers.at(facts, shard, position).transfer(), position);
+    }
+
+    private Ask.AnyLeg anyLegAt(int shard, long position) {
+        try {
+            return new Ask.AnyLeg(legAt(shard, position));
+        } catch (Erased _) {
+            return new Ask.AnyLeg(null);
+        }
     }
 
     private Ask.Holders holders(Ask.HoldersOf q) {

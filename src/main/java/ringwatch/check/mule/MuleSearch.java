@@ -133,13 +133,13 @@ final class MuleSearch {
         if (first && customer != null) {
             moves.add(() -> links.follow(path, customer));
         }
-        if (answer.leads().beforeRef() != 0) {
+        if (answer.leads().beforeRef() != 0 && Ref.position(answer.leads().beforeRef()) > subject.forgottenThrough()) {
             probe(path, null, probe.after(answer.leads()), false);
         }
     }
 
     private void follow(Path path, long ref) {
-        if (!tried.add(new Lead(path.end(), ref))) {
+        if (Ref.position(ref) <= subject.forgottenThrough() || !tried.add(new Lead(path.end(), ref))) {
             return;
         }
         if (Ref.position(ref) == subject.position()) {

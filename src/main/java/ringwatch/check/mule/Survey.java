@@ -2,6 +2,7 @@ package ringwatch.check.mule;
 
 import static ringwatch.cluster.Question.Lane.SLOW;
 
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -84,7 +85,11 @@ final class Survey {
     void legAt(long ref, Consumer<Ask.Leg> then) {
         stages.add(
                 Stage.NEIGHBOURS,
-                new Read<>(null, Ref.idShard(ref), _ -> new Ask.TransferAt(Ref.position(ref), SLOW), then));
+                new Read<>(
+                        null,
+                        Ref.idShard(ref),
+                        _ -> new Ask.AnyTransferAt(Ref.position(ref)),
+                        found -> Optional.ofNullable(found.leg()).ifPresent(then)));
     }
 
     private static Paged<Name, Names> names(

@@ -39,7 +39,7 @@ public final class FlowCheck implements Check {
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
         var transfer = subject.transfer();
-        var reader = new Reader(keys, subject.position(), reads);
+        var reader = new Reader(keys, subject, reads);
         if (!transfer.isLeg() || subject.policy().highRiskCountries().isEmpty()) {
             done.accept(Optional.empty());
         } else if (isHighRisk(subject, transfer.payeeCountry())

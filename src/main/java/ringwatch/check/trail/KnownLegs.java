@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The legs between busy accounts that this node's searches have found in rings. The same few legs close most accidental
- * rings, and a leg never goes away, so they are worth keeping. Nothing but speed depends on them. For any thread.
+ * rings, and a leg stays as long as the retention, so they are worth keeping. Nothing but speed depends on them. For any thread.
  */
 final class KnownLegs {
     /** At this many entries, about 100 MB, all are forgotten and learnt anew. A leg has one for each heading. */

@@ -13,6 +13,7 @@ import ringwatch.graph.Edges;
 import ringwatch.graph.Ref;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
+import ringwatch.model.Subject;
 import ringwatch.model.Transfer;
 
 /** One check's reads, all at its transfer's position. It counts their work, and gives way to other checks by it. */
@@ -25,12 +26,23 @@ final class Reader {
 
     private final Keys keys;
     private final long position;
+    private final long forgottenThrough;
     private Reads reads;
     private Lane lane = Lane.QUICK;
     private long workThisTurn;
     private long totalWork;
 
+    Reader(Keys keys, Subject subject, Reads reads) {
+        this(keys, subject.forgottenThrough(), subject.position(), reads);
+    }
+
+    /** It sees forgotten legs too, unless they are erased. */
     Reader(Keys keys, long position, Reads reads) {
+        this(keys, 0, position, reads);
+    }
+
+    private Reader(Keys keys, long forgottenThrough, long position, Reads reads) {
+        this.forgottenThrough = forgottenThrough;
         this.keys = keys;
         this.position = position;
         this.reads = reads;
@@ -76,7 +88,7 @@ final class Reader {
             var listing = new Shards.Listing(position, skipExempt, share, lane);
             reads.ask(shard, onward ? new Shards.OnwardListing(listing) : listing, listed -> {
                 for (int i = 0; i < slots.size(); i++) {
-                    slices[slots.getInt(i)] = listed.slices().get(i);
+                    slices[slots.getInt(i)] = listed.slices().get(i).above(forgottenThrough);
                 }
                 if (--missing[0] == 0) {
                     then.accept(Arrays.asList(slices));

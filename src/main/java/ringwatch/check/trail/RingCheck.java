@@ -52,7 +52,7 @@ public final class RingCheck implements Check {
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
-        search(subject, new Reader(keys, subject.position(), reads), List.of(), done);
+        search(subject, new Reader(keys, subject, reads), List.of(), done);
     }
 
     private void search(Subject subject, Reader reader, List<Name> barred, Consumer<Optional<Evidence>> done) {

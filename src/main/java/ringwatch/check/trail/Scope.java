@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.List;
+import ringwatch.graph.Ref;
 import ringwatch.model.Name;
 import ringwatch.model.Subject;
 import ringwatch.model.Transfer;
@@ -14,7 +15,15 @@ import ringwatch.model.Transfer;
  * @param window the most microseconds from a first leg to a last
  * @param barred accounts that no trail may enter
  */
-record Scope(long position, long payer, long payee, long amount, long time, long window, LongSet barred) {
+record Scope(
+        long forgottenThrough,
+        long position,
+        long payer,
+        long payee,
+        long amount,
+        long time,
+        long window,
+        LongSet barred) {
     Scope {
         window = Math.min(window, Transfer.MAX_TIME_MICROS);
     }
@@ -22,6 +31,7 @@ record Scope(long position, long payer, long payee, long amount, long time, long
     static Scope of(Subject subject, long window, List<Name> barred, Graph graph) {
         var transfer = subject.transfer();
         return new Scope(
+                subject.forgottenThrough(),
                 subject.position(),
                 graph.number(transfer.payer()),
                 graph.number(transfer.payee()),
@@ -31,6 +41,10 @@ record Scope(long position, long payer, long payee, long amount, long time, long
                 barred.isEmpty()
                         ? LongSets.emptySet()
                         : LongOpenHashSet.toSet(barred.stream().mapToLong(graph::number)));
+    }
+
+    boolean sees(long ref) {
+        return Ref.position(ref) > forgottenThrough && Ref.position(ref) <= position;
     }
 
     boolean hasWindow() {

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import ringwatch.graph.Ref;
 
 /**
  * Tries to finish one search along {@link KnownLegs}, without asking any shard. It may miss a ring, because the real
@@ -81,7 +80,7 @@ final class Shortcuts {
                 long next = leg.to(side.heading);
                 if (time > trail.cursor
                         && time <= trail.until
-                        && Ref.position(leg.ref()) <= scope.position()
+                        && scope.sees(leg.ref())
                         && trail.mayEnter(next, scope)) {
                     arrive(trail.then(next, leg.amount(), leg.timeMicros(), leg.ref(), scope), opposite);
                 }

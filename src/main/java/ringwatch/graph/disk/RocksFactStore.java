@@ -10,8 +10,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     private final RocksDB db;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final WriteOptions unlogged;
+    private final Queue<Step> unreclaimed = new ConcurrentLinkedQueue<>();
     private final Set<Integer> droppedSinceFlush = ConcurrentHashMap.newKeySet();
 
     /** Every call shares it and closing takes it alone, since a call into a closed RocksDB ends the process. */
@@ -156,6 +160,33 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         droppedSinceFlush.add(shard);
     }
 
+    @Override
+    public void erase(List<Fact> gone) {
+        step(() -> {
+            try (var deletes = new WriteBatch()) {
+                for (var fact : gone) {
+                    deletes.delete(familyOf(fact.table()), stored(fact.shard(), fact.table(), fact.key()));
+                }
+                db.write(unlogged, deletes);
+            }
+        });
+    }
+
+    @Override
+    public void eraseBelow(int shard, Table table, byte[] end) {
+        var first = stored(shard, table, new byte[0]);
+        var last = stored(shard, table, end);
+        step(() -> db.deleteRange(familyOf(table), unlogged, first, last));
+        unreclaimed.add(() -> compact(familyOf(table), first, last));
+    }
+
+    @Override
+    public boolean reclaim() {
+        var next = Optional.ofNullable(unreclaimed.poll());
+        next.ifPresent(this::step);
+        return next.isPresent();
+    }
+
     /** Waits for the calls in progress. Later ones throw. */
     @Override
     public void close() {
@@ -170,12 +201,16 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     }
 
     private void compact(int shard) throws RocksDBException {
+        for (var family : Family.values()) {
+            compact(families.get(family.ordinal()), firstOf(shard), lastOf(shard));
+        }
+    }
+
+    private void compact(ColumnFamilyHandle family, byte[] first, byte[] last) throws RocksDBException {
         try (var options = new CompactRangeOptions()
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)
                 .setAllowWriteStall(true)) {
-            for (var family : Family.values()) {
-                db.compactRange(families.get(family.ordinal()), firstOf(shard), lastOf(shard), options);
-            }
+            db.compactRange(family, first, last, options);
         }
     }
 

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import ringwatch.graph.Direction;
 
-/** Steps through the edges of some sources in the order of a run, each once, leaving out those above a ref. */
+/** Steps through the edges of some sources in the order of a run, each once, leaving out those outside a range of refs. */
 final class Merge implements Source.Parts {
     /** A point in the order of a shard's edges. It means the same at every copy. */
     record Place(long account, Direction direction, long sortKey, long ref) {
@@ -25,6 +25,7 @@ final class Merge implements Source.Parts {
     }
 
     private final Source.Accounts[] sources;
+    private final long minRef;
     private final long maxRef;
 
     /** The first {@code live} are in use, and the lowest of them is first. The rest wait to be used again. */
@@ -34,10 +35,11 @@ final class Merge implements Source.Parts {
     private long account;
     private Direction direction;
 
-    Merge(List<? extends Source> sources, Place from, long maxRef) {
+    Merge(List<? extends Source> sources, Place from, long minRef, long maxRef) {
         this.sources = sources.stream()
                 .map(source -> source.accountsFrom(from.account()))
                 .toArray(Source.Accounts[]::new);
+        this.minRef = minRef;
         this.maxRef = maxRef;
         account = from.account();
         direction = from.direction();
@@ -127,7 +129,7 @@ final class Merge implements Source.Parts {
     private boolean load(Head head) {
         for (; head.index < head.end; head.index++) {
             head.ref = head.edges.ref(head.index);
-            if (head.ref <= maxRef) {
+            if (head.ref >= minRef && head.ref <= maxRef) {
                 head.sortKey = head.edges.sortKey(head.index);
                 return true;
             }

@@ -14,7 +14,7 @@ final class Pages {
     private Pages() {}
 
     static Page write(List<Source> sources, long maxRef, byte[] from, int maxEdges) {
-        var merge = new Merge(sources, placeOf(from), maxRef);
+        var merge = new Merge(sources, placeOf(from), 0, maxRef);
         var bytes = new ByteArrayOutputStream();
         var writer = new RunWriter(
                 block -> bytes.writeBytes(block.toArray(ValueLayout.JAVA_BYTE)), Source.boundsOf(sources));

@@ -3,6 +3,7 @@ package ringwatch.graph.runs;
 import com.esotericsoftware.kryo.KryoException;
 import java.util.List;
 import java.util.function.Supplier;
+import org.rocksdb.Slice;
 import ringwatch.graph.Direction;
 import ringwatch.graph.Disk;
 import ringwatch.graph.EdgeStore;
@@ -93,6 +94,11 @@ public final class RunEdgeStore implements EdgeStore {
     @Override
     public void onCheckpointed() {
         keeper.onCheckpointed();
+    }
+
+    @Override
+    public void eraseThrough(long position) {
+        keeper.eraseThrough(position);
     }
 
     @Override

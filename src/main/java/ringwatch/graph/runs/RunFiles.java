@@ -65,9 +65,9 @@ final class RunFiles {
         return new Draft(shard, room);
     }
 
-    /** Writes the sources' edges through a ref as one run, or as none if there are none. */
-    List<Run> write(int shard, List<? extends Source> sources, long maxRef) {
-        var merge = new Merge(sources, Merge.Place.FIRST, maxRef);
+    /** Writes the sources' edges between two refs as one run, or as none if there are none. */
+    List<Run> write(int shard, List<? extends Source> sources, long minRef, long maxRef) {
+        var merge = new Merge(sources, Merge.Place.FIRST, minRef, maxRef);
         if (merge.exhausted()) {
             return List.of();
         }

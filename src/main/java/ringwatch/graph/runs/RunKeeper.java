@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.graph.Disk;
 import ringwatch.graph.EdgeStore;
+import ringwatch.graph.Ref;
 import ringwatch.model.Invariant;
 
 /** The slow thread's work: it seals, merges and loads runs, and deletes those that no manifest or reader can need. */
@@ -29,6 +30,9 @@ final class RunKeeper {
     private final Set<String> promised = new HashSet<>();
 
     private Manifest latest;
+    /** Edges with lower refs are to be erased. */
+    private long minRef;
+
     private MergePolicy policy = MergePolicy.BUSY;
 
     RunKeeper(Disk disk, Shards shards, Manifest manifest) {
@@ -72,7 +76,11 @@ final class RunKeeper {
         deleteUnneeded();
     }
 
-    /** Takes the shard with the most runs to merge. */
+    void eraseThrough(long position) {
+        minRef = Ref.of(position + 1, 0);
+    }
+
+    /** Takes the shard with the most runs to merge, or else a run with edges to erase. */
     boolean compact() {
         var states = shards.all();
         int chosen = 0;
@@ -87,10 +95,25 @@ final class RunKeeper {
         if (most > 0) {
             var runs = List.of(states.get(chosen).runs());
             int kept = runs.size() - most;
-            var merged = files.write(chosen, runs.subList(kept, runs.size()), Shard.MAX_REF);
+            var merged = files.write(chosen, runs.subList(kept, runs.size()), minRef, Shard.MAX_REF);
             setRuns(chosen, states.get(chosen).epoch(), concat(runs.subList(0, kept), merged));
         }
-        return most > 0;
+        return most > 0 || eraseFromOneRun(states);
+    }
+
+    private boolean eraseFromOneRun(List<Shard> states) {
+        for (int shard = 0; shard < states.size(); shard++) {
+            var runs = new ArrayList<>(List.of(states.get(shard).runs()));
+            for (int i = 0; i < runs.size(); i++) {
+                if (runs.get(i).bounds().minRef() < minRef) {
+                    var old = runs.remove(i);
+                    runs.addAll(i, files.write(shard, List.of(old), minRef, Shard.MAX_REF));
+                    setRuns(shard, states.get(shard).epoch(), runs);
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     EdgeStore.Loader load(int shard) {
@@ -110,7 +133,7 @@ final class RunKeeper {
         if (recent.isEmpty()) {
             return older;
         }
-        var sealed = files.write(shard, recent, Shard.lastRefOf(work.position()));
+        var sealed = files.write(shard, recent, 0, Shard.lastRefOf(work.position()));
         var unannounced = recent.stream()
                 .map(lists -> lists.above(work.position()))
                 .filter(lists -> lists.bytes() > 0)
@@ -167,7 +190,7 @@ final class RunKeeper {
             var edges = Pages.read(page);
             if (edges.size() > 0 && loads.contains(this)) {
                 draft = draft == null ? files.draft(shard, edges.room()) : draft;
-                draft.append(new Merge(List.of(edges), Merge.Place.FIRST, Shard.MAX_REF));
+                draft.append(new Merge(List.of(edges), Merge.Place.FIRST, 0, Shard.MAX_REF));
             }
         }
 
@@ -180,7 +203,7 @@ final class RunKeeper {
                 // A load that is repeated after a crash may meet its own earlier result. A merge keeps each edge once.
                 boolean overlaps =
                         Source.boundsOf(held).minRef() <= loaded.bounds().maxRef();
-                setRuns(shard, epoch, overlaps ? files.write(shard, runs, Shard.MAX_REF) : runs);
+                setRuns(shard, epoch, overlaps ? files.write(shard, runs, minRef, Shard.MAX_REF) : runs);
             }
         }
 

@@ -68,6 +68,23 @@ final class ImportedFacts implements FactStore {
         store.drop(shard);
     }
 
+    @Override
+    public void erase(List<Fact> gone) {
+        writeOut();
+        store.erase(gone);
+    }
+
+    @Override
+    public void eraseBelow(int shard, Table table, byte[] end) {
+        writeOut();
+        store.eraseBelow(shard, table, end);
+    }
+
+    @Override
+    public boolean reclaim() {
+        return store.reclaim();
+    }
+
     /** Writes what is held back, which a read would otherwise pay for. */
     void writeOut() {
         if (!unwritten.isEmpty()) {

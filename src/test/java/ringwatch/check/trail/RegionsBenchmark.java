@@ -36,6 +36,7 @@ public final class RegionsBenchmark {
     private static long cpuNanosOf(Saved saved, MeridianGraph graph) {
         var transfer = ((Event.Live) saved.event()).transfer();
         var scope = new Scope(
+                0,
                 saved.position(),
                 graph.keys.key(transfer.payer()),
                 graph.keys.key(transfer.payee()) ^ 1,
