@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import ringwatch.config.ClusterFolder;
+import ringwatch.model.Member;
 
 /**
  * How to reach a cluster.
@@ -27,9 +28,13 @@ public record ClientSettings(List<URI> nodes, String token, Optional<Path> autho
         this(nodes, token, authority, 1, DEFAULT_RETRY_FOR);
     }
 
-    /** All nodes of the cluster, as its admin. */
+    /** The nodes that hold the graph, as the admin. Those that only keep the log are spared, since every transfer waits for them. */
     public static ClientSettings of(ClusterFolder folder) {
-        return new ClientSettings(folder.urls(), folder.adminToken(), folder.authority());
+        var urls = folder.members().stream()
+                .filter(Member::holdsGraph)
+                .map(folder::url)
+                .toList();
+        return new ClientSettings(urls, folder.adminToken(), folder.authority());
     }
 
     public ClientSettings withNodes(List<URI> nodes) {

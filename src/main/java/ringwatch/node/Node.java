@@ -125,15 +125,17 @@ public final class Node implements Service {
         var kept = new Kept(stores.facts(), stores.cutoffs());
         var accounts = new AccountLookup(keys, kept.of(stores.edges()), kept);
         var readers = new Readers(keys, kept.of(stores.edges()), kept);
-        checks = List.of(
+        boolean onlyKeepsLog = config.members().stream().anyMatch(member -> member.id() == id && !member.holdsGraph());
+        var allChecks = List.<Check>of(
                 new RingCheck(keys, stores.edges(), kept),
                 new MuleCheck(keys, stores.edges(), kept),
                 new FlowCheck(keys, stores.edges(), kept));
+        checks = onlyKeepsLog ? List.of() : allChecks;
         var quickLoops = IntStream.range(0, machine.checkLoops())
                 .mapToObj(i -> machine.loop("check-" + i))
                 .toList();
         var readLoops = new Shards.Loops(front, quickLoops, machine.loop("slow"), machine.loop("query"));
-        var questions = questions(stores, kept, checks, accounts, readers);
+        var questions = questions(stores, kept, allChecks, accounts, readers);
         shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
 
         var uplink = new Uplink(front, mesh, leadership, config.members().size());
