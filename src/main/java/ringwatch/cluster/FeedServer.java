@@ -31,6 +31,9 @@ public final class FeedServer {
     /** The asker has all through an index, and wants the stream to go on. */
     record Confirm(long through) implements Request {}
 
+    /** The asker has another source. If this is lost, the stream ends when its window is full. */
+    record Stop() implements Request {}
+
     /** Asks only to be told, once, when there are entries above an index. */
     record Watch(long after) implements Request {}
 
@@ -68,6 +71,7 @@ public final class FeedServer {
         this.serving = new Coalescer(loop, 0, this::serve);
         mesh.listen(Fetch.class, loop, this::onRequest);
         mesh.listen(Confirm.class, loop, this::onRequest);
+        mesh.listen(Stop.class, loop, this::onRequest);
         mesh.listen(Watch.class, loop, this::onRequest);
     }
 
@@ -79,6 +83,7 @@ public final class FeedServer {
     private void onRequest(int from, Request request) {
         switch (request) {
             case Fetch(long after) -> streams.put(from, new Stream(after));
+            case Stop _ -> streams.remove(from);
             case Watch watch -> watches.put(from, watch);
             case Confirm(long through) -> {
                 var stream = streams.computeIfAbsent(from, _ -> new Stream(through));

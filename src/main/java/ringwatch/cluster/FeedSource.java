@@ -58,7 +58,7 @@ final class FeedSource {
         quietSinceNanos = loop.nowNanos();
         if (from == mesh.self()) {
 
-            source = ReplicatedLog.NOBODY;
+            leaveSource();
         }
     }
 
@@ -105,7 +105,15 @@ final class FeedSource {
         });
     }
 
+    private void leaveSource() {
+        if (source != ReplicatedLog.NOBODY) {
+            mesh.send(source, new FeedServer.Stop());
+            source = ReplicatedLog.NOBODY;
+        }
+    }
+
     private void choose(int member) {
+        leaveSource();
         source = member;
         chosenNanos = loop.nowNanos();
         quietSinceNanos = chosenNanos;

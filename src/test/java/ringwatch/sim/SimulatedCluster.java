@@ -26,6 +26,7 @@ final class SimulatedCluster {
 
     final Scheduler scheduler;
     final List<Host> hosts;
+    final SimulatedNetwork network;
     final SimulatedLog log;
     final Witness witness;
     final Faults faults;
@@ -43,7 +44,7 @@ final class SimulatedCluster {
         var shape = make.apply(scheduler);
         scheduler.trace("shape", shape);
         var config = shape.config(seed);
-        var network = new SimulatedNetwork(scheduler, shape.nodes());
+        network = new SimulatedNetwork(scheduler, shape.nodes());
         witness = new Witness(scheduler, config);
         log = new SimulatedLog(scheduler, network, witness::onCommitted);
         hosts = IntStream.range(0, shape.nodes())

@@ -24,12 +24,14 @@ final class SimulatedNetwork {
     private final Scheduler scheduler;
     private final Link[][] links;
     private final Transport.Receiver[] receivers;
+    private final long[] bytesTo;
     private double loss;
     private long mostDelayNanos = USUAL_DELAY_NANOS;
 
     SimulatedNetwork(Scheduler scheduler, int hosts) {
         this.scheduler = scheduler;
         this.receivers = new Transport.Receiver[hosts];
+        this.bytesTo = new long[hosts];
         this.links = new Link[hosts][hosts];
         for (var row : links) {
             Arrays.setAll(row, _ -> new Link());
@@ -42,6 +44,7 @@ final class SimulatedNetwork {
 
     void send(int from, int to, byte[] frame) {
         scheduler.note(Arrays.hashCode(frame));
+        bytesTo[to] += frame.length;
         var link = links[from][to];
         if (link.cuts > 0) {
             if (link.holds && link.held.size() < MAX_HELD_FRAMES) {
@@ -51,6 +54,10 @@ final class SimulatedNetwork {
             link.lastArrivalNanos = Math.max(link.lastArrivalNanos, scheduler.now() + delayNanos());
             scheduler.at(link.lastArrivalNanos, () -> receivers[to].receive(from, frame));
         }
+    }
+
+    long bytesSentTo(int host) {
+        return bytesTo[host];
     }
 
     long delayNanos() {
