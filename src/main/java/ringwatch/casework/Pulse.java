@@ -45,7 +45,7 @@ public final class Pulse {
             if (change instanceof Change.Decided decided) {
                 count(decided.row());
             } else if (change instanceof Change.Accepted accepted) {
-                for (var saved : accepted.events()) {
+                for (var saved : accepted.events().unpacked()) {
                     lastPosition = saved.position();
                     savedAtMicros[slotOf(lastPosition)] = wallMicros;
                 }

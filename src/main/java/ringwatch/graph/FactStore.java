@@ -2,12 +2,15 @@ package ringwatch.graph;
 
 import java.util.List;
 
-/** The facts of a node's shards. Any thread may write. After a crash it holds all batches up to some point, whole. */
+/**
+ * The facts of a node's shards. Any thread may write. After a crash it holds all that was flushed, and the later batches
+ * up to some point. Of those, any facts of {@link Table#IDS} and {@link Table#REFERENCE} may be missing until the replay.
+ */
 public interface FactStore extends Facts {
     /** A key and its value, in a table of a shard. */
     record Fact(int shard, Table table, byte[] key, byte[] value) {}
 
-    /** Makes the facts readable together. They are durable only after a flush. */
+    /** Makes the facts readable, an id's never before its transfer. They are durable only after a flush. */
     void write(List<Fact> batch);
 
     /** Forces all that was written before the call to disk. Slow. */

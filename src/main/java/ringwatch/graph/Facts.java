@@ -1,6 +1,7 @@
 package ringwatch.graph;
 
 import org.jspecify.annotations.Nullable;
+import ringwatch.model.Cutoff;
 
 /**
  * Reads the sorted key-value store of this node's shards, from any thread. Keys compare as unsigned bytes. A key is
@@ -11,6 +12,11 @@ public interface Facts {
     interface Visitor {
         /** Returns whether to go on. */
         boolean visit(byte[] key, byte[] value);
+    }
+
+    /** What counts as forgotten here. A store itself shows all that it holds. */
+    default Cutoff cutoff() {
+        return Cutoff.NONE;
     }
 
     byte @Nullable [] get(int shard, Table table, byte[] key);

@@ -1,46 +1,71 @@
 package ringwatch.graph;
 
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.OptionalLong;
 import ringwatch.model.Cutoff;
+import ringwatch.model.Digests;
 import ringwatch.model.Name;
 
 /**
- * The keys of {@link Table#IDS} once ids are forgotten. An id that is used again goes to a later generation, so no key
- * ever gets a second value, and a whole generation is erased as one range.
+ * The keys of {@link Table#IDS}: a generation, a short digest of the id, and a position. The id itself is kept only in
+ * its transfer, which settles whether a digest was really its own. A forgotten generation is erased as one range.
  */
 public final class Ids {
-    /** No packed name starts with it, so the first generation, whose keys are the bare ids, sorts below all others. */
-    private static final byte LATER_GENERATION = -1;
+    /** Among the six million ids of a full-size shard, one new id in 180,000 meets another's digest. */
+    public static final int DIGEST_BYTES = 5;
+
+    /** The generation and the digest. */
+    public static final int STEM_BYTES = Integer.BYTES + DIGEST_BYTES;
+
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Digests::sha256);
 
     private Ids() {}
 
     /** Where an id that is saved under this cutoff goes. */
-    public static byte[] key(Cutoff cutoff, Name id) {
-        return key(cutoff.generation(), id.packed());
+    static byte[] key(Cutoff cutoff, Name id, long position) {
+        return FactKey.of(stem(cutoff.generation(), id), position);
     }
 
-    /** The position of a kept transfer that has the id in the generation before the cutoff's own, or 0. */
-    public static long inEarlierGeneration(Facts facts, int shard, Cutoff cutoff, Name id) {
-        var value = cutoff.generation() == 0
-                ? null
-                : facts.get(shard, Table.IDS, key(cutoff.generation() - 1, id.packed()));
-        long position =
-                value == null ? 0 : Transfers.positionIn(new FactStore.Fact(shard, Table.IDS, id.packed(), value));
-        return position > cutoff.records() ? position : 0;
+    /** The position of the transfer that has the id and is kept under the cutoff, if it is below {@code bound}. */
+    public static OptionalLong positionBelow(Facts facts, int shard, Cutoff cutoff, Name id, long bound) {
+        OptionalLong[] found = {OptionalLong.empty()};
+        Facts.Visitor confirm = (key, _) -> {
+            long position = FactKey.number(key);
+            if (position > cutoff.records() && position < bound && isAt(facts, shard, position, id)) {
+                found[0] = OptionalLong.of(position);
+            }
+            return found[0].isEmpty();
+        };
+        for (int generation = cutoff.generation();
+                generation >= oldestKept(cutoff) && found[0].isEmpty();
+                generation--) {
+            facts.scan(shard, Table.IDS, stem(generation, id), FactKey.NONE, confirm);
+        }
+        return found[0];
     }
 
     /** All ids with lower keys are forgotten. */
     public static byte[] lowestKept(Cutoff cutoff) {
-        return key(Math.max(0, cutoff.generation() - 1), FactKey.NONE);
+        return ByteBuffer.allocate(Integer.BYTES).putInt(oldestKept(cutoff)).array();
     }
 
-    public static byte[] key(int generation, byte[] id) {
-        return generation == 0
-                ? id
-                : ByteBuffer.allocate(1 + Integer.BYTES + id.length)
-                        .put(LATER_GENERATION)
-                        .putInt(generation)
-                        .put(id)
-                        .array();
+    /** A shard that was fetched from copies that are ahead may have digests whose transfers are still to come. */
+    private static boolean isAt(Facts facts, int shard, long position, Name id) {
+        return Transfers.ifAt(facts, shard, position)
+                .filter(payment -> payment.transfer().id().equals(id))
+                .isPresent();
+    }
+
+    private static int oldestKept(Cutoff cutoff) {
+        return Math.max(0, cutoff.generation() - 1);
+    }
+
+    /** The digest is cryptographic, so that a sender cannot make many ids share one. */
+    private static byte[] stem(int generation, Name id) {
+        return ByteBuffer.allocate(STEM_BYTES)
+                .putInt(generation)
+                .put(SHA_256.get().digest(id.packed()), 0, DIGEST_BYTES)
+                .array();
     }
 }

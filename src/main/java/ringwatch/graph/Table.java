@@ -2,7 +2,7 @@ package ringwatch.graph;
 
 /** The kinds of fact. Their order is part of the stored format: add at the end. */
 public enum Table {
-    /** A transfer's id, to the position of the first transfer with it. */
+    /** Keys alone, which {@link Ids} lays out, for the first transfer with each id. It is scanned whole or by one stem. */
     IDS,
     /** A position, to its transfer. */
     TRANSFERS,

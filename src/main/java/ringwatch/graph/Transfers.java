@@ -11,7 +11,6 @@ import ringwatch.wire.Codec;
 /** The facts that say which transfer has an id, and what it is. Both stand on the id's shard. */
 public final class Transfers {
     private static final Codec<Event.Payment> PAYMENT = Codec.of(Event.Payment.class);
-    private static final Codec<Long> POSITION = Codec.of(Long.class);
 
     private Transfers() {}
 
@@ -19,7 +18,7 @@ public final class Transfers {
     public static List<FactStore.Fact> factsOf(int shard, long position, Event.Payment payment, Cutoff cutoff) {
         return List.of(
                 new FactStore.Fact(
-                        shard, Table.IDS, Ids.key(cutoff, payment.transfer().id()), POSITION.encode(position)),
+                        shard, Table.IDS, Ids.key(cutoff, payment.transfer().id(), position), FactKey.NONE),
                 new FactStore.Fact(shard, Table.TRANSFERS, FactKey.of(position), PAYMENT.encode(payment)));
     }
 
@@ -29,8 +28,7 @@ public final class Transfers {
     }
 
     public static OptionalLong positionOf(Facts facts, int shard, Name id) {
-        var value = facts.get(shard, Table.IDS, id.packed());
-        return value == null ? OptionalLong.empty() : OptionalLong.of(POSITION.decode(value));
+        return Ids.positionBelow(facts, shard, facts.cutoff(), id, Long.MAX_VALUE);
     }
 
     /** The transfer at a position that an edge or an id leads to. */
@@ -47,6 +45,6 @@ public final class Transfers {
 
     /** The position that a fact of {@link Table#IDS} leads to. */
     public static long positionIn(FactStore.Fact id) {
-        return POSITION.decode(id.value());
+        return FactKey.number(id.key());
     }
 }

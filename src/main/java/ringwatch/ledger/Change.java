@@ -9,7 +9,7 @@ import ringwatch.model.Subject;
 /** What an entry meant, once the ledger has set aside all that was repeated or stale. */
 public sealed interface Change {
     /** A batch counted. It has no events if it was empty, or a chunk that was saved before. */
-    record Accepted(BatchId id, List<Saved> events) implements Change {}
+    record Accepted(BatchId id, SavedEvents events) implements Change {}
 
     /** A notice covered more: these events, leaving out the void ones, among them these transfers to judge. */
     record Announced(long through, long[] voids, List<Saved> events, List<Subject> subjects) implements Change {}

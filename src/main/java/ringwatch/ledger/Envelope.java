@@ -7,7 +7,7 @@ import ringwatch.wire.Codec;
 
 /** One entry of the log as the leader writes it. The proposals stay packed, so the leader does no work for each event. */
 public record Envelope(int format, long wallMicros, List<byte[]> proposals) {
-    private static final int FORMAT = 3;
+    private static final int FORMAT = 4;
     private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
 
     /** An entry, unpacked and ready for the ledger. */

@@ -1,6 +1,5 @@
 package ringwatch.ledger;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -20,7 +19,7 @@ import ringwatch.model.Transfer;
 
 /** A pure function of the log's entries. Owned by the front loop; the placement and the tokens may be read anywhere. */
 public final class Ledger {
-    private final ArrayDeque<Saved> unannounced = new ArrayDeque<>();
+    private Unannounced unannounced;
     private long index;
     private long term;
     private long lastPosition;
@@ -47,8 +46,8 @@ public final class Ledger {
         lastStampMicros = state.lastStampMicros();
         announcedThrough = state.announcedThrough();
         placementIndex = state.placementIndex();
-        unannounced.clear();
-        unannounced.addAll(state.unannounced());
+        unannounced = new Unannounced();
+        unannounced.add(SavedEvents.of(state.unannounced()));
         owed = new OwedChecks(state.decisions());
         repeats = new Repeats(state.seen());
         policy = state.policy();
@@ -65,7 +64,7 @@ public final class Ledger {
                 lastPosition,
                 lastStampMicros,
                 announcedThrough,
-                List.copyOf(unannounced),
+                unannounced.all(),
                 owed.state(),
                 repeats.state(),
                 policy,
@@ -165,8 +164,9 @@ public final class Ledger {
         aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1).ifPresent(cutoff -> {
             var saved = new Saved(++lastPosition, new Event.Forgot(cutoff));
             policy = policy.after(saved);
-            unannounced.add(saved);
-            changes.add(new Change.Accepted(BatchId.LEDGER, List.of(saved)));
+            var events = SavedEvents.of(List.of(saved));
+            unannounced.add(events);
+            changes.add(new Change.Accepted(BatchId.LEDGER, events));
         });
     }
 
@@ -174,16 +174,22 @@ public final class Ledger {
         if (!repeats.take(batch.id())) {
             return;
         }
-        var events = new ArrayList<Saved>(batch.events().size());
-        if (batch.chunk() == null || repeats.take(batch.chunk())) {
-            for (var event : batch.events()) {
-                var saved = new Saved(++lastPosition, stamp(event, wallMicros));
-                takeEffect(saved, batch.id());
-                unannounced.add(saved);
-                events.add(saved);
-            }
-        }
+        boolean isNew = batch.chunk() == null || repeats.take(batch.chunk());
+        var events = SavedEvents.of(
+                lastPosition + 1, isNew ? stamp(batch.events(), wallMicros) : new Events.Plain(List.of()));
+        lastPosition += events.size();
+        events.unpacked().forEach(saved -> takeEffect(saved, batch.id()));
+        unannounced.add(events);
         changes.add(new Change.Accepted(batch.id(), events));
+    }
+
+    private Events stamp(Events events, long wallMicros) {
+        if (!(events instanceof Events.Plain(var plain))) {
+            return events;
+        }
+        var stamped = new ArrayList<Event>(plain.size());
+        plain.forEach(event -> stamped.add(stamp(event, wallMicros)));
+        return new Events.Plain(stamped);
     }
 
     private Event stamp(Event event, long wallMicros) {
@@ -217,23 +223,18 @@ public final class Ledger {
         long[] voids = Arrays.stream(notice.voids())
                 .filter(position -> position > announcedThrough)
                 .toArray();
-        var events = new ArrayList<Saved>();
+        announcedThrough = notice.through();
+        Arrays.stream(voids).filter(position -> position <= announcedThrough).forEach(owed::onVoid);
+        var events = unannounced.takeThrough(announcedThrough, voids);
         var subjects = new ArrayList<Subject>();
         var timeouts = new ArrayList<Change>();
-        while (announcedThrough < notice.through()) {
-            var saved = unannounced.remove();
-            announcedThrough = saved.position();
-            if (Arrays.binarySearch(voids, saved.position()) >= 0) {
-                owed.onVoid(saved.position());
-                continue;
-            }
-            events.add(saved);
+        events.unpacked().forEach(saved -> {
             if (saved.event() instanceof Event.Live) {
                 subjects.add(owed.onAnnounced(saved.position(), timeouts));
             } else if (saved.event() instanceof Event.Forgot(var cutoff)) {
                 announcedCutoff = cutoff;
             }
-        }
+        });
         changes.add(new Change.Announced(announcedThrough, voids, events, subjects));
         changes.addAll(timeouts);
     }

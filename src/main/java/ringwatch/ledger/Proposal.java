@@ -11,7 +11,11 @@ public sealed interface Proposal {
     Codec<Proposal> CODEC = Codec.of(Proposal.class);
 
     /** Events to save. It counts only as its sender's next batch, and if it is a chunk, only the first time. */
-    record Batch(BatchId id, @Nullable Chunk chunk, List<Event> events) implements Proposal {}
+    record Batch(BatchId id, @Nullable Chunk chunk, Events events) implements Proposal {
+        public Batch(BatchId id, @Nullable Chunk chunk, List<Event> events) {
+            this(id, chunk, chunk == null ? new Events.Plain(events) : Events.packed(events));
+        }
+    }
 
     /** The committed notice: for every shard, some copy holds everything through a position. It lists the void positions above {@code from}. */
     record Notice(long from, long through, long[] voids) implements Proposal {}

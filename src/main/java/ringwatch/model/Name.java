@@ -21,6 +21,36 @@ public record Name(byte[] packed) implements Comparable<Name> {
     private static final int UUID_BYTES = 16;
     private static final int MIN_DIGIT_PAIRS = 3;
     private static final int MAX_DIGIT_PAIRS = Byte.MAX_VALUE;
+    private static final int SERIAL_BYTES = 5;
+
+    /**
+     * The packed bytes that tell a name from others of its sort: a run of them, and perhaps one more that stands apart,
+     * as an IBAN's check digits do.
+     *
+     * @param apart 0 if there is none
+     */
+    public record Serial(int start, int length, int apart) {
+        public int bytes() {
+            return length + (apart > 0 ? 1 : 0);
+        }
+
+        /** Leaves zeros behind. */
+        public void moveOut(byte[] packed, byte[] into, int at) {
+            System.arraycopy(packed, start, into, at, length);
+            Arrays.fill(packed, start, start + length, (byte) 0);
+            if (apart > 0) {
+                into[at + length] = packed[apart];
+                packed[apart] = 0;
+            }
+        }
+
+        public void fillIn(byte[] packed, byte[] from, int at) {
+            System.arraycopy(from, at, packed, start, length);
+            if (apart > 0) {
+                packed[apart] = from[at + length];
+            }
+        }
+    }
 
     /** Packs text that is already in its normal form. */
     public static Name of(String text) {
@@ -49,6 +79,21 @@ public record Name(byte[] packed) implements Comparable<Name> {
         var whole = text.getBytes(UTF_8);
         return new Name(
                 ByteBuffer.allocate(1 + whole.length).put(PLAIN).put(whole).array());
+    }
+
+    /** It lies at the same place in all names that differ only there. */
+    public Serial serial() {
+        return switch (packed[0]) {
+            case ENDS_IN_UUID -> new Serial(1, UUID_BYTES, 0);
+            case ENDS_IN_DIGITS -> {
+                int length = Math.min(SERIAL_BYTES, packed[1] - 1);
+                yield new Serial(2 + packed[1] - length, length, 2);
+            }
+            default -> {
+                int length = Math.min(SERIAL_BYTES, packed.length - 1);
+                yield new Serial(packed.length - length, length, 0);
+            }
+        };
     }
 
     @Override

@@ -7,12 +7,9 @@ import ringwatch.graph.Direction;
 import ringwatch.graph.Edges;
 import ringwatch.graph.Erased;
 import ringwatch.graph.FactKey;
-import ringwatch.graph.FactStore;
 import ringwatch.graph.Facts;
-import ringwatch.graph.Ids;
 import ringwatch.graph.Ref;
 import ringwatch.graph.Table;
-import ringwatch.graph.Transfers;
 import ringwatch.model.Cutoff;
 
 /** A node's stores without all that is forgotten, whether or not it is erased yet. Any thread may read. */
@@ -39,15 +36,17 @@ public final class Kept implements Facts {
         };
     }
 
+    @Override
+    public Cutoff cutoff() {
+        return cutoffs.latest();
+    }
+
     /**
-     * An id is looked up bare. Any other key came from an edge, an id or a scan, so its fact is given even if it has been
-     * forgotten since. Throws {@link Erased} if it is gone too.
+     * The key came from an edge, an id or a scan, so its fact is given even if it has been forgotten since. Throws
+     * {@link Erased} if it is gone too.
      */
     @Override
     public byte @Nullable [] get(int shard, Table table, byte[] key) {
-        if (table == Table.IDS) {
-            return positionOf(shard, key, cutoffs.latest());
-        }
         var value = facts.get(shard, table, key);
         long forgotten = value == null ? forgottenThrough(table, cutoffs.latest()) : 0;
         if (forgotten > 0 && FactKey.number(key) <= forgotten) {
@@ -99,17 +98,5 @@ public final class Kept implements Facts {
                 return edges.degree(account, direction);
             }
         };
-    }
-
-    private byte @Nullable [] positionOf(int shard, byte[] id, Cutoff cutoff) {
-        for (int generation = cutoff.generation(); generation >= Math.max(0, cutoff.generation() - 1); generation--) {
-            var value = facts.get(shard, Table.IDS, Ids.key(generation, id));
-            if (value != null) {
-                return Transfers.positionIn(new FactStore.Fact(shard, Table.IDS, id, value)) > cutoff.records()
-                        ? value
-                        : null;
-            }
-        }
-        return null;
     }
 }

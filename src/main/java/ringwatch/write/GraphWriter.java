@@ -1,6 +1,5 @@
 package ringwatch.write;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -15,6 +14,8 @@ import ringwatch.graph.Transfers;
 import ringwatch.graph.reference.ReferenceData;
 import ringwatch.ledger.Change;
 import ringwatch.ledger.LedgerState;
+import ringwatch.ledger.SavedEvents;
+import ringwatch.ledger.Unannounced;
 import ringwatch.model.Alert;
 import ringwatch.model.Event;
 import ringwatch.model.Invariant;
@@ -54,7 +55,7 @@ public final class GraphWriter {
     private final Holdings holdings;
     private final IdRulings rulings;
     private final AlertSink alerts;
-    private final ArrayDeque<Saved> unannounced = new ArrayDeque<>();
+    private final Unannounced unannounced = new Unannounced();
     private final List<FactStore.Fact> batch = new ArrayList<>();
     private long heldThrough;
     private long announcedThrough;
@@ -82,7 +83,7 @@ public final class GraphWriter {
         heldThrough = announcedThrough;
         cutoffs.begin(state.announcedCutoff());
         edges.announce(announcedThrough, new long[0]);
-        state.unannounced().forEach(this::save);
+        save(SavedEvents.of(state.unannounced()));
         holdings.assign(state.placement().shardsOf(self), heldThrough, this::publish);
         listener.onAnnounced(state.index(), announcedThrough, List.of());
         finish(state.index());
@@ -102,7 +103,7 @@ public final class GraphWriter {
         long before = heldThrough;
         for (var change : changes) {
             switch (change) {
-                case Change.Accepted accepted -> accepted.events().forEach(this::save);
+                case Change.Accepted accepted -> save(accepted.events());
                 case Change.Announced notice -> announce(index, notice);
                 case Change.Decided decided -> record(decided);
                 case Change.Alerted(var alert) -> record(alert);
@@ -128,10 +129,21 @@ public final class GraphWriter {
         return holdings;
     }
 
+    private void save(SavedEvents events) {
+        if (!events.isEmpty()) {
+            long first = events.getFirst().position();
+            Invariant.check(first == heldThrough + 1, "no gap in the log", first);
+            heldThrough += events.size();
+            unannounced.add(events);
+            SavedEvents.sift(events, keys, (id, payer, payee) -> holds(id) || holds(payer) || holds(payee), this::save);
+        }
+    }
+
+    private boolean holds(long key) {
+        return holdings.holds(keys.shard(key));
+    }
+
     private void save(Saved saved) {
-        Invariant.check(saved.position() == heldThrough + 1, "no gap in the log", saved.position());
-        heldThrough = saved.position();
-        unannounced.add(saved);
         if (saved.event() instanceof Event.Payment payment) {
             // Whether it is void is known only on its id's shard, so its edges go in now and the notice annuls them.
             Writes.addEdges(keys, edges, saved.position(), payment.transfer(), holdings::holds);
@@ -144,9 +156,7 @@ public final class GraphWriter {
                 batch.addAll(Indexes.factsOf(keys, saved.position(), action));
             }
         } else {
-            ReferenceData.factsOf(keys, saved).stream()
-                    .filter(fact -> holdings.holds(fact.shard()))
-                    .forEach(batch::add);
+            ReferenceData.addFacts(keys, saved, holdings::holds, batch);
         }
     }
 
@@ -168,16 +178,16 @@ public final class GraphWriter {
         announcedThrough = notice.through();
         edges.announce(announcedThrough, notice.voids());
         rulings.onAnnounced(announcedThrough);
-        while (!unannounced.isEmpty() && unannounced.element().position() <= announcedThrough) {
-            unannounced.remove();
-        }
-        for (var saved : notice.events()) {
-            SelfPayers.factOf(keys, saved)
-                    .filter(fact -> holdings.holds(fact.shard()))
-                    .ifPresent(batch::add);
-        }
+        unannounced.takeThrough(announcedThrough, notice.voids());
+        SavedEvents.sift(
+                notice.events(),
+                keys,
+                (_, payer, payee) -> payer == payee,
+                saved -> SelfPayers.factOf(keys, saved)
+                        .filter(fact -> holdings.holds(fact.shard()))
+                        .ifPresent(batch::add));
         if (!holdings.isAllWhole()) {
-            notice.events().forEach(this::takeRulingFromNotice);
+            SavedEvents.sift(notice.events(), keys, (id, _, _) -> holds(id), this::takeRulingFromNotice);
         }
         cutoffs.onAnnounced(announcedThrough);
         listener.onAnnounced(index, announcedThrough, notice.events());
@@ -231,7 +241,7 @@ public final class GraphWriter {
     }
 
     private void onRebuilt(int shard) {
-        unannounced.forEach(saved -> rule(saved, other -> other == shard));
+        unannounced.all().forEach(saved -> rule(saved, other -> other == shard));
         writeFacts();
         holdings.onRebuilt(shard);
         publish();

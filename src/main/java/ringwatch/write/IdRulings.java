@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.Set;
 import ringwatch.graph.Facts;
 import ringwatch.graph.Ids;
-import ringwatch.graph.Transfers;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Name;
 
@@ -30,10 +29,7 @@ final class IdRulings {
     /** A store that is ahead of a replay already has the id, at this very position. */
     boolean isFirst(int shard, long position, Name id, Cutoff cutoff) {
         boolean isFirst = unwritten.add(id)
-                && Transfers.positionOf(facts, shard, new Name(Ids.key(cutoff, id)))
-                                .orElse(position)
-                        == position
-                && Ids.inEarlierGeneration(facts, shard, cutoff, id) == 0;
+                && Ids.positionBelow(facts, shard, cutoff, id, position).isEmpty();
         if (!isFirst) {
             voids.add(position);
         }

@@ -16,6 +16,9 @@ public final class MemoryFacts implements FactStore {
     /** How to take back each write or drop since the last flush, oldest first. */
     private final List<Runnable> undo = new ArrayList<>();
 
+    /** The facts since the last flush that a crash may lose though their batch stays. */
+    private final List<Fact> staged = new ArrayList<>();
+
     @Override
     public synchronized byte @Nullable [] get(int shard, Table table, byte[] key) {
         return table(shard, table).get(key);
@@ -36,6 +39,9 @@ public final class MemoryFacts implements FactStore {
             var before = table(fact.shard(), fact.table()).putIfAbsent(fact.key(), fact.value());
             if (before == null) {
                 added.add(fact);
+                if (fact.table() == Table.IDS || fact.table() == Table.REFERENCE) {
+                    staged.add(fact);
+                }
             } else if (!Arrays.equals(before, fact.value())) {
                 throw new AssertionError(
                         "A key of " + fact.table() + " got a second value: " + Arrays.toString(fact.key()));
@@ -47,10 +53,12 @@ public final class MemoryFacts implements FactStore {
     @Override
     public synchronized void flush() {
         undo.clear();
+        staged.clear();
     }
 
     @Override
     public synchronized void drop(int shard) {
+        staged.removeIf(fact -> fact.shard() == shard);
         var held = tables.subMap(firstTableOf(shard), firstTableOf(shard + 1));
         var dropped = new TreeMap<>(held);
         held.clear();
@@ -77,10 +85,13 @@ public final class MemoryFacts implements FactStore {
         return false;
     }
 
-    /** Keeps what was flushed, and some prefix of the later batches and drops. */
+    /** Keeps what was flushed, and some prefix of the later batches and drops, less half of its ids and reference facts. */
     public synchronized void crash(RandomGenerator random) {
         undo.subList(random.nextInt(undo.size() + 1), undo.size()).reversed().forEach(Runnable::run);
-        undo.clear();
+        staged.stream()
+                .filter(fact -> Arrays.hashCode(fact.key()) % 2 == 0)
+                .forEach(fact -> table(fact.shard(), fact.table()).remove(fact.key()));
+        flush();
     }
 
     /** A flushed backup of all that is readable now. */

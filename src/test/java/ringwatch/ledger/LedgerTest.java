@@ -134,6 +134,8 @@ class LedgerTest {
                 1, List.of(new Member(0, "host", 7400, true)), List.of(0), List.of(List.of(0)), List.of());
         var proposals = List.of(
                 new Proposal.Batch(new BatchId(1, 2), new Chunk("file", 3), events),
+                new Proposal.Batch(new BatchId(1, 3), new Chunk("file", 4), events.subList(1, 2)),
+                new Proposal.Batch(new BatchId(1, 4), new Chunk("file", 5), events.subList(2, 4)),
                 new Proposal.Notice(1, 3, new long[] {2}),
                 verdict(RING),
                 expiry(),
@@ -143,7 +145,7 @@ class LedgerTest {
                 Envelope.seal(5, proposals.stream().map(Proposal.CODEC::encode).toList());
 
         assertThat(HexFormat.of().formatHex(Digests.sha256().digest(entry)))
-                .isEqualTo("4778ff317ac8571cec59708bd1f6d32520f8af040d27c7ffc92256f6403a297b");
+                .isEqualTo("06ffa55be69857d06330108a049cb97d8d23f53eebb2157404127938eab88441");
         assertThat(Envelope.open(new ReplicatedLog.Entry(1, 1, entry)).proposals())
                 .usingRecursiveComparison()
                 .isEqualTo(proposals);

@@ -54,6 +54,10 @@ final class BusyAccounts {
         }
     }
 
+    boolean keeps(long key) {
+        return accounts.containsKey(key);
+    }
+
     void onLeg(Keys keys, long payer, long payee, Name id, long position) {
         var paying = accounts.get(payer);
         var paid = accounts.get(payee);

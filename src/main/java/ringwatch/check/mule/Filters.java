@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import ringwatch.check.mule.Stages.Stage;
 import ringwatch.cluster.Reads;
+import ringwatch.ledger.SavedEvents;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
@@ -117,9 +118,7 @@ final class Filters {
             exempt.onStart(through);
             held.set(0, build(Math.max(0, through - limits.lateness())));
         }
-        for (var saved : events) {
-            follow(saved);
-        }
+        SavedEvents.sift(events, keys, (_, payer, payee) -> isFollowed(payer) || isFollowed(payee), this::follow);
         busy.onAnnounced(through);
         for (var one : held) {
             one.filter.waste.settle(through);
@@ -128,6 +127,15 @@ final class Filters {
         if (held.getLast().filter.isWarm()) {
             renew();
         }
+    }
+
+    private boolean isFollowed(long account) {
+        for (var one : held) {
+            if (one.filter.watches(account)) {
+                return true;
+            }
+        }
+        return busy.keeps(account);
     }
 
     private void follow(Saved saved) {

@@ -7,7 +7,7 @@ import ringwatch.graph.Table;
 /** Tables that are used alike share a column family, with settings to suit. */
 enum Family {
     /** Small, random keys. Nearly every read is for one that is not there. */
-    IDS("ids-v1"),
+    IDS("ids-v2"),
     /** Keys that rise within each shard and table. Most of the bytes, and seldom read. */
     SEQUENCES("sequences-v1"),
     /** Random keys that are read by short scans of a prefix. */

@@ -15,6 +15,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import ringwatch.graph.Damaged;
 import ringwatch.graph.FactStore;
+import ringwatch.graph.Ids;
 import ringwatch.graph.Table;
 import ringwatch.model.Invariant;
 
@@ -43,6 +47,11 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         void run() throws RocksDBException;
     }
 
+    /** How many facts are gathered goes with the store's memory: one for each so many bytes. */
+    private static final int MEMORY_PER_STAGED_ID = 4 << 10;
+
+    private static final int MEMORY_PER_STAGED_REFERENCE = 16 << 10;
+
     private static final Comparator<Fact> BY_PLACE =
             Comparator.comparing(Fact::table).thenComparingInt(Fact::shard);
 
@@ -53,17 +62,26 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final WriteOptions unlogged;
     private final Queue<Step> unreclaimed = new ConcurrentLinkedQueue<>();
+    private final IdIndex ids;
+    private final ReferenceStage reference;
+    private final ExecutorService sorter = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("sort").daemon().factory());
     private final Set<Integer> droppedSinceFlush = ConcurrentHashMap.newKeySet();
 
     /** Every call shares it and closing takes it alone, since a call into a closed RocksDB ends the process. */
     private final ReadWriteLock open = new ReentrantReadWriteLock();
 
-    private RocksFactStore(Path folder, RocksSettings settings, FlushMark mark) throws RocksDBException {
+    private RocksFactStore(Path folder, RocksSettings settings, FlushMark mark, long memoryBytes)
+            throws RocksDBException {
         this.folder = folder;
         this.settings = settings;
         this.mark = mark;
         db = RocksDB.open(settings.database(mark.sequence() == 0), folder.toString(), settings.families(), families);
         unlogged = settings.own(new WriteOptions()).setDisableWAL(true);
+        Executor background = task -> sorter.execute(() -> ifOpen(task));
+        ids = new IdIndex(columnOf(Table.IDS), (int) (memoryBytes / MEMORY_PER_STAGED_ID), background);
+        reference = new ReferenceStage(
+                columnOf(Table.REFERENCE), (int) (memoryBytes / MEMORY_PER_STAGED_REFERENCE), background);
     }
 
     /**
@@ -76,7 +94,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         var settings = new RocksSettings(memoryBytes);
         RocksFactStore facts;
         try {
-            facts = new RocksFactStore(folder, settings, mark);
+            facts = new RocksFactStore(folder, settings, mark, memoryBytes);
         } catch (RocksDBException e) {
             settings.close();
             throw failure(folder, e);
@@ -90,14 +108,33 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
 
     @Override
     public byte @Nullable [] get(int shard, Table table, byte[] key) {
-        return this.<byte @Nullable []>call(() -> db.get(familyOf(table), stored(shard, table, key)));
+        Invariant.check(table != Table.IDS, "ids are scanned");
+        return this.<byte @Nullable []>call(() -> {
+            drain(table);
+            return db.get(familyOf(table), stored(shard, table, key));
+        });
     }
 
     @Override
     public void scan(int shard, Table table, byte[] prefix, byte[] from, Visitor visitor) {
+        if (table != Table.IDS) {
+            scanStored(shard, table, prefix, from, visitor);
+            return;
+        }
+        Visitor onward = (key, value) -> Arrays.compareUnsigned(key, from) < 0 || visitor.visit(key, value);
+        if (prefix.length == Ids.STEM_BYTES) {
+            step(() -> ids.find(shard, prefix, onward));
+        } else {
+            var first = Arrays.copyOf(from, Math.min(from.length, Ids.STEM_BYTES));
+            scanStored(shard, table, prefix, first, IdIndex.unpacking(onward));
+        }
+    }
+
+    private void scanStored(int shard, Table table, byte[] prefix, byte[] from, Visitor visitor) {
         var storedPrefix = stored(shard, table, prefix);
         var start = Arrays.compareUnsigned(from, prefix) > 0 ? stored(shard, table, from) : storedPrefix;
         step(() -> {
+            drain(table);
             try (var end = new Slice(afterAllWith(storedPrefix));
                     var options = new ReadOptions()
                             .setIterateUpperBound(end)
@@ -119,11 +156,15 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         step(() -> {
             try (var puts = new WriteBatch()) {
                 // Facts of one shard and table mostly lie side by side, and RocksDB then finds their place only once.
-                for (var fact : batch.stream().sorted(BY_PLACE).toList()) {
+                for (var fact : batch.stream()
+                        .filter(fact -> !isStaged(fact))
+                        .sorted(BY_PLACE)
+                        .toList()) {
                     puts.put(familyOf(fact.table()), stored(fact.shard(), fact.table(), fact.key()), fact.value());
                 }
                 db.write(unlogged, puts);
             }
+            stage(batch);
         });
     }
 
@@ -133,6 +174,8 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         step(() -> {
             var dropped = List.copyOf(droppedSinceFlush);
             droppedSinceFlush.removeAll(dropped);
+            ids.drain();
+            reference.drain();
             long sequence = db.getLatestSequenceNumber();
             try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
                 db.flush(options, families);
@@ -146,6 +189,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
 
     @Override
     public void drop(int shard) {
+        // Looking also drains the stages, so nothing of the shard is written after the deletion.
         if (isEmpty(shard)) {
             return;
         }
@@ -165,6 +209,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         step(() -> {
             try (var deletes = new WriteBatch()) {
                 for (var fact : gone) {
+                    Invariant.check(!isStaged(fact), "ids and reference data are not erased one by one");
                     deletes.delete(familyOf(fact.table()), stored(fact.shard(), fact.table(), fact.key()));
                 }
                 db.write(unlogged, deletes);
@@ -176,7 +221,10 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     public void eraseBelow(int shard, Table table, byte[] end) {
         var first = stored(shard, table, new byte[0]);
         var last = stored(shard, table, end);
-        step(() -> db.deleteRange(familyOf(table), unlogged, first, last));
+        step(() -> {
+            drain(table);
+            db.deleteRange(familyOf(table), unlogged, first, last);
+        });
         unreclaimed.add(() -> compact(familyOf(table), first, last));
     }
 
@@ -192,12 +240,52 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     public void close() {
         open.writeLock().lock();
         try {
+            sorter.shutdown();
             families.forEach(ColumnFamilyHandle::close);
             db.close();
             settings.close();
         } finally {
             open.writeLock().unlock();
         }
+    }
+
+    private static boolean isStaged(Fact fact) {
+        return fact.table() == Table.IDS || fact.table() == Table.REFERENCE;
+    }
+
+    private void stage(List<Fact> batch) throws RocksDBException {
+        for (var fact : batch) {
+            if (fact.table() == Table.IDS) {
+                ids.add(fact);
+            } else if (fact.table() == Table.REFERENCE) {
+                reference.add(stored(fact.shard(), fact.table(), fact.key()), fact.value());
+            }
+        }
+        ids.keepBounded();
+        reference.keepBounded();
+    }
+
+    private void drain(Table table) throws RocksDBException {
+        if (table == Table.IDS) {
+            ids.drain();
+        } else if (table == Table.REFERENCE) {
+            reference.drain();
+        }
+    }
+
+    private void ifOpen(Runnable task) {
+        open.readLock().lock();
+        try {
+            if (db.isOwningHandle()) {
+                task.run();
+            }
+        } finally {
+            open.readLock().unlock();
+        }
+    }
+
+    private Column columnOf(Table table) {
+        return new Column(db, familyOf(table), unlogged);
     }
 
     private void compact(int shard) throws RocksDBException {

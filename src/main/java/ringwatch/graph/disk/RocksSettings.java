@@ -14,6 +14,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.RocksDB;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
+import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteBufferManager;
 
 /** How RocksDB is tuned for facts. It owns the native objects that say so. */
@@ -26,6 +27,10 @@ final class RocksSettings implements AutoCloseable {
 
     private static final long MIB = 1 << 20;
     private static final int FILTER_BITS_PER_KEY = 10;
+
+    /** A random key is rewritten about half this many times at each level. */
+    private static final int RANDOM_KEYS_FANOUT = 5;
+
     private static final double MEMTABLE_FILTER_SHARE = 0.02;
 
     private final List<AbstractNativeReference> owned = new ArrayList<>();
@@ -82,14 +87,18 @@ final class RocksSettings implements AutoCloseable {
 
     private ColumnFamilyOptions ids() {
         return common().setCompressionType(CompressionType.NO_COMPRESSION)
+                .setMergeOperator(own(new StringAppendOperator("")))
+                .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
                 .setMemtableWholeKeyFiltering(true)
-                .setTableFormatConfig(blocks(8 << 10, 64).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY))));
+                .setTableFormatConfig(blocks(4 << 10, 64).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY))));
     }
 
     /** Files are cut between tables and shards, so that they never overlap and sink through the levels unread. */
     private ColumnFamilyOptions sequences() {
         return common().setCompressionType(CompressionType.ZSTD_COMPRESSION)
+                // Level 0 is soon rewritten.
+                .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
                 .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(HEADER_BYTES)))
                 .setMaxBytesForLevelBase(64 * MIB)
                 .setTableFormatConfig(blocks(16 << 10, 64));
@@ -98,6 +107,7 @@ final class RocksSettings implements AutoCloseable {
     private ColumnFamilyOptions lookups() {
         return common().setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
                 .useCappedPrefixExtractor(FILTERED_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
                 .setTableFormatConfig(blocks(4 << 10, 16)

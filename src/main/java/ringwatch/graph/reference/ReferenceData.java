@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.graph.Countries;
 import ringwatch.graph.FactKey;
@@ -42,17 +43,29 @@ public final class ReferenceData {
 
     /** The facts that an event makes, on all shards. */
     public static List<Fact> factsOf(Keys keys, Saved saved) {
-        var maker = new Maker(keys, saved.position());
-        return switch (saved.event()) {
+        var facts = new ArrayList<Fact>();
+        addFacts(keys, saved, _ -> true, facts);
+        return facts;
+    }
+
+    /** Makes only the facts of the wanted shards. */
+    public static void addFacts(Keys keys, Saved saved, IntPredicate wanted, List<Fact> facts) {
+        var maker = new Maker(keys, saved.position(), wanted, facts);
+        switch (saved.event()) {
             case Event.Account row -> maker.row(row);
-            case Event.Identifier(Name customer, Name identifier, boolean remove) ->
-                List.of(
-                        maker.ofCustomer(customer, new Topic(Kind.IDENTIFIER, identifier), valueOf(remove)),
-                        maker.ofIdentifier(identifier, new Topic(Kind.HOLDER, customer), valueOf(remove)));
+            case Event.Identifier(Name customer, Name identifier, boolean remove) -> {
+                maker.ofCustomer(customer, new Topic(Kind.IDENTIFIER, identifier), valueOf(remove));
+                maker.ofIdentifier(identifier, new Topic(Kind.HOLDER, customer), valueOf(remove));
+            }
             case Event.Flagged flagged -> maker.flag(flagged);
-            case Event.HighRisk change -> List.of(Countries.factOf(saved.position(), change));
-            default -> List.of();
-        };
+            case Event.HighRisk change -> {
+                var fact = Countries.factOf(saved.position(), change);
+                if (wanted.test(fact.shard())) {
+                    facts.add(fact);
+                }
+            }
+            default -> {}
+        }
     }
 
     public AccountState account(Name account, Span span) {
@@ -152,41 +165,48 @@ public final class ReferenceData {
     }
 
     /** Makes the facts of the event at one position. */
-    private record Maker(Keys keys, long position) {
-        List<Fact> row(Event.Account row) {
-            var details = DETAILS.encode(new Details(row.customer(), row.bank(), row.country()));
-            var fact = ofAccount(new Topic(Kind.ROW, row.account()), details);
-            return row.customer() == null
-                    ? List.of(fact)
-                    : List.of(fact, ofCustomer(row.customer(), new Topic(Kind.ACCOUNT, row.account()), SET));
+    private record Maker(Keys keys, long position, IntPredicate wanted, List<Fact> facts) {
+        void row(Event.Account row) {
+            if (wanted.test(keys.shard(row.account()))) {
+                var details = DETAILS.encode(new Details(row.customer(), row.bank(), row.country()));
+                ofAccount(new Topic(Kind.ROW, row.account()), details);
+            }
+            if (row.customer() != null) {
+                ofCustomer(row.customer(), new Topic(Kind.ACCOUNT, row.account()), SET);
+            }
         }
 
-        List<Fact> flag(Event.Flagged flagged) {
+        void flag(Event.Flagged flagged) {
             var subject = flagged.subject();
             var value = valueOf(flagged.remove());
-            return switch (flagged.flag()) {
+            switch (flagged.flag()) {
                 case MULE -> {
                     var topic = new Topic(Kind.MULE, subject);
-                    yield List.of(
-                            ofAccount(topic, value),
-                            Versions.fact(keys.shard(subject), new Owner.Shard(), topic, position, value));
+                    ofAccount(topic, value);
+                    add(keys.shard(subject), new Owner.Shard(), topic, value);
                 }
-                case EXEMPT_ACCOUNT -> List.of(ofAccount(new Topic(Kind.EXEMPT, subject), value));
-                case EXEMPT_IDENTIFIER -> List.of(ofIdentifier(subject, new Topic(Kind.EXEMPT, subject), value));
-            };
+                case EXEMPT_ACCOUNT -> ofAccount(new Topic(Kind.EXEMPT, subject), value);
+                case EXEMPT_IDENTIFIER -> ofIdentifier(subject, new Topic(Kind.EXEMPT, subject), value);
+            }
         }
 
-        Fact ofAccount(Topic topic, byte[] value) {
+        void ofAccount(Topic topic, byte[] value) {
             long key = keys.key(topic.name());
-            return Versions.fact(keys.shard(key), new Owner.Account(key), topic, position, value);
+            add(keys.shard(key), new Owner.Account(key), topic, value);
         }
 
-        Fact ofCustomer(Name customer, Topic topic, byte[] value) {
-            return Versions.fact(keys.shard(customer), new Owner.Customer(customer), topic, position, value);
+        void ofCustomer(Name customer, Topic topic, byte[] value) {
+            add(keys.shard(customer), new Owner.Customer(customer), topic, value);
         }
 
-        Fact ofIdentifier(Name identifier, Topic topic, byte[] value) {
-            return Versions.fact(keys.shard(identifier), new Owner.Identifier(identifier), topic, position, value);
+        void ofIdentifier(Name identifier, Topic topic, byte[] value) {
+            add(keys.shard(identifier), new Owner.Identifier(identifier), topic, value);
+        }
+
+        private void add(int shard, Owner owner, Topic topic, byte[] value) {
+            if (wanted.test(shard)) {
+                facts.add(Versions.fact(shard, owner, topic, position, value));
+            }
         }
     }
 }

@@ -2,6 +2,7 @@ package ringwatch.graph.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +10,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -21,8 +24,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.graph.FactKey;
 import ringwatch.graph.FactStore;
 import ringwatch.graph.FactStore.Fact;
+import ringwatch.graph.Ids;
 import ringwatch.graph.MemoryFacts;
 import ringwatch.graph.Table;
+import ringwatch.graph.Transfers;
+import ringwatch.model.Cutoff;
+import ringwatch.model.Event;
+import ringwatch.model.Name;
+import ringwatch.model.Transfer;
 
 /** What holds for the real store holds for the simulator's. */
 @ParameterizedClass
@@ -81,12 +90,69 @@ class FactStoreContractTest {
     }
 
     @Test
+    void idsThatShareADigestOrAreWrittenAgainAreEachFoundOnceAndInOrder() {
+        var expected = new TreeSet<String>();
+        for (int round = 0; round < 6_000; round++) {
+            int shard = shard();
+            var key = FactKey.of(stem(random.nextInt(-700, 700)), random.nextInt(1, 4) * 100L);
+            facts.write(List.of(new Fact(shard, Table.IDS, key, FactKey.NONE)));
+            expected.add(name(shard, Table.IDS, key));
+            if (round % 2_500 == 2_499) {
+                facts.flush();
+            }
+            boolean whole = round % 1_500 == 1_499;
+            var prefix = whole ? FactKey.NONE : stem(random.nextInt(-700, 700));
+            var from = whole ? FactKey.after(key) : FactKey.NONE;
+            var wanted = name(shard, Table.IDS, prefix);
+            assertThat(scan(shard, Table.IDS, prefix, from))
+                    .isEqualTo(expected.tailSet(name(shard, Table.IDS, whole ? from : prefix)).stream()
+                            .takeWhile(name -> name.startsWith(wanted))
+                            .toList());
+        }
+    }
+
+    @Test
+    void twoIdsWithOneDigestAreToldApart() {
+        var first = Name.of("T2ee18x");
+        var second = Name.of("T2ca92fx");
+        var firstFacts = Transfers.factsOf(0, 7, payment(first));
+        var secondFacts = Transfers.factsOf(0, 9, payment(second));
+        assertThat(secondFacts.getFirst().key())
+                .startsWith(Arrays.copyOf(firstFacts.getFirst().key(), Ids.STEM_BYTES));
+
+        facts.write(firstFacts);
+        assertThat(Transfers.positionOf(facts, 0, second)).isEmpty();
+        facts.write(secondFacts);
+
+        assertThat(Transfers.positionOf(facts, 0, first)).hasValue(7);
+        assertThat(Transfers.positionOf(facts, 0, second)).hasValue(9);
+        assertThat(Ids.positionBelow(facts, 0, Cutoff.NONE, second, 9)).isEmpty();
+    }
+
+    @Test
+    void aReaderFindsEveryWrittenFactWhileAnotherThreadMovesThem() {
+        var written = new AtomicInteger();
+        facts.write(batch(0));
+        var writing = CompletableFuture.runAsync(() -> IntStream.range(1, 5_000).forEach(number -> {
+            facts.write(batch(number));
+            written.set(number);
+        }));
+        do {
+            int newest = written.get();
+            int number = random.nextInt(Math.max(0, newest - 600), newest + 1);
+            assertThat(scan(0, Table.IDS, stem(number), FactKey.NONE)).hasSize(1);
+            assertThat(facts.get(0, Table.REFERENCE, FactKey.of(number))).isEqualTo(value(number));
+        } while (!writing.isDone());
+        writing.join();
+    }
+
+    @Test
     void aVisitorCanStopAScanAndReadWithinIt() {
         IntStream.range(0, 10).forEach(number -> facts.write(batch(number)));
         var seen = new ArrayList<byte[]>();
 
         facts.scan(0, Table.ROWS, FactKey.NONE, FactKey.of(4), (key, _) -> {
-            seen.add(facts.get(0, Table.IDS, key));
+            seen.add(facts.get(0, Table.REFERENCE, key));
             return seen.size() < 2;
         });
 
@@ -94,20 +160,25 @@ class FactStoreContractTest {
     }
 
     @Test
-    void aCrashKeepsWhatWasFlushedAndAPrefixOfWholeBatches() {
+    void aCrashKeepsWhatWasFlushedAndAPrefixOfTheLaterBatches() {
         IntStream.range(0, 100).forEach(number -> facts.write(batch(number)));
         facts.flush();
         IntStream.range(100, 5_000).forEach(number -> facts.write(batch(number)));
 
         crash();
 
-        int kept = scan(0, Table.IDS, FactKey.NONE, FactKey.NONE).size();
+        int kept = scan(0, Table.ROWS, FactKey.NONE, FactKey.NONE).size();
         assertThat(kept).isGreaterThanOrEqualTo(100);
         for (var table : Table.values()) {
-            assertThat(scan(0, table, FactKey.NONE, FactKey.NONE))
-                    .isEqualTo(IntStream.range(0, kept)
-                            .mapToObj(number -> name(0, table, FactKey.of(number)))
-                            .toList());
+            var written = IntStream.range(0, kept)
+                    .mapToObj(number -> name(0, table, key(table, number)))
+                    .toList();
+            var found = scan(0, table, FactKey.NONE, FactKey.NONE);
+            if (table == Table.IDS || table == Table.REFERENCE) {
+                assertThat(found).containsAll(written.subList(0, 100)).isSubsetOf(written);
+            } else {
+                assertThat(found).isEqualTo(written);
+            }
         }
     }
 
@@ -122,8 +193,12 @@ class FactStoreContractTest {
         crash();
 
         for (var table : Table.values()) {
-            assertThat(scan(0, table, FactKey.NONE, FactKey.NONE)).containsExactly(name(0, table, FactKey.of(2)));
+            assertThat(scan(0, table, FactKey.NONE, FactKey.NONE)).containsExactly(name(0, table, key(table, 2)));
         }
+    }
+
+    private static Event.Payment payment(Name id) {
+        return new Event.History(new Transfer(id, Name.of("A"), Name.of("B"), 1, 1, false, null));
     }
 
     private void crash() {
@@ -146,7 +221,8 @@ class FactStoreContractTest {
     }
 
     private Table table() {
-        return List.of(Table.IDS, Table.ROWS, Table.ROW_FEED, Table.REFERENCE).get(random.nextInt(4));
+        return List.of(Table.ACTIONS, Table.ROWS, Table.ROW_FEED, Table.REFERENCE)
+                .get(random.nextInt(4));
     }
 
     /** Keys that often share a prefix, both shorter and longer than the one that filters know. */
@@ -165,8 +241,19 @@ class FactStoreContractTest {
 
     private static List<Fact> batch(int number) {
         return Arrays.stream(Table.values())
-                .map(table -> new Fact(0, table, FactKey.of(number), value(number)))
+                .map(table -> new Fact(0, table, key(table, number), table == Table.IDS ? FactKey.NONE : value(number)))
                 .toList();
+    }
+
+    private static byte[] key(Table table, int number) {
+        return table == Table.IDS ? FactKey.of(stem(number), number + 1) : FactKey.of(number);
+    }
+
+    private static byte[] stem(int number) {
+        return ByteBuffer.allocate(Ids.STEM_BYTES)
+                .putInt(Math.floorMod(number, 50) / 49)
+                .putInt(number)
+                .array();
     }
 
     private static byte[] value(int number) {

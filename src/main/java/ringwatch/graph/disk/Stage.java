@@ -1,0 +1,105 @@
+package ringwatch.graph.disk;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Gathers facts with random keys, so that they enter RocksDB sorted and on another thread than the writer. One by one,
+ * each would miss the processor's cache at most levels of the memtable's skip list. Any thread may call.
+ *
+ * @param <B> a buffer of facts. Both buffers are guarded by this object's lock, but one that is draining never changes
+ */
+abstract class Stage<B> {
+    /** Others' writes wait for one slice at most. */
+    static final int SLICE_FACTS = 256;
+
+    final int limit;
+    private final Executor background;
+    private final ReentrantLock drain = new ReentrantLock();
+    private @Nullable B filling;
+    private @Nullable B draining;
+    private int count;
+    private volatile boolean holdsAny;
+
+    /** @param background runs a task that may use RocksDB, and may ignore its failure: the next drain meets it again */
+    Stage(int limit, Executor background) {
+        this.limit = limit;
+        this.background = background;
+    }
+
+    abstract B newBuffer();
+
+    abstract void store(B buffer) throws RocksDBException;
+
+    /** Under the lock: the buffer to put one more fact in. */
+    final B fill() {
+        if (filling == null) {
+            filling = newBuffer();
+            holdsAny = true;
+        }
+        var buffer = filling;
+        if (++count == limit) {
+            background.execute(this::drainQuietly);
+        }
+        return buffer;
+    }
+
+    final @Nullable B filling() {
+        return filling;
+    }
+
+    final @Nullable B draining() {
+        return draining;
+    }
+
+    /** Not under the lock. If the other thread cannot keep up, the writer waits for it. */
+    final void keepBounded() throws RocksDBException {
+        if (isOverfull()) {
+            drain();
+        }
+    }
+
+    /** Not under the lock. Returns when all that was staged before the call is in RocksDB. */
+    final void drain() throws RocksDBException {
+        if (holdsAny) {
+            drain.lock();
+            try {
+                storeDraining();
+                swap();
+                storeDraining();
+            } finally {
+                drain.unlock();
+            }
+        }
+    }
+
+    private void drainQuietly() {
+        try {
+            drain();
+        } catch (RocksDBException _) {
+            // The facts stay here, and the next flush reports the failure.
+        }
+    }
+
+    private synchronized boolean isOverfull() {
+        return count >= 2 * limit;
+    }
+
+    private synchronized void swap() {
+        draining = filling;
+        filling = null;
+        count = 0;
+    }
+
+    private void storeDraining() throws RocksDBException {
+        if (draining != null) {
+            store(draining);
+            synchronized (this) {
+                draining = null;
+                holdsAny = filling != null;
+            }
+        }
+    }
+}
