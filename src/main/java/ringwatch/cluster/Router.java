@@ -36,6 +36,7 @@ public final class Router {
         int tries;
         long sentNanos;
         boolean turnedAway;
+        boolean mayBeLost;
 
         Pending(Ask ask, Lane lane, Job job, Consumer<Object> then) {
             this.ask = ask;
@@ -137,6 +138,7 @@ public final class Router {
         waiting.node = shards.copyAfter(waiting.ask.shard(), waiting.node, waiting.tries++);
         waiting.sentNanos = loop.nowNanos();
         waiting.turnedAway = false;
+        waiting.mayBeLost = false;
         var line = line(waiting.node, waiting.lane);
         line.asks.add(waiting.ask);
         line.index = Math.max(line.index, waiting.job.index());
@@ -169,6 +171,7 @@ public final class Router {
                 if (now - line(waiting.node, waiting.lane).heardNanos >= shards.quickPatienceNanos()) {
                     shards.doubt(waiting.node);
                 }
+                waiting.mayBeLost |= !shards.isUp(waiting.node);
                 if (isOverdue(waiting, now) || isMisplaced(waiting)) {
                     send(waiting);
                 }
@@ -182,9 +185,10 @@ public final class Router {
         }
     }
 
-    /** The slow lanes' patience is for slow answers, not for a copy that has since turned out to be behind or away. */
+    /** Patience is for slow answers, not for a copy that is behind or away, or that was away when the question came. */
     private boolean isMisplaced(Pending waiting) {
-        return waiting.tries == 1 && shards.hasPrompterCopy(waiting.ask.shard(), waiting.node);
+        return shards.hasPrompterCopy(waiting.ask.shard(), waiting.node)
+                || (waiting.mayBeLost && shards.isUp(waiting.node));
     }
 
     private boolean isOverdue(Pending waiting, long now) {

@@ -90,6 +90,10 @@ public final class Shards {
         return presence.patienceNanos() / 2;
     }
 
+    boolean isUp(int node) {
+        return presence.isUp(node);
+    }
+
     void doubt(int node) {
         presence.doubt(node);
     }
