@@ -1,5 +1,6 @@
 package ringwatch.announce;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +26,11 @@ public final class HandOver {
 
     private static final long REST_NANOS = Nanos.seconds(5);
 
-    /** A stuck writer stops its node from reading the log in the end, and a leader then announces nothing more. A hand-over is felt by the banks and a shorter stall is not, so it waits about half the time that this takes at peak. */
+    /** A hand-over is felt by the banks, and a short stall of the writer is not. */
     private static final long STUCK_WRITER_NANOS = Nanos.seconds(5);
+
+    /** A leader whose backlog is full reads no more of the log, and so announces nothing. It waits only this long. */
+    private static final long BACKED_UP_NANOS = Nanos.millis(500);
 
     private enum Step {
         NONE,
@@ -40,12 +44,20 @@ public final class HandOver {
     private final Sequencer sequencer;
     private final Presence presence;
     private final Intermission intermission;
+    private final BooleanSupplier isBackedUp;
     private Step step = Step.NONE;
     private boolean stopping;
     private long beganNanos;
 
     public HandOver(
-            Loop loop, int self, ReplicatedLog log, Sequencer sequencer, Presence presence, Intermission intermission) {
+            Loop loop,
+            int self,
+            ReplicatedLog log,
+            Sequencer sequencer,
+            Presence presence,
+            Intermission intermission,
+            BooleanSupplier isBackedUp) {
+        this.isBackedUp = isBackedUp;
         this.intermission = intermission;
         this.loop = loop;
         this.self = self;
@@ -95,7 +107,8 @@ public final class HandOver {
         if (stopping) {
             return isOwed();
         }
-        return presence.lastStatus(self).orElseThrow().writerLagNanos() > STUCK_WRITER_NANOS
+        long allowedLagNanos = isBackedUp.getAsBoolean() ? BACKED_UP_NANOS : STUCK_WRITER_NANOS;
+        return presence.lastStatus(self).orElseThrow().writerLagNanos() > allowedLagNanos
                 && now - beganNanos > REST_NANOS
                 && sequencer.leads()
                 && hasSuccessors(presence::isPrompt);

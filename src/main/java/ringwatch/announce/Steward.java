@@ -38,7 +38,6 @@ public final class Steward {
     private final Map<Integer, Long> logBytesWhenHeard = new HashMap<>();
     private final Set<Integer> declaredLost = ConcurrentHashMap.newKeySet();
     private long logBytes;
-    private long trimmedThrough;
     private int roundsLed;
 
     public Steward(Loop loop, Ledger ledger, Presence presence, Sequencer sequencer, Duration rebuildAfter) {
@@ -57,10 +56,6 @@ public final class Steward {
         logBytes += entry.bytes();
     }
 
-    public void onTrimmed(long throughIndex) {
-        trimmedThrough = Math.max(trimmedThrough, throughIndex);
-    }
-
     /** From any thread: the node is not waited for, until it is heard from again. */
     public void declareLost(int node) {
         declaredLost.add(node);
@@ -74,7 +69,7 @@ public final class Steward {
             return;
         }
         long trimPoint = trimPoint();
-        if (trimPoint > trimmedThrough) {
+        if (trimPoint > ledger.trimmedThrough()) {
             sequencer.propose(new Proposal.Trim(trimPoint));
         }
         new Rebalance(ledger.placement(), this::isGone, presence::isUp, this::hasSeat, this::hasOnDisk)

@@ -75,10 +75,9 @@ final class Exchange {
     }
 
     private void identify(Routes.Route route, String tokenHash) {
-        var known = shared.gate().known(tokenHash);
-        if (known.isPresent()) {
+        if (shared.gate().known(tokenHash) instanceof Read.Found<Grant>(Grant grant)) {
             trustedTokenHash = tokenHash;
-            admit(route, known.get());
+            admit(route, grant);
             return;
         }
         claim(REQUEST_BYTES);
@@ -89,11 +88,7 @@ final class Exchange {
     }
 
     private void onLookUp(Routes.Route route, Read<Grant> read) {
-        switch (read) {
-            case Read.Found<Grant>(Grant grant) -> admit(route, grant);
-            case Read.Missing<Grant> _ -> throw Gate.unknownToken();
-            case Read.Unavailable<Grant>(String cause) -> throw notNow(cause);
-        }
+        admit(route, inForce(read));
         request.resume();
     }
 
@@ -221,9 +216,17 @@ final class Exchange {
     }
 
     private void checkNotRevoked() {
-        if (trustedTokenHash != null && shared.gate().known(trustedTokenHash).isEmpty()) {
-            throw Gate.unknownToken();
+        if (trustedTokenHash != null) {
+            var _ = inForce(shared.gate().known(trustedTokenHash));
         }
+    }
+
+    private Grant inForce(Read<Grant> read) {
+        return switch (read) {
+            case Read.Found<Grant>(Grant grant) -> grant;
+            case Read.Missing<Grant> _ -> throw Gate.unknownToken();
+            case Read.Unavailable<Grant>(String cause) -> throw notNow(cause);
+        };
     }
 
     private void claim(long bytes) {

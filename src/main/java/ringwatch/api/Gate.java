@@ -2,7 +2,6 @@ package ringwatch.api;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import ringwatch.model.Grant;
@@ -35,8 +34,8 @@ final class Gate {
         return unauthorized("the token is unknown or revoked");
     }
 
-    /** As far as this node has followed the log. */
-    Optional<Grant> known(String tokenHash) {
+    /** As of a moment ago. */
+    Read<Grant> known(String tokenHash) {
         return service.grant(tokenHash);
     }
 

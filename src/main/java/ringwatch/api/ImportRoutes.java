@@ -40,6 +40,8 @@ final class ImportRoutes {
         return call.after(service.intake().load(chunk, events), receipt -> {
             if (receipt instanceof Receipt.Loaded(List<Integer> conflicts)) {
                 return numbers("conflicts", conflicts);
+            } else if (receipt instanceof Receipt.NoRoom) {
+                throw new Problem(413, "digest: the cluster remembers as many imported files as it can");
             }
             throw Outcomes.failure(receipt);
         });

@@ -1,12 +1,13 @@
 package ringwatch.api;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import ringwatch.cluster.NodeStatus;
+import ringwatch.cluster.Outbox;
 import ringwatch.input.BadInput;
 import ringwatch.input.Names;
 import ringwatch.model.Event;
@@ -16,8 +17,10 @@ import ringwatch.node.Service;
 /** Creates, lists and revokes tokens. Tokens of one name share an id space, so a bank can change its token. */
 final class TokenRoutes {
     private static final int ID_CHARS = 16;
-    private static final Duration MAX_WAIT_FOR_PEERS = Duration.ofSeconds(3);
     private static final long POLL_MILLIS = 10;
+
+    /** A node trusts its tokens only while it is in touch. The rest is a margin for clocks that run at different rates. */
+    private static final long MAX_WAIT_NANOS = Outbox.IN_TOUCH_NANOS * 4 / 3;
 
     private final Service service;
 
@@ -60,16 +63,25 @@ final class TokenRoutes {
 
     /**
      * Each node judges tokens by its own copy of the log, so that a transfer costs no round trip for it. A revocation
-     * therefore answers only when all nodes in touch have followed the log past it, or have had ample time to.
+     * therefore answers only when all nodes have followed the log past it, or have stopped trusting their copy.
      */
     private CompletionStage<Boolean> peersPass(long position, long beganNanos, Call call) {
-        if (service.peers().stream().allMatch(peer -> peer.announcedThrough() >= position)
-                || System.nanoTime() - beganNanos > MAX_WAIT_FOR_PEERS.toNanos()) {
+        if (allHavePassed(position) || System.nanoTime() - beganNanos > MAX_WAIT_NANOS) {
             return CompletableFuture.completedFuture(true);
         }
         var later = CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS, call.executor());
         return CompletableFuture.completedFuture(position)
                 .thenComposeAsync(_ -> peersPass(position, beganNanos, call), later);
+    }
+
+    private boolean allHavePassed(long position) {
+        var passed = service.peers().stream()
+                .filter(peer -> peer.announcedThrough() >= position)
+                .map(NodeStatus::id)
+                .toList();
+        int self = service.status().id();
+        return service.placement().members().stream()
+                .allMatch(member -> member.id() == self || passed.contains(member.id()));
     }
 
     private static Grant find(String id, List<Grant> grants) {

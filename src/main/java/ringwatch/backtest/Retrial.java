@@ -38,7 +38,7 @@ final class Retrial {
         this.bench = bench;
         this.entry = entry;
         this.done = done;
-        this.job = bench.newJob();
+        this.job = bench.newJob(this::report);
     }
 
     /** A check whose own settings are the same in both runs only once. */
@@ -77,9 +77,12 @@ final class Retrial {
     private void end() {
         if (!job.isCalledOff()) {
             job.callOff();
-            done.accept(
-                    new Judged(entry.transfer().id(), entry.position(), outcome(underInForce), outcome(underTried)));
+            report();
         }
+    }
+
+    private void report() {
+        done.accept(new Judged(entry.transfer().id(), entry.position(), outcome(underInForce), outcome(underTried)));
     }
 
     private static Outcome outcome(List<Search> searches) {

@@ -8,10 +8,12 @@ import java.util.function.Consumer;
 import ringwatch.backtest.Backtests.Judged;
 import ringwatch.backtest.Backtests.Result;
 import ringwatch.cluster.Job;
+import ringwatch.cluster.Mishaps;
 import ringwatch.cluster.Router;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Rules;
+import ringwatch.sink.Inquiries;
 import ringwatch.sink.Read;
 
 /** Judges the transfers at some positions, a few side by side, until they or its time run out. Owned by the query loop. */
@@ -38,7 +40,8 @@ final class Step {
 
     Step(Router router, Notice notice, Workbench bench, Rules inForce, Rules tried, Consumer<Read<Result>> done) {
         this.router = router;
-        this.finding = new Job(notice.index());
+        this.finding = Job.expendable(
+                notice.index(), Mishaps.Work.READ, () -> done.accept(new Read.Unavailable<>(Inquiries.FAILED)));
         this.bench = bench;
         this.inForce = inForce;
         this.tried = tried;

@@ -11,6 +11,7 @@ import ringwatch.check.trail.FlowCheck;
 import ringwatch.check.trail.RingCheck;
 import ringwatch.cluster.Answers;
 import ringwatch.cluster.Job;
+import ringwatch.cluster.Mishaps;
 import ringwatch.cluster.Question;
 import ringwatch.cluster.Reads;
 import ringwatch.cluster.Router;
@@ -49,7 +50,7 @@ final class Workbench {
         this.flow = new FlowCheck(keys, edges, facts);
         this.router = router;
         this.notice = notice;
-        this.background = new Job(notice.index());
+        this.background = newJob(() -> {});
     }
 
     void open() {
@@ -72,8 +73,8 @@ final class Workbench {
     }
 
     /** A job that reads as of this bench's notice. */
-    Job newJob() {
-        return new Job(notice.index());
+    Job newJob(Runnable onFailure) {
+        return Job.expendable(notice.index(), Mishaps.Work.READ, onFailure);
     }
 
     /** Runs work in a later turn of the query loop, with reads that stay on the query loops however they are used. */

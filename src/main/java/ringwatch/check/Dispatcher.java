@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import ringwatch.cluster.Job;
+import ringwatch.cluster.Mishaps;
 import ringwatch.cluster.Presence;
 import ringwatch.cluster.Resend;
 import ringwatch.cluster.Router;
@@ -28,6 +31,9 @@ import ringwatch.model.Subject;
  * always safe, so another node takes over as soon as the owner seems slow. Owned by the front loop.
  */
 public final class Dispatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+    private static final long RETRY_NANOS = Nanos.seconds(10);
+
     /** A check this old has its owner asked whether it is still there, unless that has just decided another. */
     private static final long OVERDUE_NANOS = Nanos.millis(20);
 
@@ -147,17 +153,24 @@ public final class Dispatcher {
             var share = subjects.subList(from, Math.min(subjects.size(), from + perRouter));
             var jobs = new ArrayList<Job>(share.size());
             for (var subject : share) {
-                jobs.add(new Job(ledger.index()));
+                jobs.add(Job.expendable(ledger.index(), Mishaps.Work.CHECK, () -> onFailed(subject.position())));
                 started.put(subject.position(), jobs.getLast());
             }
             nextRouter = (nextRouter + 1) % routers.size();
             var router = routers.get(nextRouter);
             router.loop().execute(() -> {
                 for (int i = 0; i < share.size(); i++) {
-                    Judgement.begin(checks, share.get(i), router.reads(jobs.get(i)), this::onVerdict);
+                    var subject = share.get(i);
+                    router.runNow(jobs.get(i), reads -> Judgement.begin(checks, subject, reads, this::onVerdict));
                 }
             });
         }
+    }
+
+    /** From any thread. The check stays owed, so the next in line tries it, and later this node again. */
+    private void onFailed(long position) {
+        LOG.warn("The check of the transfer at position {} failed, and is still owed", position);
+        loop.after(RETRY_NANOS, () -> started.remove(position));
     }
 
     /** From any thread. */

@@ -32,7 +32,7 @@ final class Judgement {
     /** Checks end on different threads when some have gone to the long lane. */
     private synchronized void onEnded(Optional<Evidence> found) {
         found.ifPresent(evidence -> {
-            Invariant.check(
+            Invariant.checkWork(
                     evidence.highestPosition() <= subject.position(),
                     "evidence is no later than its transfer",
                     subject.position());

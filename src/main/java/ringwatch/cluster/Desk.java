@@ -2,11 +2,11 @@ package ringwatch.cluster;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Questions.Asks;
 import ringwatch.cluster.Questions.Replies;
 import ringwatch.cluster.Questions.Reply;
-import ringwatch.graph.Damaged;
 import ringwatch.graph.Erased;
 import ringwatch.loop.Coalescer;
 import ringwatch.loop.Loop;
@@ -27,11 +27,13 @@ final class Desk {
     private final Loop loop;
     private final Mesh mesh;
     private final Copies copies;
+    private final Mishaps mishaps;
     private final ArrayDeque<Visit> waiting = new ArrayDeque<>();
     private final Coalescer resuming;
     private volatile boolean anyWaiting;
 
-    Desk(Loop loop, Mesh mesh, Copies copies) {
+    Desk(Loop loop, Mesh mesh, Copies copies, Mishaps mishaps) {
+        this.mishaps = mishaps;
         this.loop = loop;
         this.mesh = mesh;
         this.copies = copies;
@@ -81,12 +83,25 @@ final class Desk {
             var part = asks.asks().subList(start, Math.min(asks.asks().size(), start + perReply));
             var replies = new ArrayList<Reply>(part.size());
             part.forEach(ask -> replies.add(new Reply(ask.id(), ask.kind(), answer(ask))));
-            mesh.send(visit.from, new Replies(asks.asker(), asks.lane(), replies));
+            send(visit, replies);
         }
         return true;
     }
 
-    /** If the shards changed meanwhile, this one may have been dropped under the read, so neither its answer nor its failure counts. */
+    /** An answer that cannot be written must not take the others with it. */
+    private void send(Visit visit, List<Reply> replies) {
+        try {
+            mesh.send(visit.from, new Replies(visit.asks.asker(), visit.asks.lane(), replies));
+        } catch (RuntimeException unwritable) {
+            if (replies.size() == 1) {
+                mishaps.survive(Mishaps.Work.QUESTION, unwritable);
+            } else {
+                replies.forEach(reply -> send(visit, List.of(reply)));
+            }
+        }
+    }
+
+    /** A question that fails gets no answer, so its asker tries other copies. If the shards changed meanwhile, this one may have been dropped under the read, so neither its answer nor its failure counts. */
     @SuppressWarnings("ReferenceEquality") // Each change makes a new set.
     private @Nullable Object answer(Questions.Ask ask) {
         var whole = copies.whole();
@@ -98,9 +113,9 @@ final class Desk {
             return copies.whole() == whole ? answer : null;
         } catch (Erased _) {
             return null; // The check has its verdict by now, and a query will be told to try again.
-        } catch (Damaged e) {
+        } catch (RuntimeException | StackOverflowError failure) {
             if (copies.whole() == whole) {
-                throw e;
+                mishaps.survive(Mishaps.Work.QUESTION, failure);
             }
             return null;
         }

@@ -1,24 +1,37 @@
 package ringwatch.cluster;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Some work that reads the shards as of an entry of the log, until it is done or any thread calls it off. */
 public final class Job {
+    /** What follows from an exception in a job that the node can do without. */
+    record Fallback(Mishaps.Work work, Runnable onFailure) {}
+
     private final long index;
+    private final @Nullable Fallback fallback;
     private final AtomicBoolean calledOff;
 
+    /** A job that builds the node's own state, so an exception in it stops the node. */
     public Job(long index) {
-        this(index, new AtomicBoolean());
+        this(index, null, new AtomicBoolean());
     }
 
-    private Job(long index, AtomicBoolean calledOff) {
+    /** An exception calls this job off and then runs {@code onFailure}, on any thread. The node goes on. */
+    public static Job expendable(long index, Mishaps.Work work, Runnable onFailure) {
+        return new Job(index, new Fallback(work, onFailure), new AtomicBoolean());
+    }
+
+    private Job(long index, @Nullable Fallback fallback, AtomicBoolean calledOff) {
+        this.fallback = fallback;
         this.index = index;
         this.calledOff = calledOff;
     }
 
     /** The same job, as of another entry. Calling off either calls off both. */
     public Job asOf(long otherIndex) {
-        return new Job(otherIndex, calledOff);
+        return new Job(otherIndex, fallback, calledOff);
     }
 
     public long index() {
@@ -31,5 +44,22 @@ public final class Job {
 
     public boolean isCalledOff() {
         return calledOff.get();
+    }
+
+    /** Runs the job's next step, unless it is called off. */
+    <T> void step(Consumer<T> step, T input, Mishaps mishaps) {
+        try {
+            if (!isCalledOff()) {
+                step.accept(input);
+            }
+        } catch (RuntimeException | StackOverflowError failure) {
+            if (fallback == null) {
+                throw failure;
+            }
+            mishaps.survive(fallback.work, failure);
+            if (!calledOff.getAndSet(true)) {
+                fallback.onFailure.run();
+            }
+        }
     }
 }

@@ -28,7 +28,7 @@ public final class Outbox {
     /** A quiet node sends a barrier this often, to know that it is still in touch. */
     private static final long PROBE_NANOS = Nanos.millis(400);
 
-    private static final long IN_TOUCH_NANOS = Nanos.millis(1500);
+    public static final long IN_TOUCH_NANOS = Nanos.millis(1500);
 
     /** Chunks queue at the leader for long. Sending them again meanwhile would fill the log with repeats. */
     private static final long CHUNK_GRACE_NANOS = Nanos.millis(300);
@@ -50,8 +50,8 @@ public final class Outbox {
     private List<Runnable> barriers = new ArrayList<>();
     private long sequence;
     private long unsavedBytes;
-    private long confirmedNanos;
-    private boolean confirmed;
+    private volatile long confirmedNanos;
+    private volatile boolean confirmed;
 
     public Outbox(Loop loop, Uplink uplink, long sender) {
         this.loop = loop;
@@ -110,8 +110,8 @@ public final class Outbox {
         var sent = unsaved.remove();
         Invariant.check(sent.id.equals(accepted.id()), "batches come back in order", sent.id.sequence());
         unsavedBytes -= sent.bytes.length;
-        confirmed = true;
         confirmedNanos = sent.firstSentNanos;
+        confirmed = true;
         sent.then.accept(accepted.events());
     }
 
@@ -130,7 +130,7 @@ public final class Outbox {
         }
     }
 
-    /** Whether the ledger has all that was committed a moment ago. A change of leader is over before this notices. */
+    /** From any thread: whether the ledger has all that was committed a moment ago. A change of leader is over before this notices. */
     public boolean isInTouch() {
         return confirmed && loop.nowNanos() - confirmedNanos < IN_TOUCH_NANOS;
     }

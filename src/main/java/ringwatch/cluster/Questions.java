@@ -19,7 +19,7 @@ public final class Questions implements Answers {
 
     record Ask(long id, int shard, Kind<Object, Object> kind, Object question) {}
 
-    /** It has no answer if the node holds no whole copy of the shard. */
+    /** It has no answer if the node holds no whole copy of the shard, or failed to work it out. */
     record Reply(
             long id, Kind<Object, Object> kind, @Nullable Object answer) {}
 

@@ -56,13 +56,15 @@ public final class Router {
     private final Loop loop;
     private final Asker asker;
     private final Shards shards;
+    private final Mishaps mishaps;
     private final Long2ObjectLinkedOpenHashMap<Pending> pending = new Long2ObjectLinkedOpenHashMap<>();
     private final List<Line> lines = new ArrayList<>();
     private final Coalescer flushing;
     private boolean sweeping;
     private long nextId;
 
-    Router(Loop loop, Asker asker, Shards shards) {
+    Router(Loop loop, Asker asker, Shards shards, Mishaps mishaps) {
+        this.mishaps = mishaps;
         this.loop = loop;
         this.asker = asker;
         this.shards = shards;
@@ -102,11 +104,12 @@ public final class Router {
 
     /** From any thread: runs a job's next step on this router's loop, unless it is called off. */
     public void run(Job job, Consumer<Reads> step) {
-        loop.execute(() -> {
-            if (!job.isCalledOff()) {
-                step.accept(reads(job));
-            }
-        });
+        loop.execute(() -> runNow(job, step));
+    }
+
+    /** The same, for a caller on this router's loop. */
+    public void runNow(Job job, Consumer<Reads> step) {
+        job.step(step, reads(job), mishaps);
     }
 
     void onReplies(int from, Replies message) {
@@ -120,7 +123,7 @@ public final class Router {
                 continue;
             }
             if (reply.answer() != null) {
-                waiting.then.accept(reply.answer());
+                waiting.job.step(waiting.then, reply.answer(), mishaps);
             } else if (waiting.node == from && waiting.tries < Placement.COPIES) {
                 send(waiting);
             } else if (waiting.node == from) {

@@ -27,6 +27,7 @@ public final class Shards {
     private final Questions questions;
     private final int quickLoops;
     private final Rooms rooms;
+    private final Mishaps mishaps;
 
     /** Those of the quick loops, then of the slow one, the query one and the front one. */
     private final List<Router> routers = new ArrayList<>();
@@ -46,11 +47,12 @@ public final class Shards {
         this.ledger = ledger;
         this.presence = presence;
         this.questions = questions;
+        this.mishaps = new Mishaps(loops.front::nowNanos);
         this.quickLoops = loops.quick.size();
         for (var loop : Stream.concat(loops.quick.stream(), Stream.of(loops.slow, loops.query, loops.front))
                 .toList()) {
-            routers.add(new Router(loop, new Questions.Asker(incarnation, routers.size()), this));
-            desks.add(new Desk(loop, mesh, copies));
+            routers.add(new Router(loop, new Questions.Asker(incarnation, routers.size()), this, mishaps));
+            desks.add(new Desk(loop, mesh, copies, mishaps));
         }
         rooms = new Rooms(routers.get(quickLoops), Runtime.getRuntime().maxMemory());
         mesh.listen(Asks.class, questions.asksCodec(), this::onAsks);
@@ -73,6 +75,10 @@ public final class Shards {
         return routers.get(quickLoops + 2);
     }
 
+    public Mishaps mishaps() {
+        return mishaps;
+    }
+
     Rooms rooms() {
         return rooms;
     }
@@ -82,7 +88,11 @@ public final class Shards {
     }
 
     void send(int node, Asks asks) {
-        mesh.send(node, asks);
+        try {
+            mesh.send(node, asks);
+        } catch (RuntimeException unwritable) {
+            mishaps.survive(Mishaps.Work.QUESTION, unwritable);
+        }
     }
 
     /** Asking again is cheap, so it comes sooner than giving a node up. */

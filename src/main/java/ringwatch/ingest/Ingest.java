@@ -32,6 +32,7 @@ public final class Ingest implements Intake {
     private static final String OVERLOADED = "More transfers are under way than can be decided in time";
 
     private final Loop loop;
+    private final Ledger ledger;
     private final Outbox outbox;
     private final Headroom headroom;
     private final Admission admission;
@@ -46,6 +47,7 @@ public final class Ingest implements Intake {
 
     public Ingest(Loop loop, Ledger ledger, Outbox outbox, Headroom headroom, TransferLookup lookup, int checkLoops) {
         this.loop = loop;
+        this.ledger = ledger;
         this.outbox = outbox;
         this.headroom = headroom;
         this.admission = new Admission(FIRST_PER_CHECK_LOOP * checkLoops, loop.nowNanos());
@@ -88,7 +90,13 @@ public final class Ingest implements Intake {
     @Override
     public CompletableFuture<Receipt> load(Chunk chunk, List<Event> events) {
         var result = new CompletableFuture<Receipt>();
-        loop.execute(() -> importer.add(chunk, events, result));
+        loop.execute(() -> {
+            if (ledger.hasRoomFor(chunk)) {
+                importer.add(chunk, events, result);
+            } else {
+                result.complete(new Receipt.NoRoom());
+            }
+        });
         return result;
     }
 

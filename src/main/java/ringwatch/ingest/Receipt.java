@@ -13,6 +13,9 @@ public sealed interface Receipt {
     /** Certainly not saved by this request. */
     record Refused(String cause) implements Receipt {}
 
+    /** Not saved, and sending it again will not help: the cluster can remember no more imported files. */
+    record NoRoom() implements Receipt {}
+
     /** They may or may not be saved. */
     record Unknown() implements Receipt {}
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import ringwatch.model.Chunk;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Grant;
@@ -26,6 +27,7 @@ public final class Ledger {
     private long lastStampMicros;
     private long announcedThrough;
     private long placementIndex;
+    private long trimmedThrough;
     private OwedChecks owed;
     private Repeats repeats;
     private Policy policy;
@@ -93,7 +95,10 @@ public final class Ledger {
                     verdicts.forEach(verdict -> owed.onVerdict(verdict, announcedThrough, entry.wallMicros(), changes));
                 case Proposal.Expired(var batches) -> expire(batches, entry.wallMicros(), changes);
                 case Proposal.Place(var next) -> place(next, changes);
-                case Proposal.Trim(long throughIndex) -> changes.add(new Change.Trimmed(throughIndex));
+                case Proposal.Trim(long throughIndex) -> {
+                    trimmedThrough = Math.max(trimmedThrough, throughIndex);
+                    changes.add(new Change.Trimmed(throughIndex));
+                }
             }
         }
         return changes;
@@ -113,6 +118,11 @@ public final class Ledger {
 
     public long announcedThrough() {
         return announcedThrough;
+    }
+
+    /** The highest trim among the entries applied here. Earlier ones lie below the state that this ledger began from. */
+    public long trimmedThrough() {
+        return trimmedThrough;
     }
 
     public OwedChecks owed() {
@@ -168,6 +178,11 @@ public final class Ledger {
             unannounced.add(events);
             changes.add(new Change.Accepted(BatchId.LEDGER, events));
         });
+    }
+
+    /** Whether remembering the chunk would keep the ledger within its bound. */
+    public boolean hasRoomFor(Chunk chunk) {
+        return repeats.hasRoomFor(chunk);
     }
 
     private void save(Proposal.Batch batch, long wallMicros, List<Change> changes) {

@@ -8,12 +8,21 @@ import ringwatch.model.Chunk;
 
 /** Tells a new batch from one that is sent again. It grows by 16 bytes for each start of a node, and a bit a chunk. */
 final class Repeats {
+    /** Each checkpoint holds the files' digests and chunks. This is room for over 100,000 files. */
+    private static final long MAX_FILE_BYTES = 16 << 20;
+
+    private static final int DIGEST_BYTES = 128;
+
     private final Map<Long, Long> lastSequence = new TreeMap<>();
     private final Map<String, BitSet> chunks = new TreeMap<>();
+    private long fileBytes;
 
     Repeats(LedgerState.Seen seen) {
         seen.batches().forEach(last -> lastSequence.put(last.sender(), last.sequence()));
         seen.files().forEach(file -> chunks.put(file.digest(), BitSet.valueOf(file.chunks())));
+        fileBytes = chunks.values().stream()
+                .mapToLong(saved -> bytesOfFile(saved.length()))
+                .sum();
     }
 
     /** Takes only a sender's next batch, so that one lost on the way cannot be overtaken. */
@@ -25,7 +34,14 @@ final class Repeats {
         return isNext;
     }
 
+    /** Asked before a chunk is sent, so those that are under way can still pass the bound a little. */
+    boolean hasRoomFor(Chunk chunk) {
+        long growth = growth(chunk);
+        return growth == 0 || fileBytes + growth <= MAX_FILE_BYTES;
+    }
+
     boolean take(Chunk chunk) {
+        fileBytes += growth(chunk);
         var saved = chunks.computeIfAbsent(chunk.fileDigest(), _ -> new BitSet());
         boolean isNew = !saved.get(chunk.number());
         saved.set(chunk.number());
@@ -34,6 +50,15 @@ final class Repeats {
 
     List<Integer> chunksOf(String fileDigest) {
         return chunks.getOrDefault(fileDigest, new BitSet()).stream().boxed().toList();
+    }
+
+    private long growth(Chunk chunk) {
+        var saved = chunks.get(chunk.fileDigest());
+        return Math.max(0, bytesOfFile(chunk.number() + 1) - (saved == null ? 0 : bytesOfFile(saved.length())));
+    }
+
+    private static long bytesOfFile(int chunks) {
+        return DIGEST_BYTES + (long) Math.ceilDiv(chunks, Long.SIZE) * Long.BYTES;
     }
 
     LedgerState.Seen state() {

@@ -3,9 +3,10 @@ package ringwatch.node;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import ringwatch.announce.HandOver;
 import ringwatch.announce.Reporter;
 import ringwatch.announce.Resizer;
@@ -27,6 +28,7 @@ import ringwatch.cluster.Intermission;
 import ringwatch.cluster.Job;
 import ringwatch.cluster.Leadership;
 import ringwatch.cluster.Mesh;
+import ringwatch.cluster.Mishaps;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.cluster.Outbox;
 import ringwatch.cluster.Presence;
@@ -44,6 +46,7 @@ import ringwatch.ledger.LedgerState;
 import ringwatch.ledger.Placement;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
+import ringwatch.metrics.Failures;
 import ringwatch.metrics.Gauges;
 import ringwatch.metrics.Outlook;
 import ringwatch.metrics.Traffic;
@@ -56,6 +59,7 @@ import ringwatch.sink.AccountLookup;
 import ringwatch.sink.AlertSink;
 import ringwatch.sink.Inquiries;
 import ringwatch.sink.Queries;
+import ringwatch.sink.Read;
 import ringwatch.sink.Results;
 import ringwatch.sink.RowSink;
 import ringwatch.sink.TransferLookup;
@@ -111,6 +115,11 @@ public final class Node implements Service {
 
     /** Throws {@link ringwatch.graph.Damaged} if what is stored cannot be read. */
     public Node(ClusterConfig config, int id, Machine machine) {
+        this(config, id, machine, UnaryOperator.identity());
+    }
+
+    /** Runs each check through {@code fitting}, by which a test can put a fault into it. */
+    public Node(ClusterConfig config, int id, Machine machine, UnaryOperator<Check> fitting) {
         this.id = id;
         this.machine = machine;
         firstAdmin = new Grant(config.adminTokenHash(), "admin", Grant.Role.ADMIN);
@@ -126,10 +135,12 @@ public final class Node implements Service {
         var accounts = new AccountLookup(keys, kept.of(stores.edges()), kept);
         var readers = new Readers(keys, kept.of(stores.edges()), kept);
         boolean onlyKeepsLog = config.members().stream().anyMatch(member -> member.id() == id && !member.holdsGraph());
-        var allChecks = List.<Check>of(
-                new RingCheck(keys, stores.edges(), kept),
-                new MuleCheck(keys, stores.edges(), kept),
-                new FlowCheck(keys, stores.edges(), kept));
+        var allChecks = Stream.of(
+                        new RingCheck(keys, stores.edges(), kept),
+                        new MuleCheck(keys, stores.edges(), kept),
+                        new FlowCheck(keys, stores.edges(), kept))
+                .map(fitting)
+                .toList();
         checks = onlyKeepsLog ? List.of() : allChecks;
         var quickLoops = IntStream.range(0, machine.checkLoops())
                 .mapToObj(i -> machine.loop("check-" + i))
@@ -144,7 +155,9 @@ public final class Node implements Service {
         dispatcher = new Dispatcher(front, id, ledger, uplink, presence, shards.quick(), checks);
         sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros, machine.entriesUnderWay());
         var intermission = new Intermission(front, mesh, ledger);
-        handOver = new HandOver(front, id, machine.log(), sequencer, presence, intermission);
+        follower = new Follower(
+                machine.loop("follow"), mesh, machine.log(), ledger, presence, leadership, new FeedEvents());
+        handOver = new HandOver(front, id, machine.log(), sequencer, presence, intermission, follower::isBackedUp);
         steward = new Steward(front, ledger, presence, sequencer, config.rebuildAfter());
 
         var writeLoops = new Rebuilder.Loops(storage.writeLoop, storage.upkeepLoop, shards.query());
@@ -173,6 +186,7 @@ public final class Node implements Service {
         backtester.serve(questions);
         traffic = new Traffic(metrics, front, outbox);
         gauges = new Gauges(metrics, id, ledger, presence, storage::outlook);
+        Failures.show(metrics, shards.mishaps());
         intake = traffic.watch(ingest);
         var holds = new Holds(front, mesh, ledger, checkpointer.eraser());
         controls = new NodeControls(config, inquiries, machine.log(), presence, steward, new Resizer(uplink), holds);
@@ -181,8 +195,6 @@ public final class Node implements Service {
         var serveLoop = machine.loop("serve");
         storage.watchDisk(serveLoop);
         feedServer = new FeedServer(serveLoop, mesh, machine.log());
-        follower = new Follower(
-                machine.loop("follow"), mesh, machine.log(), ledger, presence, leadership, new FeedEvents());
         mesh.listen(Follower.LedgerWanted.class, front, (from, _) -> mesh.send(from, ledger.state()));
         presence.hear(ownStatus());
     }
@@ -243,6 +255,10 @@ public final class Node implements Service {
         return backtester;
     }
 
+    public Mishaps mishaps() {
+        return shards.mishaps();
+    }
+
     public PrometheusRegistry metrics() {
         return metrics;
     }
@@ -273,8 +289,11 @@ public final class Node implements Service {
     }
 
     @Override
-    public Optional<Grant> grant(String tokenHash) {
-        return tokenHash.equals(firstAdmin.tokenHash()) ? Optional.of(firstAdmin) : ledger.grant(tokenHash);
+    public Read<Grant> grant(String tokenHash) {
+        if (tokenHash.equals(firstAdmin.tokenHash())) {
+            return new Read.Found<>(firstAdmin);
+        }
+        return outbox.isInTouch() ? Read.of(ledger.grant(tokenHash)) : new Read.Unavailable<>(Readiness.OUT_OF_TOUCH);
     }
 
     private static Questions questions(
@@ -336,11 +355,7 @@ public final class Node implements Service {
                     machine.log().seat(placed.placement().seatedMembers());
                 }
             }
-            case Change.Trimmed(long throughIndex) -> {
-                machine.log().trim(throughIndex);
-                steward.onTrimmed(throughIndex);
-                checkpointer.onTrimmed(throughIndex);
-            }
+            case Change.Trimmed(long throughIndex) -> machine.log().trim(throughIndex);
         }
     }
 

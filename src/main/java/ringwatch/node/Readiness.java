@@ -9,6 +9,7 @@ import ringwatch.write.GraphWriter;
 
 /** Says why a node should not be given work. Owned by the front loop. */
 final class Readiness {
+    static final String OUT_OF_TOUCH = "This node is behind the log, or cannot reach three of its five members";
 
     private final int id;
     private final Machine machine;
@@ -58,10 +59,10 @@ final class Readiness {
                     ? "This node's seat in the log is catching up"
                     : "This node's seat in the log waits to hear from nodes " + seat.waitingFor();
         } else if (!outbox.isInTouch()) {
-            return "This node is behind the log, or cannot reach three of its five members";
+            return OUT_OF_TOUCH;
         } else if (!writer.hasCaughtUp()) {
             return "This node is bringing its shards up to date";
-        } else if (!hasBeenReady && !checkpointer.survivesRestart()) {
+        } else if (!hasBeenReady && !checkpointer.survivesRestart(ledger)) {
             // Once it is ready, an operator may count on it as one of the three disks.
             checkpointer.hurry();
             return "This node is forcing its shards to disk";

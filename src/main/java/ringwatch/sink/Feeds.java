@@ -115,7 +115,7 @@ final class Feeds {
     private <T, A> CompletableFuture<Read<Page<T>>> numbered(
             Numbered<T, A> feed, long after, int limit, @Nullable Cutoff lackedUnder) {
         return page(after, feed.extent, (moment, reads, from, done) -> {
-            Invariant.check(!moment.cutoff().equals(lackedUnder), "the shards hold every item of a feed", from);
+            Invariant.checkWork(!moment.cutoff().equals(lackedUnder), "the shards hold every item of a feed", from);
             long through = Math.min(feed.extent.apply(moment).length, from + limit);
             gather(
                     feed,

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Job;
+import ringwatch.cluster.Mishaps;
 import ringwatch.cluster.Outbox;
 import ringwatch.cluster.Reads;
 import ringwatch.cluster.Router;
@@ -21,6 +22,8 @@ import ringwatch.model.Cutoff;
  * their time are bounded. Any thread may call.
  */
 public final class Inquiries {
+    public static final String FAILED = "The read met a fault, which is in this node's log";
+
     private static final int MAX_OPEN = 4096;
     private static final long BARRIER_PATIENCE_NANOS = Nanos.millis(1500);
     private static final long PATIENCE_NANOS = Nanos.seconds(8);
@@ -75,16 +78,19 @@ public final class Inquiries {
         }
         open.incrementAndGet();
         var result = new CompletableFuture<Read<T>>();
-        var job = new Job(0);
         // The timer must not keep a large answer alive once it has been given.
         var waiting = new AtomicReference<@Nullable CompletableFuture<Read<T>>>(result);
-        Consumer<Read<T>> done = read -> {
+        Consumer<Read<T>> answer = read -> {
             var first = waiting.getAndSet(null);
             if (first != null) {
-                job.callOff();
                 open.decrementAndGet();
                 first.complete(read);
             }
+        };
+        var job = Job.expendable(0, Mishaps.Work.READ, () -> answer.accept(new Read.Unavailable<>(FAILED)));
+        Consumer<Read<T>> done = read -> {
+            job.callOff();
+            answer.accept(read);
         };
         front.execute(() -> steps.run(job, done));
         front.after(PATIENCE_NANOS, () -> done.accept(new Read.Unavailable<>("No copy of a shard answered in time")));

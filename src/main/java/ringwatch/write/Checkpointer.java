@@ -36,7 +36,6 @@ public final class Checkpointer {
     private volatile boolean busy;
     private volatile boolean wantedSoon;
     private long startedNanos;
-    private long trimmedThrough;
 
     public Checkpointer(
             Checkpoint last,
@@ -75,14 +74,9 @@ public final class Checkpointer {
         durable = new Durable(durable.index, holdings.durable());
     }
 
-    /** On the front loop. */
-    public void onTrimmed(long throughIndex) {
-        trimmedThrough = Math.max(trimmedThrough, throughIndex);
-    }
-
     /** On the front loop: whether the last checkpoint and the log would give back all that this node holds, with no other copy. */
-    public boolean survivesRestart() {
-        return durable.index >= trimmedThrough && !holdings.hasFetchedWhatIsNotDurable();
+    public boolean survivesRestart(Ledger ledger) {
+        return durable.index >= ledger.trimmedThrough() && !holdings.hasFetchedWhatIsNotDurable();
     }
 
     /** On the front loop: the next checkpoint is due now. */

@@ -25,6 +25,7 @@ import ringwatch.model.Alert;
 import ringwatch.model.Chunk;
 import ringwatch.model.Event;
 import ringwatch.model.Grant;
+import ringwatch.model.Member;
 import ringwatch.model.Name;
 import ringwatch.model.Policy;
 import ringwatch.model.Row;
@@ -46,6 +47,8 @@ class FakeService implements Service, Intake, Results {
     volatile List<Alert> alerts = List.of();
     volatile String problem = "";
     volatile long peerAnnouncedThrough = Long.MAX_VALUE;
+    volatile boolean inTouch = true;
+    volatile List<Member> members = List.of();
     volatile Name askedFor;
 
     static Row approval(Name id) {
@@ -113,22 +116,28 @@ class FakeService implements Service, Intake, Results {
 
     @Override
     public Placement placement() {
-        return new Placement(0, List.of(), List.of(), List.of(List.of(0, 1, 2)), List.of());
+        return new Placement(0, members, List.of(), List.of(List.of(0, 1, 2)), List.of());
     }
 
     @Override
     public NodeStatus status() {
-        return new NodeStatus(0, problem, 1, 0, true, 0, peerAnnouncedThrough, 0, 0, 0, new int[1], new int[0], 0);
+        return status(0);
+    }
+
+    private NodeStatus status(int id) {
+        return new NodeStatus(id, problem, 1, 0, true, 0, peerAnnouncedThrough, 0, 0, 0, new int[1], new int[0], 0);
     }
 
     @Override
     public List<NodeStatus> peers() {
-        return List.of(status());
+        return List.of(status(1));
     }
 
     @Override
-    public Optional<Grant> grant(String tokenHash) {
-        return Optional.ofNullable(knownHere.get(tokenHash));
+    public Read<Grant> grant(String tokenHash) {
+        return inTouch
+                ? Read.of(Optional.ofNullable(knownHere.get(tokenHash)))
+                : new Read.Unavailable<>("out of touch");
     }
 
     @Override

@@ -7,12 +7,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import ringwatch.cluster.Outbox;
 import ringwatch.ingest.Receipt;
 import ringwatch.model.Event;
 import ringwatch.model.Grant;
+import ringwatch.model.Member;
 import ringwatch.sink.Read;
 
 class TokensTest {
@@ -90,6 +93,7 @@ class TokensTest {
     @Test
     void aRevocationAnswersOnlyOnceTheOtherNodesHaveIt() {
         var id = admin.get("/v1/tokens").ok().at("/items/0/id").asString();
+        node.members = members(2);
         node.peerAnnouncedThrough = 6;
         node.receipt = () -> {
             CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS).execute(() -> node.peerAnnouncedThrough = 7);
@@ -98,5 +102,32 @@ class TokensTest {
         admin.delete("/v1/tokens/" + id).ok();
         assertThat(node.peerAnnouncedThrough).isEqualTo(7);
         admin.delete("/v1/tokens/none").isProblem(404, "no token");
+    }
+
+    @Test
+    void aRevocationOutlastsTheTrustOfANodeThatIsNotHeardFrom() {
+        var id = admin.get("/v1/tokens").ok().at("/items/0/id").asString();
+        node.members = members(3);
+        node.peerAnnouncedThrough = Long.MAX_VALUE;
+
+        long beganNanos = System.nanoTime();
+        admin.delete("/v1/tokens/" + id).ok();
+
+        assertThat(System.nanoTime() - beganNanos).isGreaterThan(Outbox.IN_TOUCH_NANOS);
+    }
+
+    @Test
+    void aNodeThatIsOutOfTouchAsksAboutATokenThatItKnows() {
+        var north = admin.with(node.know("north", Grant.Role.BANK));
+        node.inTouch = false;
+        node.grants = () -> CompletableFuture.completedFuture(new Read.Found<>(List.of()));
+
+        north.submit(transfer("T")).isProblem(401, "revoked");
+    }
+
+    private static List<Member> members(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(id -> new Member(id, "fake", id, true))
+                .toList();
     }
 }

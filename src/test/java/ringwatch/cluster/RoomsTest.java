@@ -30,7 +30,7 @@ class RoomsTest {
 
     @Test
     void aJobWaitsForARoomUntilAnotherIsCalledOffButNeverForItself() {
-        var rooms = new Rooms(new Router(loop, new Questions.Asker(1, 0), null), 0);
+        var rooms = new Rooms(new Router(loop, new Questions.Asker(1, 0), null, new Mishaps(() -> 0)), 0);
         var first = new Job(0);
         rooms.enter(first, _ -> entered.add("first ring"));
         rooms.enter(new Job(0), _ -> entered.add("second ring"));

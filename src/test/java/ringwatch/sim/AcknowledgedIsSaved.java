@@ -82,7 +82,7 @@ final class AcknowledgedIsSaved implements Checker {
                         receipted);
             case Receipt.Loaded(var conflicts) ->
                 IntStream.range(0, events.size()).forEach(i -> checkLoaded(events.get(i), conflicts.contains(i)));
-            case Receipt.Refused _, Receipt.Unknown _ -> {}
+            case Receipt.Refused _, Receipt.NoRoom _, Receipt.Unknown _ -> {}
         }
     }
 

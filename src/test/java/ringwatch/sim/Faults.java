@@ -129,6 +129,15 @@ final class Faults {
         return curable("fill disk " + host.id, host.drive::mend);
     }
 
+    /** Every node has the same bug, as they would. */
+    Runnable plant(BuggyCheck.Bug bug) {
+        hosts.forEach(host -> {
+            host.bug = bug;
+            host.mayFail = true;
+        });
+        return curable("bug " + bug.place(), () -> hosts.forEach(host -> host.bug = null));
+    }
+
     /** It is never set right again. */
     void jumpClock(Host host, long micros) {
         scheduler.trace("jump clock " + host.id, micros);

@@ -80,6 +80,7 @@ final class Health {
                 || host.cuts > 0
                 || host.drive.isImpaired()
                 || host.heapIsFull
+                || host.bug != null
                 || host.logMember.lagNanos > 0
                 || scheduler.now() < host.otherwiseStalledUntilNanos;
     }

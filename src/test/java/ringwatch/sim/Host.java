@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.Mishaps;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.config.ClusterConfig;
 import ringwatch.graph.Damaged;
@@ -34,6 +35,11 @@ final class Host {
     long wallSkewMicros;
     boolean stopping;
     boolean heapIsFull;
+
+    BuggyCheck.@Nullable Bug bug;
+
+    /** Whether it has ever had a bug. Otherwise no check or read may end in an exception. */
+    boolean mayFail;
 
     /** How many faults of the network single out this host. */
     int cuts;
@@ -75,7 +81,7 @@ final class Host {
             machine = new SimulatedMachine(scheduler, this);
             logMember.onStarted();
             machine.io.deliver(() -> {
-                var node = new Node(config, id, machine);
+                var node = new Node(config, id, machine, check -> new BuggyCheck(check, () -> bug));
                 node.introduce(shape.added());
                 node.start();
                 service = node;
@@ -151,6 +157,10 @@ final class Host {
 
     Optional<NodeStatus> status() {
         return Optional.ofNullable(service).map(Service::status);
+    }
+
+    long failures(Mishaps.Work work) {
+        return service == null ? 0 : service.mishaps().count(work);
     }
 
     boolean isReady() {

@@ -1,12 +1,17 @@
 package ringwatch.sim;
 
 import static java.time.Duration.ofMillis;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.cluster.Outbox;
+import ringwatch.model.Event;
+import ringwatch.model.Grant;
 import ringwatch.sink.Read;
 
 /** Reads meet faults. Besides what each story asserts, every checker watches it. */
@@ -37,5 +42,25 @@ class ReadsTest {
 
         assertThat(answers).singleElement().isInstanceOf(Read.Found.class);
         cluster.healAndCheck();
+    }
+
+    @Test
+    void aNodeThatWakesFromALongFreezeTrustsNoTokenUntilItHasCaughtUp() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var sleeper = cluster.followers().getFirst();
+        var grant = new Grant("hash", "north", Grant.Role.BANK);
+        var answers = new ArrayList<Read<Grant>>();
+        cluster.clients.save(sleeper, null, List.of(new Event.TokenGranted(grant)));
+        cluster.runUntil("it is granted", cluster.clients::areIdle);
+
+        var wake = cluster.faults.freeze(sleeper);
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.TokenRevoked("hash")));
+        cluster.scheduler.runFor(Outbox.IN_TOUCH_NANOS);
+        sleeper.call(node -> completedFuture(node.grant("hash")), answer -> answer.ifPresent(answers::add));
+        cluster.runFor(ofMillis(1));
+        wake.run();
+        cluster.runFor(ofMillis(10));
+
+        assertThat(answers).singleElement().isInstanceOf(Read.Unavailable.class);
     }
 }

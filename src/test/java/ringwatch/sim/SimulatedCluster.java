@@ -64,6 +64,7 @@ final class SimulatedCluster {
                 new NoticesComeFirst(scheduler, witness),
                 new AlertsAreInTime(scheduler, witness, health, hosts),
                 new ThreeDisksHoldEachShard(witness, hosts, config),
+                new NoWorkFails(hosts),
                 new CalmIsPrompt(scheduler, witness, health),
                 new CopiesAgree(witness, hosts, new Keys(config.keySeed(), config.shards())),
                 new RecordsAreReadable(scheduler, witness, hosts));

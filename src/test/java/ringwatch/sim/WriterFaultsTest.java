@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +15,8 @@ import ringwatch.graph.AccountView;
 import ringwatch.ingest.Outcome;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Decision;
+import ringwatch.model.Event;
+import ringwatch.model.Name;
 import ringwatch.model.Reason;
 import ringwatch.model.Row;
 import ringwatch.sink.Read;
@@ -88,6 +91,24 @@ class WriterFaultsTest {
 
         cluster.healAndCheck();
         assertThat(cluster.rows()).isNotEmpty().noneMatch(Row::timedOut);
+    }
+
+    @Test
+    void aLeaderWhoseBacklogIsFullHandsOverAtOnce() {
+        var stuck = cluster.leader();
+        var name = Name.of("A".repeat(64));
+        List<Event> rows = Collections.nCopies(2000, new Event.Account(name, name, "B".repeat(64), null));
+
+        faults.stall(stuck, "write", Nanos.seconds(4));
+        for (int i = 0; i < 120; i++) {
+            cluster.clients.save(cluster.followers().get(i % 4), null, rows);
+            cluster.runFor(ofMillis(10));
+        }
+        cluster.runFor(ofMillis(800));
+
+        assertThat(cluster.leader()).isNotSameAs(stuck);
+        assertThat(cluster.decide(cluster.leader(), cluster.world.harmless()).decision())
+                .isEqualTo(Decision.APPROVE);
     }
 
     @Test

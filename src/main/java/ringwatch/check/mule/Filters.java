@@ -8,6 +8,7 @@ import ringwatch.check.mule.Stages.Stage;
 import ringwatch.cluster.Reads;
 import ringwatch.ledger.SavedEvents;
 import ringwatch.model.Event;
+import ringwatch.model.Invariant;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
 import ringwatch.model.Saved;
@@ -20,6 +21,7 @@ import ringwatch.model.Saved;
  */
 final class Filters {
     private static final int MAX_FILTERS = 3;
+    private static final String KEPT_WHOLE = "what is kept about mules is whole";
 
     /** A filter is replaced once its waste is this part of its size. */
     private static final int WASTE_DIVISOR = 4;
@@ -52,11 +54,15 @@ final class Filters {
     }
 
     synchronized <T> T withBusy(Function<BusyAccounts, T> use) {
-        return use.apply(busy);
+        return Invariant.whole(KEPT_WHOLE, () -> use.apply(busy));
     }
 
     /** Runs a function under the lock, on the best filter for a position. It may not cover the position yet. */
     synchronized <T> T at(long position, Function<Filter, T> use) {
+        return Invariant.whole(KEPT_WHOLE, () -> use.apply(bestFor(position)));
+    }
+
+    private Filter bestFor(long position) {
         Held best = null;
         for (var candidate : held) {
             if (candidate.filter.floor <= position && (best == null || candidate.filter.isWarm())) {
@@ -69,7 +75,7 @@ final class Filters {
             held.addFirst(best);
         }
         best.lastUsedNotice = notices;
-        return use.apply(best.filter);
+        return best.filter;
     }
 
     /** The highest floor of a filter that serves the position, or will once it is built. */
@@ -90,7 +96,10 @@ final class Filters {
     }
 
     synchronized void onPage(long key, BusyAccount.Unread asked, EdgePage page) {
-        busy.onPage(key, asked, page);
+        withBusy(accounts -> {
+            accounts.onPage(key, asked, page);
+            return page;
+        });
     }
 
     /** False also if that is not known. */

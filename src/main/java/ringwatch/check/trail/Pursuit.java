@@ -58,7 +58,7 @@ record Pursuit(
             if (confirms.test(witness)) {
                 done.accept(Optional.of(witness));
             } else {
-                Invariant.check(graph instanceof KeyedGraph, "legs found by name meet", subject.position());
+                Invariant.checkWork(graph instanceof KeyedGraph, "legs found by name meet", subject.position());
                 start(new NamedGraph(keys, reader));
             }
         });

@@ -142,7 +142,7 @@ public final class RunEdgeStore implements EdgeStore {
 
     /** Reading the announced position first is also what makes the writer's edges and voids visible to this thread. */
     private long lastRefOf(long position) {
-        Invariant.check(position <= writer.announced(), "a read names an announced position", position);
+        Invariant.checkWork(position <= writer.announced(), "a read names an announced position", position);
         return Shard.lastRefOf(position);
     }
 }

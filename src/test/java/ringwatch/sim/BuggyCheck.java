@@ -1,0 +1,66 @@
+package ringwatch.sim;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import ringwatch.check.Check;
+import ringwatch.cluster.Answers;
+import ringwatch.cluster.Question;
+import ringwatch.cluster.Reads;
+import ringwatch.model.Evidence;
+import ringwatch.model.Name;
+import ringwatch.model.Saved;
+import ringwatch.model.Subject;
+
+/** A real check, which throws on one transfer for as long as a bug is planted. */
+record BuggyCheck(Check real, Supplier<@Nullable Bug> planted) implements Check {
+    enum Place {
+        AT_THE_START,
+        AFTER_AN_ANSWER,
+        IN_THE_SLOW_LANE,
+        IN_ANSWERING
+    }
+
+    record Bug(Name transfer, Place place, Runnable thrower) {}
+
+    record Probe(boolean fails) implements Question<Boolean> {}
+
+    @Override
+    public void serve(Answers answers) {
+        real.serve(answers);
+        answers.serve(Probe.class, Boolean.class, (_, probe) -> {
+            var bug = planted.get();
+            if (probe.fails && bug != null) {
+                bug.thrower.run();
+            }
+            return true;
+        });
+    }
+
+    @Override
+    public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+        var bug = planted.get();
+        if (bug == null || !bug.transfer.equals(subject.transfer().id())) {
+            real.judge(subject, reads, done);
+            return;
+        }
+        switch (bug.place) {
+            case AT_THE_START -> bug.thrower.run();
+            case AFTER_AN_ANSWER -> reads.ask(0, new Probe(false), _ -> bug.thrower.run());
+            case IN_THE_SLOW_LANE -> reads.slowlyWithRoom(_ -> bug.thrower.run());
+            case IN_ANSWERING -> reads.ask(0, new Probe(true), _ -> real.judge(subject, reads, done));
+        }
+    }
+
+    @Override
+    public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        real.onAnnounced(through, events, background);
+    }
+
+    @Override
+    public boolean isWarm() {
+        return real.isWarm();
+    }
+}
