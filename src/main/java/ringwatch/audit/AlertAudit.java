@@ -32,8 +32,8 @@ final class AlertAudit {
         return announcedThrough;
     }
 
-    Stream<Finding> findings(Records records, RowAudit rows, Totals totals) {
-        matchRows(rows, totals.settled());
+    Stream<Finding> findings(Records records, RowAudit rows, Totals totals, Forgotten forgotten) {
+        matchRows(rows, totals.settled(), forgotten.any());
         var unsound = new Faults();
         var evidence = EvidenceCheck.ofAnyAlert(records);
         Records.checkEach(sample.items(), alert -> evidence.fault(alert).ifPresent(unsound::add));
@@ -41,12 +41,12 @@ final class AlertAudit {
                 new Finding("Each reason has exactly one alert", alerts + " alerts", unmatched),
                 new Finding(
                         "Evidence proves its alert, and was announced before it",
-                        sample.items().size() + " of " + alerts + " alerts",
+                        (sample.items().size() - evidence.unchecked()) + " of " + alerts + " alerts",
                         unsound));
     }
 
     /** While checks are under way, an alert may be ahead of its row, and a row that timed out ahead of its alerts. */
-    private void matchRows(RowAudit rows, boolean settled) {
+    private void matchRows(RowAudit rows, boolean settled, boolean rowsAreLeftOut) {
         for (var row : rows.reasons.object2IntEntrySet()) {
             int raised = alerted.getInt(row.getKey());
             int missing = Reasons.missingAlerts(row.getIntValue(), raised);
@@ -61,7 +61,7 @@ final class AlertAudit {
         }
         for (var transfer : alerted.keySet()) {
             unmatched.unless(
-                    !settled || rows.reasons.containsKey(transfer),
+                    !settled || rowsAreLeftOut || rows.reasons.containsKey(transfer),
                     () -> "transfer " + transfer + " has an alert but no row");
         }
     }

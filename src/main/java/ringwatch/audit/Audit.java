@@ -23,10 +23,11 @@ final class Audit {
     private final RowAudit rows;
     private final AlertAudit alerts;
     private final CaseAudit cases = new CaseAudit();
+    private final int sampleSize;
     private final Faults incomplete = new Faults();
 
     /** All that is kept of one node's copy of a feed, up to the length that it must have. */
-    private record Contents(String feed, long length, long found, String digest, boolean goesOn) {
+    private record Contents(String feed, long skipped, long length, long found, String digest, boolean goesOn) {
         void checkWhole(boolean mayGoOn, Faults faults) {
             faults.unless(found == length, () -> "the feed of " + feed + " has " + found + " items, not " + length);
             faults.unless(mayGoOn || !goesOn, () -> "the feed of " + feed + " has more than " + length + " items");
@@ -36,6 +37,7 @@ final class Audit {
     Audit(SequencedMap<URI, Records> nodes, int sampleSize) {
         this.nodes = nodes;
         records = nodes.firstEntry().getValue();
+        this.sampleSize = sampleSize;
         rows = new RowAudit(sampleSize);
         alerts = new AlertAudit(sampleSize);
     }
@@ -44,17 +46,22 @@ final class Audit {
         long savedAtFirst = records.totals().liveTransfers();
         var totals = records.settledTotals(patience);
         LongSupplier newerAlerts = () -> records.totals().alerts() - totals.alerts();
-        var contents = List.of(
-                read(records, "decisions", totals.decisions(), rows::onRow),
-                read(records, "alerts", totals.alerts(), this::onAlert),
-                read(records, "cases", cases.count(), found -> cases.onCase(found, records, newerAlerts)));
+        var forgotten = Forgotten.soon(records);
+        var contents = new ArrayList<>(List.of(
+                read(records, "decisions", forgotten.decisions(), totals.decisions(), rows::onRow),
+                read(records, "alerts", forgotten.alerts(), totals.alerts(), this::onAlert)));
+        if (forgotten.any()) {
+            cases.lookUp(sampleSize, forgotten.alerts(), records, newerAlerts);
+        } else {
+            contents.add(read(records, "cases", 0, cases.count(), found -> cases.onCase(found, records, newerAlerts)));
+        }
         var now = records.totals();
         contents.forEach(feed -> feed.checkWhole(!now.equals(totals), incomplete));
 
         var findings = new ArrayList<>(List.of(completeness(totals, savedAtFirst)));
         findings.addAll(rows.findings(records).toList());
-        findings.addAll(alerts.findings(records, rows, totals).toList());
-        findings.addAll(List.of(cases.finding(), agreement(contents)));
+        findings.addAll(alerts.findings(records, rows, totals, forgotten).toList());
+        findings.addAll(List.of(cases.finding(!forgotten.any()), agreement(contents)));
         return findings;
     }
 
@@ -83,7 +90,9 @@ final class Audit {
             var other = node.getValue();
             for (var feed : other.equals(records) ? List.<Contents>of() : expected) {
                 faults.unless(
-                        read(other, feed.feed, feed.length, _ -> {}).digest.equals(feed.digest),
+                        read(other, feed.feed, feed.skipped, feed.skipped + feed.length, _ -> {})
+                                .digest
+                                .equals(feed.digest),
                         () -> node.getKey() + " shows other " + feed.feed + " than "
                                 + nodes.firstEntry().getKey());
             }
@@ -94,15 +103,17 @@ final class Audit {
         return new Finding("Every node shows the same feeds", nodes.size() + " nodes", faults);
     }
 
-    private static Contents read(Records node, String name, long length, Consumer<JsonNode> reader) {
+    private static Contents read(Records node, String name, long skipped, long through, Consumer<JsonNode> reader) {
+        long length = Math.max(0, through - skipped);
         var digest = Digests.sha256();
-        var feed = new Feed(node.client(), name);
+        var feed = new Feed(node.client(), name).skip(skipped);
         long found = feed.read(length, item -> {
             // A case gains alerts between two readings, so only its id has to be the same.
             digest.update(
                     (name.equals("cases") ? item.path("id") : item).toString().getBytes(UTF_8));
             reader.accept(item);
         });
-        return new Contents(name, length, found, HexFormat.of().formatHex(digest.digest()), feed.read(1, _ -> {}) > 0);
+        return new Contents(
+                name, skipped, length, found, HexFormat.of().formatHex(digest.digest()), feed.read(1, _ -> {}) > 0);
     }
 }

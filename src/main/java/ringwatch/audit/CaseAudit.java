@@ -2,10 +2,10 @@ package ringwatch.audit;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import ringwatch.client.Call;
 import tools.jackson.databind.JsonNode;
@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
 /** Works out from the alerts what the cases must be, and compares the feed of cases with that. */
 final class CaseAudit {
     private final Map<String, List<String>> alertsOfCase = new HashMap<>();
-    private final Set<String> seen = new HashSet<>();
+    private final Set<String> seen = ConcurrentHashMap.newKeySet();
     private final Faults faults = new Faults();
 
     void onAlert(ShownAlert alert) {
@@ -42,8 +42,18 @@ final class CaseAudit {
                         + " that name it");
     }
 
-    Finding finding() {
-        alertsOfCase.keySet().forEach(id -> faults.unless(seen.contains(id), () -> "case " + id + " is missing"));
+    /** The feed of cases shifts while alerts are forgotten, so then some cases are looked up in its place. */
+    void lookUp(int howMany, long alertsAfter, Records records, LongSupplier newerAlerts) {
+        Records.checkEach(
+                alertsOfCase.keySet().stream().limit(howMany).toList(),
+                id -> onCase(
+                        records.get("/v1/cases/" + Call.encode(id) + "?after=" + alertsAfter), records, newerAlerts));
+    }
+
+    Finding finding(boolean sawAll) {
+        alertsOfCase
+                .keySet()
+                .forEach(id -> faults.unless(!sawAll || seen.contains(id), () -> "case " + id + " is missing"));
         return new Finding("Each case holds exactly the alerts of its key", seen.size() + " cases", faults);
     }
 

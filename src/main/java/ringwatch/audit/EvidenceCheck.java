@@ -3,6 +3,7 @@ package ringwatch.audit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import ringwatch.model.Event;
@@ -19,11 +20,14 @@ public final class EvidenceCheck {
 
     private final Records records;
     private final Rules rules;
+    private final boolean forgets;
+    private final AtomicInteger unchecked = new AtomicInteger();
     private final Function<ShownAlert, List<Event>> referenceData;
 
     private EvidenceCheck(Records records, Rules rules, Function<ShownAlert, List<Event>> referenceData) {
         this.records = records;
         this.rules = rules;
+        this.forgets = Forgotten.now(records).any();
         this.referenceData = referenceData;
     }
 
@@ -50,6 +54,11 @@ public final class EvidenceCheck {
         return cause(alert).map(cause -> "alert " + alert.id() + ": " + cause);
     }
 
+    /** How many alerts could not be judged, because they cite a transfer that may have outlived the retention. */
+    public int unchecked() {
+        return unchecked.get();
+    }
+
     private Optional<String> cause(ShownAlert alert) {
         var saved = new ArrayList<Saved>();
         long position = 0;
@@ -58,6 +67,10 @@ public final class EvidenceCheck {
                 .distinct()
                 .toList()) {
             var found = records.transfer(id).orElse(null);
+            if (forgets && (found == null || found.position() > alert.announcedThrough())) {
+                unchecked.incrementAndGet();
+                return Optional.empty();
+            }
             if (found == null) {
                 return Optional.of("transfer " + id + " is not saved");
             }

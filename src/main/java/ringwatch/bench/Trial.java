@@ -68,7 +68,7 @@ public final class Trial {
                 totals.owedChecks(),
                 new Report.Checks(
                         marking.scorePlants(),
-                        sample.size(),
+                        sample.size() - evidence.unchecked(),
                         new Approvals(answers, approvals).check(rules, wrong),
                         wrong),
                 errors);

@@ -10,15 +10,16 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The tables. A page goes to the server as one JSON parameter, so users' text never becomes part of a statement. */
 final class PostgresSession implements Target.Session {
-    /** No IF NOT EXISTS: tables of these names without a bookmark are someone else's. */
+    /** No IF NOT EXISTS: tables of these names without a bookmark are someone else's. Under a retention, ids can come again. */
     private static final String TABLES = """
             CREATE TABLE decisions (
-                id text COLLATE "C" PRIMARY KEY, position bigint NOT NULL, decision text NOT NULL,
-                reasons text[] NOT NULL, decided_at timestamptz NOT NULL, rules_version bigint NOT NULL);
+                id text COLLATE "C", position bigint NOT NULL, decision text NOT NULL,
+                reasons text[] NOT NULL, decided_at timestamptz NOT NULL, rules_version bigint NOT NULL,
+                PRIMARY KEY (id, position));
             CREATE TABLE alerts (
-                id text COLLATE "C" PRIMARY KEY, kind text NOT NULL, transfer text COLLATE "C" NOT NULL,
+                id text COLLATE "C", kind text NOT NULL, transfer text COLLATE "C" NOT NULL,
                 transfers text[] NOT NULL, accounts text[] NOT NULL, links text[], case_id text COLLATE "C" NOT NULL,
-                announced_through bigint NOT NULL, made_at timestamptz NOT NULL);
+                announced_through bigint NOT NULL, made_at timestamptz NOT NULL, PRIMARY KEY (id, made_at));
             CREATE INDEX ON alerts (case_id);
             CREATE TABLE cases (
                 id text COLLATE "C" PRIMARY KEY, kind text NOT NULL, accounts text[] NOT NULL,
@@ -38,7 +39,8 @@ final class PostgresSession implements Target.Session {
 
     private static final String INSERT_CASES = """
             INSERT INTO cases (id, kind, accounts, opened_at)
-            SELECT * FROM json_to_recordset(?::json) AS item(id text, kind text, accounts text[], opened_at timestamptz)""";
+            SELECT * FROM json_to_recordset(?::json) AS item(id text, kind text, accounts text[], opened_at timestamptz)
+            ON CONFLICT DO NOTHING""";
 
     private final Connection connection;
     private Bookmark first = Bookmark.START;

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cli.Failure;
 import ringwatch.client.CallFailed;
+import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -59,8 +60,22 @@ final class Source {
      */
     void confirm(Bookmark bookmark) {
         for (var feed : Feed.values()) {
-            bookmark.mark(feed).ifPresent(mark -> confirm(feed, mark));
+            bookmark.mark(feed).ifPresent(mark -> {
+                if (isStillThere(feed, mark)) {
+                    confirm(feed, mark);
+                }
+            });
         }
+    }
+
+    /** Cases move in their feed once any alert is forgotten. */
+    private boolean isStillThere(Feed feed, Bookmark.Mark mark) {
+        var retention = answer(client.get("/v1/retention"), feed);
+        long forgotten = retention
+                .required(feed == Feed.DECISIONS ? "decisions_forgotten" : "alerts_forgotten")
+                .asLong();
+        return forgotten == 0
+                || (feed != Feed.CASES && mark.pageAfter() != null && Long.parseLong(mark.pageAfter()) >= forgotten);
     }
 
     private void confirm(Feed feed, Bookmark.Mark mark) {
@@ -76,10 +91,17 @@ final class Source {
     }
 
     private JsonNode request(Feed feed, @Nullable String after, int limit) {
-        var reply = join(client.page(feed.label(), after, limit).orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS));
+        return answer(client.page(feed.label(), after, limit), feed);
+    }
+
+    private static JsonNode answer(CompletableFuture<Reply> call, Feed feed) {
+        var reply = join(call.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS));
         return switch (reply.status()) {
             case 200 -> reply.json();
             case 400 -> throw foreign(feed);
+            case 410 ->
+                throw new Failure("The cluster has forgotten " + feed.label()
+                        + " that the target never got. Give a new --schema or --prefix to export what is kept");
             case 401, 403, 404 -> throw new Failure(reply.problem());
             default -> throw new Setback("Cluster: " + reply.problem());
         };

@@ -64,6 +64,11 @@ public final class Headroom {
                 : Optional.ofNullable(refusal);
     }
 
+    /** The one refusal that holds even for an event that makes room. */
+    Optional<String> unreadiness() {
+        return presence.lastStatus(self).filter(own -> !own.ready()).map(NodeStatus::problem);
+    }
+
     boolean isLeadPassing() {
         return intermission.isOn();
     }

@@ -73,8 +73,7 @@ public final class Ingest implements Intake {
         var result = new CompletableFuture<Receipt>();
         // A shorter retention is the way out of a full disk or memory, so it is never refused for want of room.
         boolean makesRoom = events.size() == 1 && events.getFirst() instanceof Event.RetentionChanged;
-        loop.execute(() -> headroom.refusal()
-                .filter(_ -> !makesRoom)
+        loop.execute(() -> (makesRoom ? headroom.unreadiness() : headroom.refusal())
                 .ifPresentOrElse(cause -> result.complete(new Receipt.Refused(cause)), () -> {
                     outbox.send(
                             null,

@@ -25,6 +25,7 @@ public final class Eraser {
     private final Cutoffs cutoffs;
     private Cutoff swept = Cutoff.NONE;
     private boolean sweeping;
+    private volatile boolean copied;
     private volatile long heldUntilNanos;
 
     public Eraser(Loop loop, int shards, EdgeStore edges, FactStore facts, Cutoffs cutoffs) {
@@ -41,6 +42,11 @@ public final class Eraser {
         heldUntilNanos = loop.nowNanos() + HOLD_NANOS;
     }
 
+    /** From any thread: a shard may have come from another copy, with whatever that had not erased yet. */
+    public void onHoldingsChanged() {
+        copied = true;
+    }
+
     /** The edges go in the merges that follow the checkpoint. */
     public void onCheckpointed(Cutoff erasable) {
         if (erasable.since() == 0 || loop.nowNanos() - heldUntilNanos < 0) {
@@ -48,14 +54,13 @@ public final class Eraser {
         }
         cutoffs.onErased(erasable.since());
         edges.eraseThrough(erasable.edges());
-        if (!sweeping
-                && (erasable.records() > swept.records()
-                        || erasable.rows() > swept.rows()
-                        || erasable.alerts() > swept.alerts())) {
+        if (!sweeping && (copied || !erasable.equals(swept))) {
+            var before = copied ? Cutoff.NONE : swept;
+            copied = false;
             LOG.debug("Erasing the records through position {}", erasable.records());
             sweeping = true;
             swept = erasable;
-            goOn(new Sweep(facts, shards, erasable));
+            goOn(new Sweep(facts, shards, before, erasable));
         }
     }
 

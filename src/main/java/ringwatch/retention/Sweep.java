@@ -15,15 +15,19 @@ import ringwatch.sink.RowSink;
 /** One pass that erases from every shard the facts that a cutoff forgets. It goes in short steps, and may be repeated. */
 final class Sweep {
     private static final int FACTS_PER_STEP = 20_000;
-    private static final List<Table> TABLES = List.of(Table.values());
 
     private final FactStore facts;
     private final int shards;
     private final Cutoff cutoff;
+    private final List<Table> tables;
     private int part;
     private byte[] from = FactKey.NONE;
 
-    Sweep(FactStore facts, int shards, Cutoff cutoff) {
+    Sweep(FactStore facts, int shards, Cutoff before, Cutoff cutoff) {
+        boolean onlyEdges = before.records() == cutoff.records()
+                && before.rows() == cutoff.rows()
+                && before.alerts() == cutoff.alerts();
+        this.tables = onlyEdges ? List.of(Table.SELF_PAYERS) : List.of(Table.values());
         this.facts = facts;
         this.shards = shards;
         this.cutoff = cutoff;
@@ -31,10 +35,10 @@ final class Sweep {
 
     /** Returns whether there is more to do. */
     boolean step() {
-        if (part == shards * TABLES.size()) {
+        if (part == shards * tables.size()) {
             return facts.reclaim();
         }
-        if (isDoneWith(part / TABLES.size(), TABLES.get(part % TABLES.size()))) {
+        if (isDoneWith(part / tables.size(), tables.get(part % tables.size()))) {
             part++;
             from = FactKey.NONE;
         }

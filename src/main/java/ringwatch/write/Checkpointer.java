@@ -70,6 +70,7 @@ public final class Checkpointer {
 
     /** On the write loop. A shard's move waits for its first checkpoint, so that is taken early. */
     public void onHoldingsChanged() {
+        eraser.onHoldingsChanged();
         wantedSoon = holdings.durable().length < holdings.whole().cardinality();
         durable = new Durable(durable.index, holdings.durable());
     }

@@ -40,6 +40,12 @@ final class CannedRecords {
         Object body = switch (request.path()) {
             case "/readyz", "/healthz" -> "ok";
             case "/v1/totals" -> totals;
+            case "/v1/retention" ->
+                JSON.createObjectNode()
+                        .putNull("records")
+                        .put("decisions_forgotten", 0)
+                        .put("alerts_forgotten", 0)
+                        .put("records_forgotten_through", 0);
             case "/v1/committed" -> Map.of("announced_through", announcedThrough);
             case "/v1/decisions" -> page(request, node == 4 ? rowsOfLastNode : rows);
             case "/v1/alerts" -> page(request, alerts);

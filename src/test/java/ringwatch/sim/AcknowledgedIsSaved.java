@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import ringwatch.ingest.Outcome;
 import ringwatch.ingest.Receipt;
 import ringwatch.model.Event;
-import ringwatch.model.Name;
 import ringwatch.model.Saved;
 import ringwatch.sink.Read;
 import ringwatch.sink.Results;
@@ -17,7 +16,8 @@ import ringwatch.sink.Results;
 final class AcknowledgedIsSaved implements Checker {
     private final Scheduler scheduler;
     private final Witness witness;
-    private final Map<Name, Long> acknowledgedNanos = new HashMap<>();
+    /** By position. */
+    private final Map<Long, Long> acknowledgedNanos = new HashMap<>();
 
     AcknowledgedIsSaved(Scheduler scheduler, Witness witness) {
         this.scheduler = scheduler;
@@ -44,10 +44,9 @@ final class AcknowledgedIsSaved implements Checker {
             case Outcome.Undecided(long position) -> checkSavedAt(position, answered);
             case Outcome.Conflict(boolean withHistory) ->
                 require(
-                        witness.first(sent.id())
+                        witness.usesOf(sent.id())
                                 .filter(first -> first.isLive() != withHistory)
-                                .filter(first -> withHistory || !sent.repeats(first.transfer()))
-                                .isPresent(),
+                                .anyMatch(first -> withHistory || !sent.repeats(first.transfer())),
                         "A conflict is with another transfer that was saved first",
                         answered);
             case Outcome.Refused _, Outcome.Unknown _ -> {}
@@ -55,16 +54,14 @@ final class AcknowledgedIsSaved implements Checker {
     }
 
     private void checkSavedAt(long position, Seen.Answered answered) {
-        var first = witness.first(answered.transfer().id());
+        var first = witness.at(position, answered.transfer().id());
         require(
-                first.filter(it -> it.isLive()
-                                && it.position() == position
-                                && answered.transfer().repeats(it.transfer()))
+                first.filter(it -> it.isLive() && answered.transfer().repeats(it.transfer()))
                         .isPresent(),
                 "An acknowledged transfer is saved, as the first with its id",
                 answered,
                 first);
-        acknowledgedNanos.putIfAbsent(answered.transfer().id(), scheduler.now());
+        acknowledgedNanos.putIfAbsent(position, scheduler.now());
     }
 
     private void check(Seen.Receipted receipted) {
@@ -92,12 +89,14 @@ final class AcknowledgedIsSaved implements Checker {
                 "An imported row is saved",
                 event);
         if (event instanceof Event.History(var transfer)) {
-            var first = witness.first(transfer.id()).orElseThrow();
             require(
-                    !inConflict || !first.payment().equals(event),
+                    !inConflict
+                            || witness.usesOf(transfer.id())
+                                    .anyMatch(first -> !first.payment().equals(event)),
                     "A row in conflict is not the first with its id",
                     event);
-            acknowledgedNanos.putIfAbsent(transfer.id(), scheduler.now());
+            acknowledgedNanos.putIfAbsent(
+                    witness.usesOf(transfer.id()).findFirst().orElseThrow().position(), scheduler.now());
         }
     }
 
@@ -106,16 +105,19 @@ final class AcknowledgedIsSaved implements Checker {
         switch (lookUp.result()) {
             case Read.Found<Results.Stored>(var stored) ->
                 require(
-                        first.filter(it -> it.position() == stored.position()
-                                        && it.payment().equals(stored.payment()))
+                        witness.at(stored.position(), lookUp.id())
+                                .filter(it -> it.payment().equals(stored.payment()))
                                 .isPresent(),
                         "An id leads to the first transfer saved with it",
                         lookUp,
                         first);
             case Read.Missing<Results.Stored> _ ->
                 require(
-                        acknowledgedNanos.getOrDefault(lookUp.id(), Long.MAX_VALUE) > lookUp.sentNanos(),
-                        "Only a transfer that was never acknowledged is missing",
+                        first.stream()
+                                .allMatch(it -> witness.isForgotten(it)
+                                        || acknowledgedNanos.getOrDefault(it.position(), Long.MAX_VALUE)
+                                                > lookUp.sentNanos()),
+                        "Only a transfer that was never acknowledged, or is forgotten, is missing",
                         lookUp);
             case Read.Unavailable<Results.Stored> _ -> {}
         }

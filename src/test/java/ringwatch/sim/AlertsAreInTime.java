@@ -35,7 +35,8 @@ final class AlertsAreInTime implements Checker {
     @Override
     public void on(Seen seen) {
         if (seen instanceof Seen.AlertRead(int node, var _, var alert)) {
-            readOn.get(node).add(alert.id());
+            readOn.get(node)
+                    .add(Witness.alertKey(alert.position(), alert.evidence().kind()));
         }
     }
 

@@ -5,7 +5,7 @@ import static ringwatch.sim.Checker.require;
 import ringwatch.ingest.Intake;
 import ringwatch.ingest.Outcome;
 import ringwatch.loop.Nanos;
-import ringwatch.model.Name;
+import ringwatch.model.Row;
 
 /** While nothing is wrong but one stalled writer, every transfer is decided within 150 ms, with no timeout or refusal. */
 record CalmIsPrompt(Scheduler scheduler, Witness witness, Health health) implements Checker {
@@ -26,16 +26,17 @@ record CalmIsPrompt(Scheduler scheduler, Witness witness, Health health) impleme
         }
     }
 
-    /** A resend gets the first one's row, which may be a timeout from rougher times. */
+    /** A resend gets the first one's row, which may be a timeout from rougher times, or is told to try again if that has just been forgotten. */
     private boolean isDecided(Seen.Answered answered) {
         return switch (answered.outcome()) {
-            case Outcome.Decided(var row) -> !row.timedOut() || savedAtNanos(row.id()) < health.calmSince();
+            case Outcome.Decided(var row) -> !row.timedOut() || savedAtNanos(row) < health.calmSince();
             case Outcome.Conflict _ -> true;
-            case Outcome.Undecided _, Outcome.Refused _, Outcome.Unknown _ -> false;
+            case Outcome.Unknown _ -> witness.usesOf(answered.transfer().id()).anyMatch(witness::isForgotten);
+            case Outcome.Undecided _, Outcome.Refused _ -> false;
         };
     }
 
-    private long savedAtNanos(Name id) {
-        return witness.first(id).orElseThrow().savedAtNanos();
+    private long savedAtNanos(Row row) {
+        return witness.at(row.position(), row.id()).orElseThrow().savedAtNanos();
     }
 }

@@ -9,7 +9,7 @@ import ringwatch.graph.FactKey;
 import ringwatch.graph.Table;
 import ringwatch.model.Keys;
 
-/** In the end each node holds exactly the edges of its shards, and the copies of a shard hold the same facts. */
+/** In the end each node holds exactly the edges of its shards, and the copies of a shard hold the same facts. Since both are compared as stored, all that is forgotten must be erased. */
 record CopiesAgree(Witness witness, List<Host> hosts, Keys keys) implements Checker {
     @Override
     public void atEnd() {
@@ -24,7 +24,7 @@ record CopiesAgree(Witness witness, List<Host> hosts, Keys keys) implements Chec
         }
         for (var host : hosts) {
             var shards = witness.placement().shardsOf(host.id);
-            long due = witness.firsts.values().stream()
+            long due = witness.byPosition.tailMap(witness.cutoff.edges() + 1).values().stream()
                     .map(Witness.First::transfer)
                     .filter(transfer -> transfer.isLeg())
                     .flatMap(transfer -> List.of(transfer.payer(), transfer.payee()).stream())

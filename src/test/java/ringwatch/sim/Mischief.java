@@ -2,9 +2,11 @@ package ringwatch.sim;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import ringwatch.loop.Nanos;
+import ringwatch.model.Retention;
 
 /** Draws the faults of a random run. They overlap freely, so at times more than two nodes are down. */
 final class Mischief {
@@ -44,6 +46,24 @@ final class Mischief {
         scheduler.runFor(nanos + Nanos.millis(20));
         faults.healAll();
         cluster.runUntil("the cluster has its new size", operator::isSatisfied);
+    }
+
+    /** The retention changes at random, often to moments, so that cutoffs move through all that a story has under way. */
+    void changeRetentionDuring(Consumer<Mischief> story) {
+        long[] nextNanos = {scheduler.now() + scheduler.between(0, Nanos.seconds(1))};
+        boolean[] isOver = {false};
+        scheduler.every(Nanos.millis(50), () -> {
+            if (!isOver[0] && scheduler.now() >= nextNanos[0]) {
+                nextNanos[0] += scheduler.between(Nanos.millis(100), Nanos.seconds(4));
+                long edges = scheduler.between(1, scheduler.pick(List.of(200_000L, 2_000_000L)));
+                long records = scheduler.chance(0.2)
+                        ? Retention.FOREVER
+                        : edges + scheduler.between(0, 1) * scheduler.between(0, 1_000_000);
+                cluster.retain(scheduler.chance(0.1) ? Retention.KEEP_ALL : new Retention(edges, records));
+            }
+        });
+        story.accept(this);
+        isOver[0] = true;
     }
 
     /** Nothing else is wrong, so nobody may notice. */

@@ -26,7 +26,7 @@ final class NoticesComeFirst implements Checker {
         switch (seen) {
             case Seen.AlertRead(int node, var _, var alert) -> {
                 require(
-                        Objects.equals(witness.announcedAtAlert.get(alert.id()), alert.announcedThrough()),
+                        Objects.equals(witness.announcedAtAlert.get(alert.number()), alert.announcedThrough()),
                         "An alert is committed, and names the newest notice before it",
                         alert);
                 require(

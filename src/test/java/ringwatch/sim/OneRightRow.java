@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import ringwatch.ingest.Outcome;
-import ringwatch.model.Name;
 import ringwatch.model.Reason;
 import ringwatch.model.Row;
 import ringwatch.sink.Read;
@@ -18,9 +17,9 @@ import ringwatch.sink.Results;
 /** Each live transfer has one row, which is the oracle's or a timeout, and is the same wherever and whenever it is seen. */
 final class OneRightRow implements Checker {
     private final Witness witness;
-    private final Map<Name, Row> rows = new HashMap<>();
+    private final Map<Long, Row> rows = new HashMap<>();
     private final List<Row> feed = new ArrayList<>();
-    private final Set<Name> inFeed = new HashSet<>();
+    private final Set<Long> inFeed = new HashSet<>();
 
     OneRightRow(Witness witness) {
         this.witness = witness;
@@ -35,7 +34,7 @@ final class OneRightRow implements Checker {
             case Seen.RowRead(var _, int place, var row) -> {
                 check(row);
                 if (place == feed.size()) {
-                    require(inFeed.add(row.id()), "The feed has one row for a transfer", row);
+                    require(inFeed.add(row.position()), "The feed has one row for a transfer", row);
                     feed.add(row);
                 }
                 require(
@@ -58,12 +57,12 @@ final class OneRightRow implements Checker {
     }
 
     private void check(Row row) {
-        var earlier = rows.putIfAbsent(row.id(), row);
+        var earlier = rows.putIfAbsent(row.position(), row);
         if (earlier != null) {
             require(earlier.equals(row), "A row never changes", earlier, row);
             return;
         }
-        var first = witness.first(row.id()).filter(it -> it.isLive() && it.position() == row.position());
+        var first = witness.at(row.position(), row.id()).filter(Witness.First::isLive);
         require(first.isPresent(), "A row belongs to a saved live transfer", row);
         var truth = first.orElseThrow().reasons();
         boolean agrees = row.timedOut()

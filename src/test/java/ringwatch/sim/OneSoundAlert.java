@@ -36,10 +36,9 @@ final class OneSoundAlert implements Checker {
     }
 
     private void check(Alert alert) {
-        require(ids.add(alert.id()), "An alert is raised once", alert);
+        require(ids.add(Witness.alertKey(alert.position(), alert.evidence().kind())), "An alert is raised once", alert);
         require(
-                witness.first(alert.transfer())
-                        .filter(first -> first.position() == alert.position())
+                witness.at(alert.position(), alert.transfer())
                         .filter(first ->
                                 first.reasons().contains(alert.evidence().kind()))
                         .isPresent(),

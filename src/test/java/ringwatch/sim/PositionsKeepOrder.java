@@ -52,7 +52,7 @@ final class PositionsKeepOrder implements Checker {
                     .map(Witness.First::position);
             require(rises(positions.toList()), "A request's transfers are saved in its order", request);
         }
-        var stamps = witness.firsts.values().stream()
+        var stamps = witness.byPosition.values().stream()
                 .map(Witness.First::transfer)
                 .filter(Transfer::stamped)
                 .map(Transfer::timeMicros);

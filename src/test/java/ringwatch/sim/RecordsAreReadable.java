@@ -22,7 +22,7 @@ import ringwatch.model.Policy;
 import ringwatch.sink.Read;
 import ringwatch.sink.Results;
 
-/** In the end every saved transfer, account row and rule can be read back, and each alert stands in its one case. */
+/** In the end every saved transfer, account row and rule that is not forgotten can be read back, and each alert stands in its one case. */
 final class RecordsAreReadable implements Checker {
     private final Scheduler scheduler;
     private final Witness witness;
@@ -45,17 +45,20 @@ final class RecordsAreReadable implements Checker {
 
     @Override
     public void atEnd() {
-        witness.firsts.forEach(this::readTransfer);
+        witness.firsts.values().stream()
+                .filter(first -> !witness.isForgotten(first))
+                .forEach(this::readTransfer);
         readReferenceData();
-        var cases =
-                alerts.stream().collect(groupingBy(Alert::caseId, LinkedHashMap::new, mapping(Alert::id, toList())));
+        var cases = alerts.stream()
+                .skip(witness.cutoff.alerts())
+                .collect(groupingBy(Alert::caseId, LinkedHashMap::new, mapping(Alert::id, toList())));
         readCases(0, new ArrayList<>(), List.copyOf(cases.entrySet()));
         awaitAnswers(0);
     }
 
-    private void readTransfer(Name id, Witness.First first) {
+    private void readTransfer(Witness.First first) {
         read(
-                results -> results.transfer(id),
+                results -> results.transfer(first.transfer().id()),
                 stored -> require(
                         stored.payment().equals(first.payment()) && (stored.row() != null) == first.isLive(),
                         "A saved transfer is readable, with a row if it is live",
@@ -76,7 +79,7 @@ final class RecordsAreReadable implements Checker {
         rows.forEach((account, row) -> read(
                 results -> results.account(account),
                 view -> require(Objects.equals(view.row(), row), "An account shows its last row", view, row)));
-        witness.firsts.values().stream()
+        witness.byPosition.tailMap(witness.cutoff.edges() + 1).values().stream()
                 .map(first -> first.transfer().payer())
                 .distinct()
                 .forEach(payer -> read(results -> results.account(payer), _ -> {}));

@@ -40,7 +40,7 @@ final class RefusedIsNotSaved implements Checker {
         var left = new HashMap<>(allowed);
         for (var saved : witness.saved) {
             require(
-                    left.merge(asSent(saved.event()), -1, Integer::sum) >= 0,
+                    saved.event() instanceof Event.Forgot || left.merge(asSent(saved.event()), -1, Integer::sum) >= 0,
                     "Nothing is saved that was refused, or twice for one request",
                     saved);
         }

@@ -41,6 +41,15 @@ final class Seeds {
                 Mischief::playResizing);
     }
 
+    /** Either kind of run, in which the retention changes too. */
+    static long runForgetting(long seed) {
+        boolean resizes = seed % 4 == 0;
+        return run(
+                seed,
+                scheduler -> Shape.draw(scheduler).withLatecomers(resizes ? 1 : 0),
+                mischief -> mischief.changeRetentionDuring(resizes ? Mischief::playResizing : Mischief::play));
+    }
+
     private static long run(long seed, Function<Scheduler, Shape> shape, Consumer<Mischief> story) {
         var cluster = new SimulatedCluster(seed, shape);
         try {

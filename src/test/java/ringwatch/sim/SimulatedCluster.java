@@ -14,7 +14,9 @@ import java.util.stream.Stream;
 import ringwatch.ingest.Outcome;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Alert;
+import ringwatch.model.Event;
 import ringwatch.model.Keys;
+import ringwatch.model.Retention;
 import ringwatch.model.Row;
 import ringwatch.model.Transfer;
 import ringwatch.sink.Read;
@@ -66,6 +68,7 @@ final class SimulatedCluster {
                 new ThreeDisksHoldEachShard(witness, hosts, config),
                 new NoWorkFails(hosts),
                 new CalmIsPrompt(scheduler, witness, health),
+                new ForgetsWhatIsDue(scheduler, witness, health, hosts, config.shards()),
                 new CopiesAgree(witness, hosts, new Keys(config.keySeed(), config.shards())),
                 new RecordsAreReadable(scheduler, witness, hosts));
         start();
@@ -149,6 +152,11 @@ final class SimulatedCluster {
         return ring;
     }
 
+    /** Sends the change in the background, through any node until it is acknowledged. */
+    void retain(Retention retention) {
+        clients.save(scheduler.pick(hosts), null, List.of(new Event.RetentionChanged(retention)));
+    }
+
     /** Waits until the log has forgotten all that it holds now. */
     void awaitTrim() {
         long index = log.lastIndex();
@@ -185,9 +193,26 @@ final class SimulatedCluster {
         runUntil("every client has its answer", () -> workload.isOver() && clients.areIdle());
         runUntil("every node is ready", () -> hosts.stream().allMatch(Host::isReady));
         runUntil("every reader has every row and alert", this::readersAreThrough);
+        stopForgetting();
         awaitTrim();
         runUntil("every shard has three good copies", this::isAtRest);
+        awaitErasing();
         checkers.forEach(Checker::atEnd);
+    }
+
+    /** So that the last checks find the records standing still. */
+    private void stopForgetting() {
+        if (witness.saved.stream().anyMatch(saved -> saved.event() instanceof Event.RetentionChanged)) {
+            retain(Retention.KEEP_ALL);
+            runUntil("nothing more is forgotten", clients::areIdle);
+        }
+    }
+
+    private void awaitErasing() {
+        if (witness.cutoff.since() > 0) {
+            awaitTrim();
+            runFor(Duration.ofSeconds(2));
+        }
     }
 
     private void start() {
@@ -203,13 +228,24 @@ final class SimulatedCluster {
         alertReaders.add(readAlerts(() -> scheduler.pick(hosts)));
         for (int i = 0; i < 2; i++) {
             rowReaders.add(new FeedReader<>(
-                    scheduler, () -> scheduler.pick(hosts), Results::decisions, Seen.RowRead::new, this::onSeen));
+                    scheduler,
+                    () -> scheduler.pick(hosts),
+                    Results::decisions,
+                    new FeedReader.Truth<>(witness.rows, () -> witness.cutoff.rows()),
+                    Seen.RowRead::new,
+                    this::onSeen));
         }
         scheduler.every(Nanos.millis(70), () -> readCommitted(scheduler.pick(hosts)));
     }
 
     private FeedReader<Alert> readAlerts(Supplier<Host> source) {
-        return new FeedReader<>(scheduler, source, Results::alerts, Seen.AlertRead::new, this::onSeen);
+        return new FeedReader<>(
+                scheduler,
+                source,
+                Results::alerts,
+                new FeedReader.Truth<>(witness.alerts, () -> witness.cutoff.alerts()),
+                Seen.AlertRead::new,
+                this::onSeen);
     }
 
     private void readCommitted(Host host) {

@@ -6,7 +6,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import ringwatch.config.ClusterConfig;
 import ringwatch.ledger.Change;
 import ringwatch.ledger.Envelope;
@@ -14,9 +17,12 @@ import ringwatch.ledger.Ledger;
 import ringwatch.ledger.LedgerState;
 import ringwatch.ledger.Placement;
 import ringwatch.log.ReplicatedLog;
+import ringwatch.model.Alert;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
+import ringwatch.model.Row;
 import ringwatch.model.Saved;
 import ringwatch.model.Transfer;
 import ringwatch.oracle.Oracle;
@@ -26,7 +32,7 @@ import ringwatch.oracle.Oracle;
  * the entries. Which transfers are resends, and what each decision must be, it works out itself.
  */
 final class Witness {
-    /** The first transfer with an id. History has no reasons. */
+    /** The first transfer with an id, or the first since that was forgotten. History has no reasons. */
     record First(long position, Event.Payment payment, List<Reason> reasons, long savedAtNanos) {
         boolean isLive() {
             return payment instanceof Event.Live;
@@ -45,17 +51,27 @@ final class Witness {
     /** Resends included, in the order of their positions. */
     final List<Saved> saved = new ArrayList<>();
 
+    /** For each id, its last use. */
     final Map<Name, First> firsts = new LinkedHashMap<>();
+
+    final TreeMap<Long, First> byPosition = new TreeMap<>();
+    /** The feeds, forgotten items included. */
+    final List<Row> rows = new ArrayList<>();
+
+    final List<Alert> alerts = new ArrayList<>();
+    Cutoff cutoff = Cutoff.NONE;
+
     final List<Owed> owedAlerts = new ArrayList<>();
     final TreeSet<Long> resends = new TreeSet<>();
     final TreeSet<Long> announcedAsVoid = new TreeSet<>();
 
     /** For each recorded alert, what the notices before it covered. */
-    final Map<String, Long> announcedAtAlert = new HashMap<>();
+    final Map<Long, Long> announcedAtAlert = new HashMap<>();
 
     long liveTransfers;
     long trimmedThrough;
     Runnable onPlaced = () -> {};
+    Consumer<Saved> onSaved = _ -> {};
 
     private final Scheduler scheduler;
     private final Ledger ledger;
@@ -76,7 +92,11 @@ final class Witness {
                         announcedAsVoid.add(position);
                     }
                 }
-                case Change.Alerted(var alert) -> announcedAtAlert.put(alert.id(), announcedThrough);
+                case Change.Decided decided -> rows.add(decided.row());
+                case Change.Alerted(var alert) -> {
+                    alerts.add(alert);
+                    announcedAtAlert.put(alert.number(), announcedThrough);
+                }
                 case Change.Trimmed(long through) -> {
                     scheduler.trace("trimmed through", through);
                     trimmedThrough = Math.max(trimmedThrough, through);
@@ -85,13 +105,32 @@ final class Witness {
                     scheduler.trace("placed", placed.placement().copies());
                     onPlaced.run();
                 }
-                default -> {}
             }
         }
     }
 
     Optional<First> first(Name id) {
         return Optional.ofNullable(firsts.get(id));
+    }
+
+    Optional<First> at(long position, Name id) {
+        return Optional.ofNullable(byPosition.get(position))
+                .filter(first -> first.transfer().id().equals(id));
+    }
+
+    /** More than one only if it was forgotten and used again. */
+    Stream<First> usesOf(Name id) {
+        return byPosition.values().stream()
+                .filter(first -> first.transfer().id().equals(id));
+    }
+
+    boolean isForgotten(First first) {
+        return first.position() <= cutoff.records();
+    }
+
+    /** An alert's own id is used again when its transfer's is. */
+    static String alertKey(long position, Reason reason) {
+        return position + "/" + reason.label();
     }
 
     long announcedThrough() {
@@ -109,17 +148,23 @@ final class Witness {
     private void onSaved(Saved event) {
         scheduler.trace("saved", event);
         saved.add(event);
+        onSaved.accept(event);
+        cutoff = event.event() instanceof Event.Forgot(var next) ? next : cutoff;
         if (!(event.event() instanceof Event.Payment payment)) {
             oracle.add(event);
-        } else if (firsts.containsKey(payment.transfer().id())) {
+        } else if (first(payment.transfer().id())
+                .filter(first -> !isForgotten(first))
+                .isPresent()) {
             resends.add(event.position());
         } else {
             oracle.add(event);
             boolean live = payment instanceof Event.Live;
             var reasons = live ? oracle.reasons(event.position()) : List.<Reason>of();
             var id = payment.transfer().id();
-            firsts.put(id, new First(event.position(), payment, reasons, scheduler.now()));
-            reasons.forEach(reason -> owedAlerts.add(new Owed(id + "/" + reason.label(), scheduler.now())));
+            var first = new First(event.position(), payment, reasons, scheduler.now());
+            firsts.put(id, first);
+            byPosition.put(event.position(), first);
+            reasons.forEach(reason -> owedAlerts.add(new Owed(alertKey(event.position(), reason), scheduler.now())));
             liveTransfers += live ? 1 : 0;
         }
     }

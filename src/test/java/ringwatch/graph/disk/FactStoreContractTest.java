@@ -73,6 +73,17 @@ class FactStoreContractTest {
                 facts.drop(dropped);
                 expected.removeIf(name -> name.startsWith(dropped + "/"));
             }
+            if (round % 40 == 39) {
+                var end = key();
+                facts.eraseBelow(fact.shard(), fact.table(), end);
+                expected.subSet(name(fact.shard(), fact.table(), FactKey.NONE), name(fact.shard(), fact.table(), end))
+                        .clear();
+            } else if (round % 40 == 19) {
+                facts.erase(List.of(fact));
+                expected.remove(name(fact.shard(), fact.table(), fact.key()));
+            } else if (round % 40 == 29) {
+                var _ = facts.reclaim();
+            }
             if (round % 300 == 0) {
                 facts.flush();
             }
