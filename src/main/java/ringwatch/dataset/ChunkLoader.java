@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import ringwatch.client.Call;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
@@ -71,12 +71,13 @@ public final class ChunkLoader {
         askAgainFrom = savedEarlier.stream().max(Integer::compare).orElse(0) - MAX_UNDER_WAY;
     }
 
-    /** Returns when all the events are saved. The listener hears of each chunk in order, on the calling thread. */
-    public void load(Stream<? extends Event> events, Consumer<Loaded> listener) {
-        events.<Event>map(event -> event)
-                .gather(Gatherers.windowFixed(CHUNK_EVENTS))
-                .sequential()
-                .forEachOrdered(chunk -> add(() -> new Part(chunk, listener)));
+    /**
+     * Returns when so many chunks are saved. Each is made on any thread, unless an earlier run saved it and heard of it: then
+     * it counts as having no events. The listener hears of each chunk in order, on the calling thread.
+     */
+    public void load(int chunks, IntFunction<List<Event>> chunk, Consumer<Loaded> listener) {
+        IntStream.range(0, chunks)
+                .forEach(number -> add(() -> new Part(isSettled(number) ? List.of() : chunk.apply(number), listener)));
         finish();
     }
 
@@ -99,9 +100,12 @@ public final class ChunkLoader {
         }
     }
 
+    private boolean isSettled(int number) {
+        return savedEarlier.contains(number) && number < askAgainFrom;
+    }
+
     private Prepared prepare(int number, Part part) {
-        if ((savedEarlier.contains(number) && number < askAgainFrom)
-                || part.events().isEmpty()) {
+        if (isSettled(number) || part.events().isEmpty()) {
             return new Prepared(number, part, new byte[0], new long[0]);
         }
         var keys = new LongOpenHashSet(part.events().size());

@@ -1,15 +1,19 @@
 package ringwatch.generate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static ringwatch.dataset.ChunkLoader.CHUNK_EVENTS;
 
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.LongStream;
 import ringwatch.cli.Failure;
 import ringwatch.client.RingwatchClient;
 import ringwatch.dataset.ChunkLoader;
 import ringwatch.model.Digests;
+import ringwatch.model.Event;
 
 /** Loads one part of a workload straight into a cluster. Run again, it sends only what is missing. */
 public final class Loading {
@@ -18,28 +22,41 @@ public final class Loading {
 
     private static final long PROGRESS_EVERY_NANOS = Duration.ofSeconds(2).toNanos();
 
+    private final Meridian meridian;
     private final Part part;
-    private final long expectedRows;
+    private final Share share;
+    private final int chunks;
     private final PrintWriter progress;
     private final long startNanos = System.nanoTime();
     private long shownNanos = startNanos;
+    private int loadedChunks;
     private long rows;
 
-    private Loading(Part part, long expectedRows, PrintWriter progress) {
+    private Loading(Meridian meridian, Part part, Share share, PrintWriter progress) {
+        this.meridian = meridian;
         this.part = part;
-        this.expectedRows = expectedRows;
+        this.share = share;
+        this.chunks = (int) Math.ceilDiv(Math.ceilDiv(meridian.size(part), CHUNK_EVENTS) - share.piece(0), share.of());
         this.progress = progress;
     }
 
     /** Returns once the share is saved. */
     public static void load(RingwatchClient client, Meridian meridian, Part part, Share share, PrintWriter progress) {
-        var name =
-                "meridian %d %d %s %s %s".formatted(WORKLOAD_VERSION, meridian.seed(), meridian.scale(), part, share);
-        var loading = new Loading(part, Math.ceilDiv(meridian.size(part), share.of()), progress);
-        var blocks = Blocks.ofRows(meridian.size(part), index -> meridian.event(part, index));
+        var name = "meridian %d %d %s %s %s in chunks of %d"
+                .formatted(WORKLOAD_VERSION, meridian.seed(), meridian.scale(), part, share, CHUNK_EVENTS);
+        var loading = new Loading(meridian, part, share, progress);
         new ChunkLoader(client, HexFormat.of().formatHex(Digests.sha256().digest(name.getBytes(UTF_8))))
-                .load(blocks.rows(share), loading::onLoaded);
+                .load(loading.chunks, loading::chunk, loading::onLoaded);
         loading.show("done");
+    }
+
+    private List<Event> chunk(int number) {
+        return rowsOf(number).mapToObj(index -> meridian.event(part, index)).toList();
+    }
+
+    private LongStream rowsOf(int chunk) {
+        long first = share.piece(chunk) * CHUNK_EVENTS;
+        return LongStream.range(first, Math.min(first + CHUNK_EVENTS, meridian.size(part)));
     }
 
     private void onLoaded(ChunkLoader.Loaded chunk) {
@@ -47,9 +64,9 @@ public final class Loading {
             throw new Failure("The cluster holds another transfer under the id of "
                     + chunk.events().get(chunk.conflicts().getFirst()));
         }
-        rows += chunk.events().size();
+        rows += rowsOf(loadedChunks++).count();
         if (System.nanoTime() - shownNanos > PROGRESS_EVERY_NANOS) {
-            show(Math.min(99, 100 * rows / expectedRows) + "%");
+            show(Math.min(99, 100 * loadedChunks / chunks) + "%");
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import ringwatch.client.FakeNode;
@@ -31,15 +32,19 @@ class ChunkLoaderTest {
     @Test
     void laterRowsWinThoughChunksOvertakeEachOtherAndARunIsCutShort() {
         var events = accountRowsWithSomeRepeats();
+        var chunks = events.stream()
+                .<Event>map(event -> event)
+                .gather(Gatherers.windowFixed(ChunkLoader.CHUNK_EVENTS))
+                .toList();
         try (node;
                 var client = new RingwatchClient(FakeNode.settings(node))) {
             failing.add(CHUNKS / 2);
-            assertThatThrownBy(() -> new ChunkLoader(client, "d").load(events.stream(), _ -> {}))
+            assertThatThrownBy(() -> new ChunkLoader(client, "d").load(chunks.size(), chunks::get, _ -> {}))
                     .hasMessageContaining("500");
             failing.clear();
 
             var heard = new ArrayList<ChunkLoader.Loaded>();
-            new ChunkLoader(client, "d").load(events.stream(), heard::add);
+            new ChunkLoader(client, "d").load(chunks.size(), chunks::get, heard::add);
 
             var inOrder = new HashMap<Name, Event>();
             events.forEach(event -> inOrder.put(event.account(), event));
