@@ -10,7 +10,7 @@ import ringwatch.wire.Codec;
 
 /** The facts that say which transfer has an id, and what it is. Both stand on the id's shard. */
 public final class Transfers {
-    private static final Codec<Event.Payment> PAYMENT = Codec.of(Event.Payment.class);
+    private static final Codec<StoredPayment> PAYMENT = Codec.of(StoredPayment.class);
 
     private Transfers() {}
 
@@ -19,7 +19,8 @@ public final class Transfers {
         return List.of(
                 new FactStore.Fact(
                         shard, Table.IDS, Ids.key(cutoff, payment.transfer().id(), position), FactKey.NONE),
-                new FactStore.Fact(shard, Table.TRANSFERS, FactKey.of(position), PAYMENT.encode(payment)));
+                new FactStore.Fact(
+                        shard, Table.TRANSFERS, FactKey.of(position), PAYMENT.encode(StoredPayment.of(payment))));
     }
 
     /** Where nothing is forgotten. */
@@ -40,7 +41,7 @@ public final class Transfers {
     /** Empty if the position has another kind of event, a void transfer, or a transfer of another shard. */
     public static Optional<Event.Payment> ifAt(Facts facts, int shard, long position) {
         return Optional.ofNullable(facts.get(shard, Table.TRANSFERS, FactKey.of(position)))
-                .map(PAYMENT::decode);
+                .map(value -> PAYMENT.decode(value).payment());
     }
 
     /** The position that a fact of {@link Table#IDS} leads to. */

@@ -16,7 +16,7 @@ public record Checkpoint(String cluster, LedgerState ledger, byte[] manifest, in
     public static final String FILE = "checkpoint";
 
     /** Rises with any change to the bytes of the ledger or the stores. Backups hold the same bytes, and share it. */
-    public static final int FORMAT = 4;
+    public static final int FORMAT = 5;
 
     private static final Sealed<Checkpoint> SEALED = new Sealed<>(Checkpoint.class, FORMAT);
 

@@ -9,7 +9,7 @@ enum Family {
     /** Small, random keys. Nearly every read is for one that is not there. */
     IDS("ids-v2"),
     /** Keys that rise within each shard and table. Most of the bytes, and seldom read. */
-    SEQUENCES("sequences-v1"),
+    SEQUENCES("sequences-v2"),
     /** Random keys that are read by short scans of a prefix. */
     LOOKUPS("lookups-v1");
 

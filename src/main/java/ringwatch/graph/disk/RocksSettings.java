@@ -98,7 +98,7 @@ final class RocksSettings implements AutoCloseable {
     private ColumnFamilyOptions sequences() {
         return common().setCompressionType(CompressionType.ZSTD_COMPRESSION)
                 // Level 0 is soon rewritten.
-                .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
+                .setCompressionPerLevel(List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
                 .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(HEADER_BYTES)))
                 .setMaxBytesForLevelBase(64 * MIB)
                 .setTableFormatConfig(blocks(16 << 10, 64));

@@ -7,13 +7,12 @@ import ringwatch.generate.Part;
 import ringwatch.graph.FactKey;
 import ringwatch.graph.FactStore;
 import ringwatch.graph.Table;
+import ringwatch.graph.Transfers;
 import ringwatch.model.Event;
-import ringwatch.wire.Codec;
 
 /** Shortens a benchmark's import: it writes in batches, stores no ids, and makes the history's transfers anew when asked. */
 final class ImportedFacts implements FactStore {
     private static final int BATCH = 10_000;
-    private static final Codec<Event.Payment> PAYMENT = Codec.of(Event.Payment.class);
 
     private final FactStore store;
     private final Meridian meridian;
@@ -46,7 +45,12 @@ final class ImportedFacts implements FactStore {
     public byte[] get(int shard, Table table, byte[] key) {
         writeOut();
         return isHistory(table, key)
-                ? PAYMENT.encode(new Event.History(meridian.history(FactKey.number(key) - firstOfHistory)))
+                ? Transfers.factsOf(
+                                shard,
+                                FactKey.number(key),
+                                new Event.History(meridian.history(FactKey.number(key) - firstOfHistory)))
+                        .getLast()
+                        .value()
                 : store.get(shard, table, key);
     }
 
