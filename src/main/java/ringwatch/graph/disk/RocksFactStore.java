@@ -209,7 +209,8 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         step(() -> {
             try (var deletes = new WriteBatch()) {
                 for (var fact : gone) {
-                    Invariant.check(!isStaged(fact), "ids and reference data are not erased one by one");
+                    Invariant.check(fact.table() != Table.IDS, "ids are not erased one by one");
+                    drain(fact.table());
                     deletes.delete(familyOf(fact.table()), stored(fact.shard(), fact.table(), fact.key()));
                 }
                 db.write(unlogged, deletes);
