@@ -9,6 +9,7 @@ package ringwatch.cluster;
  * @param writtenIndex the log index that its writer has applied
  * @param wholeShards those that it can answer for
  * @param durableShards those that its last checkpoint, at {@code checkpointIndex}, holds whole
+ * @param shortage why it has no room for more, for people; empty if it has
  */
 public record NodeStatus(
         int id,
@@ -23,7 +24,8 @@ public record NodeStatus(
         long checkpointIndex,
         int[] wholeShards,
         int[] durableShards,
-        long freeDiskBytes) {
+        long freeDiskBytes,
+        String shortage) {
     public boolean ready() {
         return problem.isEmpty();
     }

@@ -54,6 +54,9 @@ public interface EdgeStore extends Edges {
     /** Any thread. How many list entries are held. */
     long size();
 
+    /** Any thread. The size of the runs in use. */
+    long runBytes();
+
     /** Any thread. The memory taken by entries that are in no run yet. */
     long recentBytes();
 }

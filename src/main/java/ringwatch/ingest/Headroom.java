@@ -20,7 +20,6 @@ public final class Headroom {
     /** A few searches that run very long must not stop the banks. */
     private static final int MAX_OVERDUE_CHECKS = 256;
 
-    private static final long MIN_FREE_DISK_BYTES = 256 << 20;
     private static final long MAX_UNSAVED_BYTES = 16 << 20;
 
     /** Imports wait for a writer that is this far behind. */
@@ -99,8 +98,14 @@ public final class Headroom {
         var own = presence.lastStatus(self).orElseThrow();
         if (!own.ready()) {
             return own.problem();
-        } else if (isLow(own) || presence.statuses().filter(Headroom::isLow).count() >= Placement.COPIES) {
-            return "Disks are nearly full";
+        } else if (isLow(own)) {
+            return own.shortage();
+        } else if (presence.statuses().filter(Headroom::isLow).count() >= Placement.COPIES) {
+            return presence.statuses()
+                    .filter(Headroom::isLow)
+                    .findFirst()
+                    .map(NodeStatus::shortage)
+                    .orElse(null);
         } else if (ledger.announcedThrough() < overdueThrough) {
             return "Every copy of some shard is behind";
         } else if (ledger.owed()
@@ -114,6 +119,6 @@ public final class Headroom {
     }
 
     private static boolean isLow(NodeStatus status) {
-        return status.freeDiskBytes() < MIN_FREE_DISK_BYTES;
+        return !status.shortage().isEmpty();
     }
 }

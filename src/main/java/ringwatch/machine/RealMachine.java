@@ -1,7 +1,6 @@
 package ringwatch.machine;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,9 +8,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import ringwatch.cluster.Transport;
@@ -32,6 +29,9 @@ public final class RealMachine implements Machine, AutoCloseable {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
     private static final long FACT_BYTES = HEAP_BYTES / 4;
 
+    /** However small its share of the machine, a node takes so many edges before it refuses. */
+    private static final long LEAST_EDGE_BYTES = 256 << 20;
+
     /** The launcher knows how many nodes share the machine. */
     private static final long MEMORY_BYTES = Long.getLong(
             "ringwatch.memory.bytes",
@@ -41,7 +41,7 @@ public final class RealMachine implements Machine, AutoCloseable {
     private final List<ThreadLoop> loops = new ArrayList<>();
     private final Consumer<Throwable> onFailure;
     private final ReplicatedLog log;
-    private final File edges;
+
     private final FolderDisk disk;
     private final RocksFactStore facts;
     private final Transport transport;
@@ -54,8 +54,7 @@ public final class RealMachine implements Machine, AutoCloseable {
         this.onFailure = onFailure;
         this.log = log;
         var factsFolder = new GraphFolder(graph).facts();
-        edges = new GraphFolder(graph).edges().toFile();
-        disk = new FolderDisk(edges.toPath());
+        disk = new FolderDisk(new GraphFolder(graph).edges());
         if (disk.read(Checkpoint.FILE).isPresent() && !Files.exists(factsFolder.resolve("CURRENT"))) {
             throw new Damaged("There is a checkpoint, but its facts are missing from " + factsFolder);
         }
@@ -104,14 +103,8 @@ public final class RealMachine implements Machine, AutoCloseable {
     }
 
     @Override
-    public long freeMemoryBytes() {
-        var files = Objects.requireNonNullElse(edges.listFiles(), new File[0]);
-        return Math.max(
-                0,
-                MEMORY_BYTES
-                        - HEAP_BYTES
-                        - FACT_BYTES
-                        - Arrays.stream(files).mapToLong(File::length).sum());
+    public long edgeMemoryBytes() {
+        return Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - HEAP_BYTES - FACT_BYTES);
     }
 
     @Override

@@ -38,8 +38,8 @@ public interface Machine {
         return false;
     }
 
-    /** What is left of this node's memory once all its edges are in it. It may wait for the disk. */
-    default long freeMemoryBytes() {
+    /** The memory that this node's edge files may fill. */
+    default long edgeMemoryBytes() {
         return Long.MAX_VALUE;
     }
 

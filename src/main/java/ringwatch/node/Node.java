@@ -185,7 +185,7 @@ public final class Node implements Service {
         backtester = new Backtester(keys, stores.edges(), kept, inquiries, shards.query());
         backtester.serve(questions);
         traffic = new Traffic(metrics, front, outbox);
-        gauges = new Gauges(metrics, id, ledger, presence, storage::outlook);
+        gauges = new Gauges(metrics, id, ledger, presence, storage.room::outlook);
         Failures.show(metrics, shards.mishaps());
         intake = traffic.watch(ingest);
         var holds = new Holds(front, mesh, ledger, checkpointer.eraser());
@@ -270,7 +270,7 @@ public final class Node implements Service {
 
     @Override
     public Outlook outlook() {
-        return storage.outlook();
+        return storage.room.outlook();
     }
 
     @Override
@@ -397,7 +397,8 @@ public final class Node implements Service {
                 durable.index(),
                 storage.copies.whole().stream().toArray(),
                 durable.shards(),
-                storage.freeDiskBytes());
+                storage.room.freeDiskBytes(),
+                storage.room.shortage());
     }
 
     private final class FeedEvents implements Follower.Listener {

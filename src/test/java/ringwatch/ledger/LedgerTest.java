@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.model.Action;
 import ringwatch.model.Chunk;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Decision;
 import ringwatch.model.Digests;
 import ringwatch.model.Event;
@@ -20,6 +21,7 @@ import ringwatch.model.Grant;
 import ringwatch.model.Member;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
+import ringwatch.model.Retention;
 import ringwatch.model.Row;
 import ringwatch.model.Rules;
 import ringwatch.model.Subject;
@@ -157,6 +159,15 @@ class LedgerTest {
 
         assertThat(HexFormat.of().formatHex(Codec.of(Event.class).encode(new Event.Acted(action))))
                 .isEqualTo("09020200410b616ee1017768f90203");
+    }
+
+    @Test
+    void theBytesOfARetentionAndACutoffStayAsTheyAre() {
+        var events = Stream.<Event>of(
+                new Event.RetentionChanged(new Retention(1, 2)), new Event.Forgot(new Cutoff(7, 6, 5, 4, 3, 2, 1)));
+
+        assertThat(events.map(Codec.of(Event.class)::encode).map(HexFormat.of()::formatHex))
+                .containsExactly("0a0102", "0b07060504030201");
     }
 
     private void apply(Proposal... proposals) {

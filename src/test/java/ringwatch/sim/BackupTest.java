@@ -8,8 +8,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import ringwatch.backup.Cursor;
 import ringwatch.backup.Horizon;
@@ -22,7 +20,6 @@ import ringwatch.model.Event;
 import ringwatch.model.Flag;
 import ringwatch.model.Name;
 import ringwatch.model.Transfer;
-import ringwatch.node.Controls;
 import ringwatch.sink.Read;
 
 class BackupTest {
@@ -31,7 +28,7 @@ class BackupTest {
     @Test
     void whatIsSavedAfterASnapshotNeverShowsInItsPagesWhateverTheTable() {
         writeToEveryTable("before");
-        var horizon = Horizon.of(ask(Controls::snapshot).ledger());
+        var horizon = Horizon.of(cluster.ask(node -> node.controls().snapshot()).ledger());
         var then = facts(unbounded());
 
         writeToEveryTable("after");
@@ -83,7 +80,7 @@ class BackupTest {
         for (int shard = 0; shard < Shape.FIVE_NODES.shards(); shard++) {
             for (var next = new Cursor(horizon, shard, null, FactKey.NONE); next != null; ) {
                 var cursor = next;
-                var part = ask(controls -> controls.part(cursor));
+                var part = cluster.ask(node -> node.controls().part(cursor));
                 part.facts()
                         .forEach(fact -> facts.computeIfAbsent(fact.table(), _ -> new ArrayList<>())
                                 .add(HexFormat.of().formatHex(fact.key()) + "="
@@ -92,12 +89,5 @@ class BackupTest {
             }
         }
         return facts;
-    }
-
-    private <T> T ask(Function<Controls, CompletableFuture<Read<T>>> question) {
-        var answers = new ArrayList<Read<T>>();
-        cluster.leader().call(node -> question.apply(node.controls()), answer -> answers.add(answer.orElseThrow()));
-        cluster.runUntil("it is answered", () -> !answers.isEmpty());
-        return ((Read.Found<T>) answers.getFirst()).value();
     }
 }

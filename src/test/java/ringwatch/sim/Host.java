@@ -35,6 +35,7 @@ final class Host {
     long wallSkewMicros;
     boolean stopping;
     boolean heapIsFull;
+    long edgeMemoryBytes = Long.MAX_VALUE;
 
     BuggyCheck.@Nullable Bug bug;
 

@@ -1,10 +1,152 @@
 package ringwatch.sim;
 
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.Currency;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import ringwatch.backup.Cursor;
+import ringwatch.backup.Horizon;
+import ringwatch.casework.CaseQueue;
+import ringwatch.casework.Sentence;
+import ringwatch.graph.FactKey;
+import ringwatch.graph.Table;
+import ringwatch.ingest.Outcome;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Action;
+import ringwatch.model.Event;
+import ringwatch.model.Reason;
+import ringwatch.model.Retention;
 
 class RetentionTest {
+    private static final Retention TWO_SECONDS = new Retention(2_000_000, 2_000_000);
+
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+
+    @Test
+    void aLegCountsUntilItLeavesTheGraphAndItsRecordStaysLonger() {
+        cluster.retain(new Retention(2_000_000, Retention.FOREVER));
+        var early = cluster.openRing(3);
+        var late = cluster.openRing(3);
+        cluster.runFor(ofMillis(1800));
+        assertThat(cluster.decide(cluster.leader(), early.closingLeg()).reasons())
+                .containsExactly(Reason.RING);
+
+        cluster.runFor(ofSeconds(1));
+        assertThat(cluster.decide(cluster.leader(), late.closingLeg()).reasons())
+                .isEmpty();
+        assertThat(cluster.submit(
+                        cluster.leader(), cluster.world.rivalOf(late.legs().getFirst())))
+                .isInstanceOf(Outcome.Conflict.class);
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void aForgottenIdIsFreeAgainAndNoActionPassesToItsNextTransfer() {
+        cluster.retain(TWO_SECONDS);
+        var transfer = cluster.world.harmless();
+        for (int use = 0; use < 4; use++) {
+            transfer = cluster.world.rivalOf(transfer);
+            var row = cluster.decide(cluster.leader(), transfer);
+            assertThat(cluster.decide(cluster.leader(), transfer)).isEqualTo(row);
+            assertThat(cluster.ask(node -> node.casework().transferFile(row.id()))
+                            .history()
+                            .entries())
+                    .isEmpty();
+            var release = new Action(Action.Target.TRANSFER, row.id(), Action.Verb.RELEASE, "ada", 0, "", 0, 0);
+            cluster.clients.save(cluster.leader(), null, List.of(new Event.Acted(release)));
+            cluster.runFor(ofSeconds(3));
+        }
+        assertThat(cluster.witness.usesOf(transfer.id())).hasSize(4);
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void aCheckThatIsStillOwedFindsItsLegsHoweverLateItRuns() {
+        var ring = cluster.openRing(4);
+        cluster.runFor(ofSeconds(1));
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "check", Nanos.seconds(3)));
+        cluster.save(List.of(ring.closingLeg()));
+        cluster.retain(new Retention(1, 1));
+        cluster.runFor(ofSeconds(2));
+        assertThat(cluster.witness.cutoff.records()).isEqualTo(3);
+        assertThat(cluster.witness.alerts).isEmpty();
+
+        cluster.healAndCheck();
+        assertThat(cluster.alertsFor(ring.closingLeg())).hasSize(1);
+    }
+
+    @Test
+    void aCaseOutlivesTheTransfersThatItCitesAndThenLeavesTheQueue() {
+        cluster.retain(TWO_SECONDS);
+        var ring = cluster.openRing(3);
+        cluster.runFor(ofMillis(1500));
+        cluster.decide(cluster.leader(), ring.closingLeg());
+        cluster.runFor(ofMillis(1400));
+
+        var file = cluster.ask(node ->
+                node.casework().caseFile(cluster.witness.alerts.getFirst().caseId(), 0, 10));
+        assertThat(Sentence.of(file.exhibits().getFirst(), Currency.getInstance("EUR")))
+                .contains("outlived the retention");
+        var largest = new CaseQueue.Filter(CaseQueue.View.LARGEST, List.of(Reason.RING), 0, "ada");
+        assertThat(cluster.ask(node -> node.casework().queue(largest, 10)).items())
+                .hasSize(1);
+
+        cluster.runUntil("it is forgotten", () -> cluster.witness.cutoff.alerts() == 1);
+        assertThat(cluster.ask(node -> node.casework().queue(largest, 10)).items())
+                .isEmpty();
+    }
+
+    @Test
+    void neitherAnOutageNorAClockThatJumpsByAYearAgesAnythingMuch() {
+        cluster.retain(new Retention(130_000_000, 130_000_000));
+        var ring = cluster.openRing(3);
+        cluster.faults.jumpClock(cluster.leader(), Duration.ofDays(365).toNanos() / 1000);
+        cluster.runFor(ofSeconds(1));
+        cluster.hosts.forEach(cluster.faults::kill);
+        cluster.runFor(ofSeconds(20));
+        cluster.faults.healAll();
+        cluster.runUntilCalm();
+
+        assertThat(cluster.decide(cluster.leader(), ring.closingLeg()).reasons())
+                .containsExactly(Reason.RING);
+    }
+
+    @Test
+    void aClusterWhoseMemoryIsFullRefusesTransfersButTakesTheRetentionThatFreesIt() {
+        cluster.flood(200, ofSeconds(1));
+        cluster.runFor(ofSeconds(2));
+        cluster.hosts.forEach(host -> host.edgeMemoryBytes = 1000);
+        cluster.flood(1, ofSeconds(1));
+        cluster.runFor(ofMillis(500));
+        assertThat(cluster.submit(cluster.leader(), cluster.world.harmless()))
+                .isEqualTo(new Outcome.Refused("Memory is nearly full of edges"));
+
+        cluster.retain(TWO_SECONDS);
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.submit(cluster.leader(), cluster.world.harmless())).isInstanceOf(Outcome.Decided.class);
+    }
+
+    @Test
+    void noNodeErasesWhatABackupUnderWayStillNeeds() {
+        cluster.retain(TWO_SECONDS);
+        cluster.save(List.of(cluster.world.harmless()));
+        cluster.runFor(ofSeconds(3));
+        cluster.flood(200, ofMillis(500));
+        cluster.runFor(ofSeconds(1));
+        var ledger = cluster.ask(node -> node.controls().snapshot()).ledger();
+        cluster.runFor(ofSeconds(5));
+
+        var part = cluster.ask(
+                node -> node.controls().part(new Cursor(Horizon.of(ledger), 0, Table.TRANSFERS, FactKey.NONE)));
+        assertThat(cluster.witness.cutoff.records()).isGreaterThanOrEqualTo(ledger.lastPosition());
+        assertThat(part.facts()).isNotEmpty();
+        assertThat(part.erasedSince()).isLessThanOrEqualTo(ledger.erasable().since());
+    }
+
     /** A longer search sets {@code -DfirstSeed} and {@code -Dseeds}. */
     @Test
     void randomRunsThatForgetKeepEveryPromise() {

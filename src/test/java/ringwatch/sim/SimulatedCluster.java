@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -19,6 +20,7 @@ import ringwatch.model.Keys;
 import ringwatch.model.Retention;
 import ringwatch.model.Row;
 import ringwatch.model.Transfer;
+import ringwatch.node.Service;
 import ringwatch.sink.Read;
 import ringwatch.sink.Results;
 
@@ -150,6 +152,14 @@ final class SimulatedCluster {
         var ring = world.ring(legs);
         save(ring.openingLegs());
         return ring;
+    }
+
+    /** Asks the leader for something that it must find. */
+    <T> T ask(Function<Service, CompletableFuture<Read<T>>> question) {
+        var answers = new ArrayList<Read<T>>();
+        leader().call(question, answer -> answers.add(answer.orElseThrow()));
+        runUntil("it is answered", () -> !answers.isEmpty());
+        return ((Read.Found<T>) answers.getFirst()).value();
     }
 
     /** Sends the change in the background, through any node until it is acknowledged. */

@@ -54,6 +54,11 @@ final class SimulatedMachine implements Machine, Transport {
     }
 
     @Override
+    public long edgeMemoryBytes() {
+        return host.edgeMemoryBytes;
+    }
+
+    @Override
     public boolean isHeapNearlyFull() {
         return host.heapIsFull;
     }

@@ -29,6 +29,10 @@ final class CheckedBytes {
         this.verified = new boolean[checksums.length];
     }
 
+    long size() {
+        return bytes.byteSize();
+    }
+
     long word(long offset) {
         int block = (int) (offset >>> BLOCK_BITS);
         if (!verified[block]) {

@@ -72,6 +72,10 @@ final class Run extends SortedEdges implements Source {
         return footer.edges();
     }
 
+    long byteSize() {
+        return bytes.size();
+    }
+
     Bounds room() {
         return footer.room();
     }

@@ -3,6 +3,7 @@ package ringwatch.graph.runs;
 import com.esotericsoftware.kryo.KryoException;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.rocksdb.Slice;
 import ringwatch.graph.Direction;
 import ringwatch.graph.Disk;
@@ -129,6 +130,14 @@ public final class RunEdgeStore implements EdgeStore {
     @Override
     public long size() {
         return shards.edges();
+    }
+
+    @Override
+    public long runBytes() {
+        return shards.all().stream()
+                .flatMap(shard -> Stream.of(shard.runs()))
+                .mapToLong(Run::byteSize)
+                .sum();
     }
 
     @Override

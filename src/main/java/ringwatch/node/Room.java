@@ -1,0 +1,59 @@
+package ringwatch.node;
+
+import ringwatch.graph.EdgeStore;
+import ringwatch.metrics.Forecast;
+import ringwatch.metrics.Outlook;
+
+/** How much more a node's disk and memory can take before it must refuse, and how long that will last. One thread looks, and any may ask. */
+final class Room {
+    /** For the log, the facts' compactions and what is under way when refusing begins. */
+    private static final long DISK_RESERVE_BYTES = 256 << 20;
+
+    /** A merge writes its run before the old ones go, so a further part of the edges' size is kept free. */
+    private static final int MERGE_RESERVE_DIVISOR = 4;
+
+    private final Machine machine;
+    private final EdgeStore edges;
+    private final Forecast disk;
+    private final Forecast memory;
+    private volatile long freeDiskBytes;
+
+    Room(Machine machine, EdgeStore edges, long nowNanos) {
+        this.machine = machine;
+        this.edges = edges;
+        disk = new Forecast(nowNanos, lookAtDisk());
+        memory = new Forecast(nowNanos, lookAtMemory());
+    }
+
+    /** It may wait for the disk, but not for long. */
+    void look(long nowNanos) {
+        disk.note(nowNanos, lookAtDisk());
+        memory.note(nowNanos, lookAtMemory());
+    }
+
+    long freeDiskBytes() {
+        return freeDiskBytes;
+    }
+
+    /** Empty while there is room. */
+    String shortage() {
+        if (disk.freeBytes() <= 0) {
+            return "Disks are nearly full";
+        }
+        return memory.freeBytes() <= 0 ? "Memory is nearly full of edges" : "";
+    }
+
+    Outlook outlook() {
+        return new Outlook(Math.max(0, memory.freeBytes()), disk.hoursLeft(), memory.hoursLeft());
+    }
+
+    private long lookAtDisk() {
+        long free = machine.disk().freeBytes();
+        freeDiskBytes = free;
+        return free - DISK_RESERVE_BYTES - edges.runBytes() / MERGE_RESERVE_DIVISOR;
+    }
+
+    private long lookAtMemory() {
+        return machine.edgeMemoryBytes() - edges.runBytes();
+    }
+}
