@@ -136,15 +136,24 @@ final class Planter {
         return new Planted(plant, List.of(leg));
     }
 
-    /** Every length comes through a hub once in three turns. */
+    /** Every length comes through a hub once in three turns, and a ring through both of the largest hubs in another. */
     private static Planted closed(Plant.Kind kind, List<Long> route, long block, long corner, Dice dice) {
-        boolean throughHub = (block + block / RING_LENGTHS) % 3 == 0;
-        if (throughHub) {
-            route.set(dice.below(route.size()), (long) dice.below(Population.HUBS));
+        long turn = (block + block / RING_LENGTHS) % 3;
+        var note = "";
+        if (turn == 0) {
+            int place = dice.below(route.size());
+            long hub = dice.below(Population.HUBS);
+            route.set(place, hub);
+            note = hub < Population.LARGEST_HUBS ? "; through a largest hub" : "; through a hub";
+        } else if (turn == 1 && kind == Plant.Kind.RING) {
+            int place = dice.below(route.size());
+            route.set(place, 0L);
+            route.set((place + 1 + dice.below(route.size() - 1)) % route.size(), 1L);
+            note = "; through both largest hubs";
         }
         route.add(route.getFirst());
         var pace = Pace.values()[dice.below(Pace.values().length)];
-        return along(kind, throughHub ? "; through a hub" : "", route, pace, corner, dice);
+        return along(kind, note, route, pace, corner, dice);
     }
 
     private static Planted along(Plant.Kind kind, String note, List<Long> route, Pace pace, long corner, Dice dice) {

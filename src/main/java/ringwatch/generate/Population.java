@@ -6,6 +6,10 @@ import java.util.List;
 final class Population {
     static final int HUBS = 9;
     static final int PAYROLL_HUB = 0;
+
+    /** The first two hubs have 2 million edges each way at full size. */
+    static final int LARGEST_HUBS = 2;
+
     static final List<String> HIGH_RISK_COUNTRIES = List.of("IR", "KP", "MM");
 
     private static final long FULL_ACCOUNTS = 200_000_000;

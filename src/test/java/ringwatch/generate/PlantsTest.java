@@ -30,12 +30,15 @@ final class PlantsTest {
     }
 
     @Test
-    void ringsComeInEveryLengthAndPaceAndAThirdThroughAHub() {
+    void ringsComeInEveryLengthAndPaceAndThroughNoHubOneOrTwo() {
         var rings = shapes(Plant.Kind.RING);
 
         assertThat(rings.stream().map(shape -> shape.substring(0, 1)).distinct())
                 .containsExactly("3", "4", "5", "6", "7", "8");
-        assertThat(rings).filteredOn(shape -> shape.contains("hub")).hasSize(BLOCKS / 3);
+        assertThat(rings).filteredOn(shape -> shape.endsWith("hub")).hasSize(BLOCKS / 3);
+        assertThat(rings)
+                .filteredOn(shape -> shape.endsWith("both largest hubs"))
+                .hasSize(BLOCKS / 3);
         assertThat(String.join(" ", rings)).contains("milliseconds apart", "minutes apart", "out of order");
     }
 
