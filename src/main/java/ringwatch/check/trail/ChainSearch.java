@@ -7,38 +7,62 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.graph.Edges;
 import ringwatch.model.Rules;
 
-/** Looks for a chain of enough legs that ends in the judged transfer, and then traces that one back as far as it goes. */
+/**
+ * Looks for chains of enough legs that end in the judged transfer. It then traces a few of them back side by side, and
+ * cites the first that cannot be extended, because every further leg costs a round.
+ */
 final class ChainSearch implements Search {
+    private static final int TRACED_AT_ONCE = 8;
+
     private final Scope scope;
-    private final long maxTrails;
+    private final int legsWanted;
+    private final Descent descent;
+
+    /** Chains of one length that are long enough. */
+    private List<Trail> traced = List.of();
+
     private @Nullable Trail found;
-    private int legsWanted;
-    private Descent descent;
 
     /** The judged transfer counts among the {@code minLegs}. */
     ChainSearch(Scope scope, int minLegs, long maxTrails) {
         this.scope = scope;
-        this.maxTrails = maxTrails;
         this.legsWanted = minLegs - 1;
-        this.descent = descentFrom(Trail.root(Heading.BACKWARD, scope));
+        this.descent = new Descent(
+                List.of(Trail.root(Heading.BACKWARD, scope)),
+                new Arrivals(new Dominance(legsWanted, false)),
+                maxTrails);
     }
 
     @Override
     public List<Probe> nextRound() {
-        return legsWanted < Rules.MAX_LEGS ? descent.nextRound(_ -> true) : List.of();
+        if (traced.isEmpty()) {
+            return descent.nextRound(_ -> true);
+        }
+        found = traced.stream()
+                .filter(trail -> trail.legs + 1 == Rules.MAX_LEGS || !trail.isOpen())
+                .findFirst()
+                .orElse(null);
+        return found != null
+                ? List.of()
+                : traced.stream().map(trail -> Probe.of(trail, Probe.MAX_LIMIT)).toList();
     }
 
     @Override
     public void absorb(List<Probe> probes, List<Edges.Slice> slices) {
         var longer = new ArrayList<Trail>();
         for (int i = 0; i < probes.size(); i++) {
-            probes.get(i).extend(slices.get(i), scope, longer);
+            var trail = probes.get(i).trail();
+            var next = new ArrayList<Trail>();
+            probes.get(i).extend(slices.get(i), scope, next);
+            next.removeIf(step -> step.account == scope.payee());
+            if (trail.legs >= legsWanted && next.isEmpty() && !trail.isOpen()) {
+                traced = List.of(trail);
+                return;
+            }
+            longer.addAll(next);
         }
-        longer.removeIf(trail -> trail.account == scope.payee());
-        if (!longer.isEmpty() && longer.getFirst().legs == legsWanted) {
-            found = longer.getFirst();
-            legsWanted++;
-            descent = descentFrom(found);
+        if (!longer.isEmpty() && longer.getFirst().legs >= legsWanted) {
+            traced = longer.subList(0, Math.min(longer.size(), TRACED_AT_ONCE));
         } else {
             descent.admit(longer);
         }
@@ -47,9 +71,5 @@ final class ChainSearch implements Search {
     @Override
     public Optional<List<Leg>> witness() {
         return Optional.ofNullable(found).map(Trail::path);
-    }
-
-    private Descent descentFrom(Trail start) {
-        return new Descent(List.of(start), new Arrivals(new Dominance(legsWanted, false)), maxTrails);
     }
 }
