@@ -6,19 +6,26 @@ import java.util.List;
 
 /**
  * Decides which trails a ring search probes next. The search ends when either side runs out, or at the first join, so
- * a cheap side is finished off, and two dear sides are sampled evenly on a budget that doubles.
+ * a cheap side is finished off, and two dear sides are sampled evenly. A round takes as long as thousands of edges, and
+ * a check has time for about eight, so the budget grows fast, and the older a search is, the less it waits to see
+ * whether a read is needed.
  */
 final class Schedule {
     private static final int FIRST_BUDGET = 128;
 
+    /** Most searches end within so many plans. Until then a cheap side keeps the other waiting. */
+    private static final int THRIFTY_PLANS = 2;
+
+    /** The least budget of each plan. A search that needs more plans is late, and then only its work matters. */
+    private static final int[] LEAST_BUDGETS = {128, 128, 512, 1024, 2048, 4096, 8192, 16_384};
+
     /** A side that is this many times dearer than the other gets that much less. */
     private static final int LOPSIDED = 4;
 
-    /** A cheap side that lives longer than this no longer keeps the other side waiting for ever. */
-    private static final int PATIENT_PLANS = 6;
-
     /** A busy trail gets at least this share of the budget, so that the oldest few get deep slices. */
     private static final int MOST_SLICES = 8;
+
+    private static final int MAX_FIRST_LIMIT = 1024;
 
     private record Grant(Trail trail, long edges) {}
 
@@ -30,13 +37,16 @@ final class Schedule {
         return budget;
     }
 
-    /** Returns whether both sides are too dear to finish. */
+    /** Returns whether the search is dear or old enough to try {@link Shortcuts} first. */
     boolean plan(Side forward, Side backward) {
         long forwardWork = forward.workLeft();
         long backwardWork = backward.workLeft();
         long cheapest = Math.min(forwardWork, backwardWork);
-        plan(forward.open, forwardWork, cheapest);
-        plan(backward.open, backwardWork, cheapest);
+        if (!isLate()) {
+            budget = Math.max(budget, LEAST_BUDGETS[plans]);
+        }
+        plan(forward.open, forwardWork, allowance(forwardWork, cheapest));
+        plan(backward.open, backwardWork, allowance(backwardWork, cheapest));
         if (plans++ == 0) {
             // Nearly every transfer is the latest of its payee's, so the next plan mostly drops this twin unasked.
             granted.removeIf(grant -> grant.trail.heading == Heading.BACKWARD && grant.trail.stage == Trail.Stage.SEAM);
@@ -44,10 +54,11 @@ final class Schedule {
         boolean tight = cheapest > budget;
         if (tight) {
             budget *= 2;
-        } else if (plans > PATIENT_PLANS) {
+        } else if (isLate()) {
+            // A cheap side that lives on must not keep the other waiting for ever.
             budget = Math.min(budget + budget / 4, Integer.MAX_VALUE);
         }
-        return tight;
+        return tight || (plans > THRIFTY_PLANS && Math.max(forwardWork, backwardWork) > FIRST_BUDGET);
     }
 
     /** The next round of the plan, or nothing when the plan is carried out. */
@@ -57,7 +68,7 @@ final class Schedule {
         for (long work = 0; work < Probe.MAX_ROUND_WORK && !granted.isEmpty(); ) {
             var grant = granted.remove();
             if (grant.trail.isOpen()) {
-                var probe = Probe.of(grant.trail, grant.edges);
+                var probe = new Probe(grant.trail, Math.clamp(grant.edges, 1, Probe.MAX_LIMIT));
                 round.add(probe);
                 work += probe.likelyWork();
                 if (grant.edges > probe.limit()) {
@@ -69,12 +80,37 @@ final class Schedule {
         return round;
     }
 
-    private void plan(List<Trail> open, long work, long cheapest) {
-        if (work <= budget) {
-            open.forEach(trail -> granted.add(new Grant(trail, trail.isProbed() ? 2 * Probe.workLeft(trail) : 0)));
-        } else if (cheapest > budget) {
-            share(open, work > cheapest * LOPSIDED ? budget / LOPSIDED : budget);
+    private boolean isLate() {
+        return plans >= LEAST_BUDGETS.length;
+    }
+
+    /** How much of its work a side may do in this plan. */
+    private long allowance(long work, long cheapest) {
+        if (cheapest > budget) {
+            return work > cheapest * LOPSIDED ? budget / LOPSIDED : budget;
+        } else if (work == cheapest) {
+            return budget;
+        } else if (isLate()) {
+            return work <= budget ? budget : 0;
+        } else if (plans >= THRIFTY_PLANS) {
+            return Math.max(FIRST_BUDGET, cheapest);
         }
+        return work <= FIRST_BUDGET ? FIRST_BUDGET : 0;
+    }
+
+    private void plan(List<Trail> open, long work, long allowance) {
+        if (work <= allowance) {
+            long first = firstLimit(allowance, open.size());
+            open.forEach(trail -> granted.add(new Grant(trail, trail.isProbed() ? 2 * Probe.workLeft(trail) : first)));
+        } else if (allowance > 0) {
+            share(open, allowance);
+        }
+    }
+
+    /** Few of many first probes meet a busy account, and a second slice would cost each of those a round. */
+    private long firstLimit(long allowance, long probes) {
+        long limit = plans < 2 || isLate() ? 0 : allowance / 2 / (long) Math.sqrt((double) probes);
+        return Math.clamp(limit, Probe.FIRST_LIMIT, MAX_FIRST_LIMIT);
     }
 
     /** Spends half on first probes and half on further slices, oldest first. What one half leaves, the other gets. */
@@ -83,10 +119,11 @@ final class Schedule {
         long forFirsts = Math.max(
                 allowance / 2,
                 allowance - busy.stream().mapToLong(Probe::workLeft).sum());
+        long first = firstLimit(allowance, Math.min(open.size(), forFirsts / Probe.LOOKUP_WORK));
         long left = allowance;
         for (int i = 0; i < open.size() && allowance - left < forFirsts; i++) {
             if (!open.get(i).isProbed()) {
-                granted.add(new Grant(open.get(i), 0));
+                granted.add(new Grant(open.get(i), first));
                 left -= Probe.LOOKUP_WORK;
             }
         }
