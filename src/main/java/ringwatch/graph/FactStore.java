@@ -1,7 +1,5 @@
 package ringwatch.graph;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -14,20 +12,6 @@ public interface FactStore extends Facts {
 
     /** Makes the facts readable, an id's never before its transfer. They are durable only after a flush. */
     void write(List<Fact> batch);
-
-    /** Marks, among facts of {@link Table#IDS}, at least those whose stem some fact in the store has. */
-    default BitSet mayHaveStems(List<Fact> ids) {
-        var found = new BitSet();
-        for (int i = 0; i < ids.size(); i++) {
-            int number = i;
-            var stem = Arrays.copyOf(ids.get(i).key(), Ids.STEM_BYTES);
-            scan(ids.get(i).shard(), Table.IDS, stem, FactKey.NONE, (_, _) -> {
-                found.set(number);
-                return false;
-            });
-        }
-        return found;
-    }
 
     /** Forces all that was written before the call to disk. Slow. */
     void flush();

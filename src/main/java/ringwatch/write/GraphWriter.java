@@ -164,9 +164,12 @@ public final class GraphWriter {
         if (saved.event() instanceof Event.Forgot) {
             writeFacts(); // An id that was taken earlier in this batch may be free from here on.
         } else if (saved.event() instanceof Event.Payment payment) {
+            var cutoff = cutoffs.at(saved.position());
             int shard = keys.shard(payment.transfer().id());
-            if (onShard.test(shard)) {
-                rulings.add(shard, saved.position(), payment, cutoffs.at(saved.position()));
+            if (onShard.test(shard)
+                    && rulings.isFirst(
+                            shard, saved.position(), payment.transfer().id(), cutoff)) {
+                batch.addAll(Transfers.factsOf(shard, saved.position(), payment, cutoff));
             }
         }
     }
@@ -174,7 +177,6 @@ public final class GraphWriter {
     private void announce(long index, Change.Announced notice) {
         announcedThrough = notice.through();
         edges.announce(announcedThrough, notice.voids());
-        rulings.rule(batch);
         rulings.onAnnounced(announcedThrough);
         unannounced.takeThrough(announcedThrough, notice.voids());
         SavedEvents.sift(
@@ -231,7 +233,6 @@ public final class GraphWriter {
     }
 
     private void writeFacts() {
-        rulings.rule(batch);
         if (!batch.isEmpty()) {
             facts.write(List.copyOf(batch));
             batch.clear();

@@ -10,13 +10,8 @@ import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -86,32 +81,13 @@ final class IdIndex extends Stage<IdIndex.Buffer> {
         var positions = new LongArraySet();
         // In the order that a fact moves, so that none is missed.
         synchronized (this) {
-            addStaged(generation, place, positions);
+            addStaged(filling(), generation, place, positions);
+            addStaged(draining(), generation, place, positions);
         }
         var stored = column.db().get(column.family(), storedKey(generation, place));
         if (stored != null || !positions.isEmpty()) {
             visit(stem, stored == null ? FactKey.NONE : stored, positions, visitor);
         }
-    }
-
-    /** In one call to RocksDB, which then fetches many filters' bits from memory at once. */
-    BitSet haveStems(List<Fact> facts) throws RocksDBException {
-        var found = new BitSet();
-        var keys = new ArrayList<byte[]>(facts.size());
-        var staged = new LongArraySet();
-        synchronized (this) {
-            for (var fact : facts) {
-                int generation = ByteBuffer.wrap(fact.key()).getInt();
-                long place = placeOf(fact.shard(), fact.key());
-                addStaged(generation, place, staged);
-                found.set(keys.size(), !staged.isEmpty());
-                staged.clear();
-                keys.add(storedKey(generation, place));
-            }
-        }
-        var stored = column.db().multiGetAsList(Collections.nCopies(keys.size(), column.family()), keys);
-        IntStream.range(0, keys.size()).filter(i -> stored.get(i) != null).forEach(found::set);
-        return found;
     }
 
     /** Turns a visitor of facts into one of RocksDB's keys, less their header, and values. */
@@ -154,11 +130,6 @@ final class IdIndex extends Stage<IdIndex.Buffer> {
         return Arrays.stream(positions.toLongArray())
                 .sorted()
                 .allMatch(position -> visitor.visit(FactKey.of(stem, position), FactKey.NONE));
-    }
-
-    private void addStaged(int generation, long place, LongSet positions) {
-        addStaged(filling(), generation, place, positions);
-        addStaged(draining(), generation, place, positions);
     }
 
     private static void addStaged(@Nullable Buffer buffer, int generation, long place, LongSet positions) {

@@ -8,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -129,11 +128,6 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
             var first = Arrays.copyOf(from, Math.min(from.length, Ids.STEM_BYTES));
             scanStored(shard, table, prefix, first, IdIndex.unpacking(onward));
         }
-    }
-
-    @Override
-    public BitSet mayHaveStems(List<Fact> facts) {
-        return facts.isEmpty() ? new BitSet() : call(() -> ids.haveStems(facts));
     }
 
     private void scanStored(int shard, Table table, byte[] prefix, byte[] from, Visitor visitor) {
