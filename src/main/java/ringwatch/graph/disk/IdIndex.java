@@ -56,9 +56,13 @@ final class IdIndex extends Stage<IdIndex.Buffer> {
 
     private final Column column;
 
-    IdIndex(Column column, int limit, Executor background) {
+    /** Guarded by the stage's lock. */
+    private final @Nullable SeenIds seen;
+
+    IdIndex(Column column, @Nullable SeenIds seen, int limit, Executor background) {
         super(limit, background);
         this.column = column;
+        this.seen = seen;
     }
 
     void add(Fact fact) throws RocksDBException {
@@ -67,6 +71,9 @@ final class IdIndex extends Stage<IdIndex.Buffer> {
         long place = placeOf(fact.shard(), fact.key());
         long position = FactKey.number(fact.key());
         synchronized (this) {
+            if (seen != null) {
+                seen.add(place);
+            }
             if (fill().add(generation, place, position)) {
                 return;
             }
@@ -81,6 +88,9 @@ final class IdIndex extends Stage<IdIndex.Buffer> {
         var positions = new LongArraySet();
         // In the order that a fact moves, so that none is missed.
         synchronized (this) {
+            if (seen != null && !seen.mayHave(place)) {
+                return;
+            }
             addStaged(filling(), generation, place, positions);
             addStaged(draining(), generation, place, positions);
         }

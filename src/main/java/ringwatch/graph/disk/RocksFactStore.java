@@ -52,6 +52,9 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
 
     private static final int MEMORY_PER_STAGED_REFERENCE = 16 << 10;
 
+    /** A new store takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
+    private static final int SEEN_IDS_DIVISOR = 4;
+
     private static final Comparator<Fact> BY_PLACE =
             Comparator.comparing(Fact::table).thenComparingInt(Fact::shard);
 
@@ -79,7 +82,8 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         db = RocksDB.open(settings.database(mark.sequence() == 0), folder.toString(), settings.families(), families);
         unlogged = settings.own(new WriteOptions()).setDisableWAL(true);
         Executor background = task -> sorter.execute(() -> ifOpen(task));
-        ids = new IdIndex(columnOf(Table.IDS), (int) (memoryBytes / MEMORY_PER_STAGED_ID), background);
+        var seen = db.getLatestSequenceNumber() == 0 ? new SeenIds(memoryBytes / SEEN_IDS_DIVISOR) : null;
+        ids = new IdIndex(columnOf(Table.IDS), seen, (int) (memoryBytes / MEMORY_PER_STAGED_ID), background);
         reference = new ReferenceStage(
                 columnOf(Table.REFERENCE), (int) (memoryBytes / MEMORY_PER_STAGED_REFERENCE), background);
     }

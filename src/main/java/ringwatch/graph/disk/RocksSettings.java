@@ -31,6 +31,9 @@ final class RocksSettings implements AutoCloseable {
     /** A random key is rewritten about half this many times at each level. */
     private static final int RANDOM_KEYS_FANOUT = 5;
 
+    /** Each merge of level 0 rewrites all the next level. */
+    private static final int ID_FILES_TO_MERGE = 8;
+
     private static final double MEMTABLE_FILTER_SHARE = 0.02;
 
     private final List<AbstractNativeReference> owned = new ArrayList<>();
@@ -87,6 +90,7 @@ final class RocksSettings implements AutoCloseable {
 
     private ColumnFamilyOptions ids() {
         return common().setCompressionType(CompressionType.NO_COMPRESSION)
+                .setLevel0FileNumCompactionTrigger(ID_FILES_TO_MERGE)
                 .setMergeOperator(own(new StringAppendOperator("")))
                 .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)

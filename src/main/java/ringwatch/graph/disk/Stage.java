@@ -9,7 +9,7 @@ import org.rocksdb.RocksDBException;
  * Gathers facts with random keys, so that they enter RocksDB sorted and on another thread than the writer. One by one,
  * each would miss the processor's cache at most levels of the memtable's skip list. Any thread may call.
  *
- * @param <B> a buffer of facts. Both buffers are guarded by this object's lock, but one that is draining never changes
+ * @param <B> a buffer of facts. The buffers are guarded by this object's lock, but one that is draining never changes
  */
 abstract class Stage<B> {
     /** Others' writes wait for one slice at most. */
@@ -20,6 +20,10 @@ abstract class Stage<B> {
     private final ReentrantLock drain = new ReentrantLock();
     private @Nullable B filling;
     private @Nullable B draining;
+
+    /** Made by whoever drained last, so that the writer need not. */
+    private @Nullable B spare;
+
     private int count;
     private volatile boolean holdsAny;
 
@@ -36,7 +40,8 @@ abstract class Stage<B> {
     /** Under the lock: the buffer to put one more fact in. */
     final B fill() {
         if (filling == null) {
-            filling = newBuffer();
+            filling = spare == null ? newBuffer() : spare;
+            spare = null;
             holdsAny = true;
         }
         var buffer = filling;
@@ -67,7 +72,7 @@ abstract class Stage<B> {
             drain.lock();
             try {
                 storeDraining();
-                swap();
+                swap(newBuffer());
                 storeDraining();
             } finally {
                 drain.unlock();
@@ -87,7 +92,8 @@ abstract class Stage<B> {
         return count >= 2 * limit;
     }
 
-    private synchronized void swap() {
+    private synchronized void swap(B next) {
+        spare = next;
         draining = filling;
         filling = null;
         count = 0;

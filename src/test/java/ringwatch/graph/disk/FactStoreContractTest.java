@@ -111,6 +111,10 @@ class FactStoreContractTest {
             if (round % 2_500 == 2_499) {
                 facts.flush();
             }
+            if (round == 3_000) {
+                facts.flush();
+                crash();
+            }
             boolean whole = round % 1_500 == 1_499;
             var prefix = whole ? FactKey.NONE : stem(random.nextInt(-700, 700));
             var from = whole ? FactKey.after(key) : FactKey.NONE;
