@@ -5,7 +5,7 @@ set datafile separator ","
 set datafile columnheaders
 set multiplot layout 3,1
 set lmargin 9
-set rmargin 22
+set rmargin 26
 set key outside right top Left reverse samplen 2
 set grid ytics lc "#dddddd"
 set border 3
@@ -30,5 +30,5 @@ set ylabel "Latency (ms)"
 set xlabel "Minutes"
 plot "seconds.csv" using (minute(column("second"))):"p99_ms" with lines lw 0.5 title "p99 of each second", \
     "" using (minute(column("second"))):"p50_ms" with lines lw 0.5 title "p50", \
-    "faults.csv" using (minute($1)):(1.4) with points pt 9 ps 0.5 lc "red" title "fault or backup"
+    "faults.csv" using (minute($1)):(1.4) with points pt 9 ps 0.5 lc "red" title "fault, backup or audit"
 unset multiplot

@@ -31,7 +31,7 @@ ELDER = 0
 # The last third of the run may exceed the middle third by this much.
 LEVEL = 1.15
 LEVEL_LATENCY = 1.5
-FAULTS = ["kill one", "kill two", "kill the leader", "stop gently", "freeze", "empty a disk", "back up"]
+FAULTS = ["kill one", "kill two", "kill the leader", "stop gently", "freeze", "empty a disk", "back up", "audit"]
 
 
 class Cluster:
@@ -56,6 +56,8 @@ class Cluster:
         if fault == "back up":
             self.run("backup", self.work / "backup")
             shutil.rmtree(self.work / "backup")
+        elif fault == "audit":
+            self.run("audit", "--sample", 5000)
         elif fault == "freeze" or (fault == "kill the leader" and leaders[0]["id"] == ELDER):
             pid = (dice.choice(nodes) if fault == "freeze" else leaders[0])["pid"]
             os.kill(pid, signal.SIGSTOP)
@@ -113,8 +115,7 @@ def soak(cluster: Cluster, options: argparse.Namespace) -> bool:
     cluster.run("up", "--base-port", options.base_port)
     cluster.run("generate", *workload)
     cluster.run("retention", "--edges", f"PT{seconds // 12}S", "--records", f"PT{seconds // 6}S", "--confirm")
-    # The search that checks approvals knows of no retention.
-    load = ["--rate", options.rate, "--seconds", seconds, "--approvals", 0, "--csv", out / "seconds.csv"]
+    load = ["--rate", options.rate, "--seconds", seconds, "--csv", out / "seconds.csv"]
     with (out / "bench.txt").open("w") as report, (out / "faults.csv").open("w", buffering=1) as faults:
         bench = subprocess.Popen(cluster.line("bench", *workload, *load), stdout=report, stderr=subprocess.STDOUT)
         try:
@@ -123,8 +124,10 @@ def soak(cluster: Cluster, options: argparse.Namespace) -> bool:
             watcher.start()
             print("second,fault", file=faults)
             time.sleep(options.calm)
+            deck: list[str] = []
             while time.monotonic() - began < seconds - 30 and bench.poll() is None:
-                fault = dice.choice(FAULTS)
+                deck = deck or dice.sample(FAULTS, len(FAULTS))
+                fault = deck.pop()
                 print(round(time.monotonic() - began), fault, sep=",", file=faults)
                 cluster.strike(fault, dice)
                 time.sleep(dice.uniform(0.5, 1.5) * options.calm)

@@ -59,6 +59,13 @@ public record Records(RingwatchClient client, Currency currency) {
                 json.required("ring_skips_exempt").asBoolean());
     }
 
+    /** Whether transfers leave the graph, or ever have. */
+    public boolean forgetsEdges() {
+        var json = get("/v1/retention");
+        return !json.required("edges").isNull()
+                || json.required("edges_forgotten_through").asLong() > 0;
+    }
+
     public Optional<Saved> transfer(Name id) {
         return lookUp(id).map(this::saved);
     }

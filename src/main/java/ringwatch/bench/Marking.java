@@ -12,7 +12,7 @@ import ringwatch.generate.Plant;
 import ringwatch.model.Rules;
 
 /** Marks every answer of a finished run: against its alerts, against its resend, and against what was planted. */
-record Marking(Answers answers, Rules rules, Faults wrong) {
+record Marking(Answers answers, Rules rules, boolean forgetsEdges, Faults wrong) {
     void checkAlertsMatchRows() {
         answers.decided().forEach(turn -> {
             int missing = Reasons.missingAlerts(answers.reasons(turn), answers.alerted(turn));
@@ -77,7 +77,9 @@ record Marking(Answers answers, Rules rules, Faults wrong) {
                 spanMicros <= rules.ringWindowMicros()
                         && !(rules.ringSkipsExempt() && legs.stream().anyMatch(leg -> leg.payer() < Meridian.HUBS));
             case CHAIN -> spanMicros <= rules.flowWindowMicros() && rules.flowMinLegs() == Rules.DEFAULT.flowMinLegs();
-            case NEAR_MISS, MULE, NEAR_MULE -> true;
+            // The steps to a mule may be transfers of the history.
+            case NEAR_MULE -> !forgetsEdges;
+            case NEAR_MISS, MULE -> true;
         };
     }
 }

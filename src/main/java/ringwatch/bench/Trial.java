@@ -52,7 +52,9 @@ public final class Trial {
         follower.stopAfter(totals.alerts());
         following.join();
 
-        var marking = new Marking(answers, rules, wrong);
+        // The search that checks approvals has the whole history.
+        boolean forgetsEdges = records.forgetsEdges();
+        var marking = new Marking(answers, rules, forgetsEdges, wrong);
         marking.checkAlertsMatchRows();
         marking.checkResends();
         var countries = answers.meridian.events(Part.HIGH_RISK).toList();
@@ -69,7 +71,7 @@ public final class Trial {
                 new Report.Checks(
                         marking.scorePlants(),
                         sample.size() - evidence.unchecked(),
-                        new Approvals(answers, approvals).check(rules, wrong),
+                        new Approvals(answers, forgetsEdges ? 0 : approvals).check(rules, wrong),
                         wrong),
                 errors);
     }

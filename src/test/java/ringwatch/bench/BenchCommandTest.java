@@ -76,7 +76,8 @@ final class BenchCommandTest {
             case "/v1/totals" -> response.end("{\"live_transfers\":0,\"decisions\":0,\"alerts\":0,\"owed_checks\":0}");
             case "/v1/rules" -> response.end("{\"flow_min_legs\":2,\"ring_skips_exempt\":false}");
             case "/v1/retention" -> response.end("""
-{"records":null,"records_forgotten_through":0,"decisions_forgotten":0,"alerts_forgotten":0}""");
+{"edges":null,"edges_forgotten_through":0,"records":null,"records_forgotten_through":0,
+"decisions_forgotten":0,"alerts_forgotten":0}""");
             case "/v1/alerts" -> response.end("{\"items\":[],\"next\":\"0\"}");
             case "/v1/transfers" -> approve(request);
             default ->

@@ -88,7 +88,7 @@ final class MarkingTest {
     }
 
     private Marking mark(Answers answers) {
-        var marking = new Marking(answers, Rules.DEFAULT, wrong);
+        var marking = new Marking(answers, Rules.DEFAULT, false, wrong);
         marking.checkAlertsMatchRows();
         marking.checkResends();
         return marking;
