@@ -26,6 +26,9 @@ final class Importer {
     /** Beside live traffic, one chunk goes at a time, and then the writers rest this many times as long as it took. */
     private static final int REST_FACTOR = 2;
 
+    /** A save this slow suggests a queue at the leader. If that grew, chunks would be sent again while they still wait in it. */
+    private static final long SLOW_SAVE_NANOS = Nanos.millis(120);
+
     private static final long MAX_WAIT_NANOS = Nanos.seconds(10);
     private static final long GIVE_UP_NANOS = Nanos.seconds(20);
 
@@ -41,6 +44,7 @@ final class Importer {
 
         long sentNanos;
         long firstPosition;
+        boolean isSaved;
 
         Load(Chunk chunk, List<Event> events, CompletableFuture<Receipt> result, long cameNanos) {
             this.chunk = chunk;
@@ -61,6 +65,7 @@ final class Importer {
     private final ArrayDeque<Load> waiting = new ArrayDeque<>();
     private final List<Load> underWay = new ArrayList<>();
     private long restUntilNanos;
+    private boolean lastSaveWasSlow;
 
     Importer(Loop loop, Outbox outbox, Headroom headroom, TransferLookup lookup) {
         this.loop = loop;
@@ -118,13 +123,17 @@ final class Importer {
     private boolean hasRoom() {
         boolean isTurn = headroom.hasLiveTraffic()
                 ? underWay.isEmpty() && loop.nowNanos() - restUntilNanos >= 0
-                : underWay.size() < MAX_UNDER_WAY;
+                : underWay.size() < MAX_UNDER_WAY
+                        && (!lastSaveWasSlow || underWay.stream().allMatch(load -> load.isSaved));
         return isTurn && !headroom.writersLag() && headroom.refusal().isEmpty();
     }
 
     private void onSaved(Load load, List<Saved> saved) {
+        load.isSaved = true;
+        lastSaveWasSlow = loop.nowNanos() - load.sentNanos > SLOW_SAVE_NANOS;
         if (!saved.isEmpty()) {
             load.firstPosition = saved.getFirst().position();
+            sendMore();
             return;
         }
         // It was saved before, and its sender may never have heard which rows were void.
