@@ -5,22 +5,59 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The legs between busy accounts that this node's searches have found in rings. The same few legs close most accidental
- * rings, and a leg stays as long as the retention, so they are worth keeping. Nothing but speed depends on them. For any thread.
+ * A sample of the legs between busy accounts, taken from what this node's searches have listed and from the rings that
+ * they found. The same few legs close most accidental rings, and a leg stays as long as the retention, so they are worth
+ * keeping. Nothing but speed depends on them. For any thread.
  */
 final class KnownLegs {
-    /** At this many entries, about 100 MB, all are forgotten and learnt anew. A leg has one for each heading. */
-    private static final int MAX_ENTRIES = 1_000_000;
+    /** At this many legs and accounts of one heading, about 60 MB, all are forgotten and learnt anew. */
+    private static final int MAX_ENTRIES = 1_250_000;
+
+    /** From this many on, only the legs of rings are added. */
+    private static final int MAX_UNPROVEN_ENTRIES = 900_000;
 
     /** An account with this many known legs counts as busy even if a search never had to probe it. */
     private static final int WELL_KNOWN = 8;
 
-    private final List<ConcurrentHashMap<Long, Shelf>> byHeading =
-            List.of(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
-    private final AtomicLong entries = new AtomicLong();
+    /** What is known for trails of one heading. */
+    private static final class Store {
+        final ConcurrentHashMap<Long, Shelf> shelves = new ConcurrentHashMap<>();
+        final Marks busy = new Marks();
+        final AtomicLong entries = new AtomicLong();
+
+        void mark(long account) {
+            if (busy.add(account)) {
+                entries.incrementAndGet();
+            }
+        }
+    }
+
+    private volatile List<Store> byHeading = emptyStores();
 
     Shelf shelf(Heading heading, long account) {
-        return byHeading.get(heading.ordinal()).getOrDefault(account, Shelf.EMPTY);
+        var store = store(heading);
+        return store.busy.has(account) ? store.shelves.getOrDefault(account, Shelf.EMPTY) : Shelf.EMPTY;
+    }
+
+    boolean isBusy(Trail trail) {
+        return store(trail.heading).busy.has(trail.account);
+    }
+
+    /** Takes a trail that has just been probed, and the longer ones that this made. */
+    void onListed(Trail trail, List<Trail> longer) {
+        var store = store(trail.heading);
+        if (store.entries.get() >= MAX_UNPROVEN_ENTRIES) {
+            return;
+        } else if (trail.busy || longer.size() >= Probe.FIRST_LIMIT) {
+            store.mark(trail.account);
+        } else if (!isBusy(trail)) {
+            return;
+        }
+        for (var next : longer) {
+            if (isBusy(next)) {
+                addUnproven(next.lastLeg());
+            }
+        }
     }
 
     /** Counts the uses of a ring's legs from its first busy account to its last. It adds new ones only if they were hard to find. */
@@ -50,16 +87,34 @@ final class KnownLegs {
                 || shelf(Heading.BACKWARD, account).size() >= WELL_KNOWN;
     }
 
+    private void addUnproven(Leg leg) {
+        for (var heading : Heading.values()) {
+            if (store(heading).entries.get() < MAX_UNPROVEN_ENTRIES
+                    && shelf(heading, leg.from(heading)).wantsUnproven(leg)) {
+                add(heading, leg);
+            }
+        }
+    }
+
     private void add(Heading heading, Leg leg) {
-        byHeading.get(heading.ordinal()).compute(leg.from(heading), (_, old) -> {
+        var store = store(heading);
+        store.mark(leg.from(heading));
+        store.shelves.compute(leg.from(heading), (_, old) -> {
             var before = old == null ? Shelf.EMPTY : old;
-            var after = before.with(leg);
-            entries.addAndGet(after.size() - before.size());
+            var after = before.with(leg, heading);
+            store.entries.addAndGet(after.size() - before.size());
             return after;
         });
-        if (entries.get() > MAX_ENTRIES) {
-            entries.set(0);
-            byHeading.forEach(ConcurrentHashMap::clear);
+        if (store.entries.get() > MAX_ENTRIES) {
+            byHeading = emptyStores();
         }
+    }
+
+    private Store store(Heading heading) {
+        return byHeading.get(heading.ordinal());
+    }
+
+    private static List<Store> emptyStores() {
+        return List.of(new Store(), new Store());
     }
 }

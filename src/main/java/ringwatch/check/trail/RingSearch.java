@@ -22,7 +22,7 @@ final class RingSearch implements Search {
     private final long maxTrails;
     private final Side forward;
     private final Side backward;
-    private final Schedule schedule = new Schedule();
+    private final Schedule schedule;
     private @Nullable Shortcuts shortcuts;
     private @Nullable Overflow overflow;
     private Optional<Join> join = Optional.empty();
@@ -34,6 +34,7 @@ final class RingSearch implements Search {
         this.scope = scope;
         this.known = known;
         this.maxTrails = maxTrails;
+        this.schedule = new Schedule(known::isBusy);
         this.forward = new Side(Heading.FORWARD, scope);
         this.backward = new Side(Heading.BACKWARD, scope);
     }
@@ -51,8 +52,12 @@ final class RingSearch implements Search {
         var behind = new ArrayList<Trail>();
         for (int i = 0; i < probes.size(); i++) {
             var probe = probes.get(i);
-
-            probe.extend(slices.get(i), scope, probe.trail().heading == Heading.FORWARD ? ahead : behind);
+            var longer = probe.trail().heading == Heading.FORWARD ? ahead : behind;
+            int before = longer.size();
+            probe.extend(slices.get(i), scope, longer);
+            if (schedule.budget() >= HARD_BUDGET) {
+                known.onListed(probe.trail(), longer.subList(before, longer.size()));
+            }
         }
         advance(forward, ahead, backward);
         advance(backward, behind, forward);

@@ -3,6 +3,7 @@ package ringwatch.check.trail;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Decides which trails a ring search probes next. The search ends when either side runs out, or at the first join, so
@@ -25,13 +26,21 @@ final class Schedule {
     /** A busy trail gets at least this share of the budget, so that the oldest few get deep slices. */
     private static final int MOST_SLICES = 8;
 
+    /** This share of the first probes goes to accounts that are known to be busy, ahead of their turn. */
+    private static final int HURRIED_PERCENT = 0;
+
     private static final int MAX_FIRST_LIMIT = 1024;
 
     private record Grant(Trail trail, long edges) {}
 
     private final ArrayDeque<Grant> granted = new ArrayDeque<>();
+    private final Predicate<Trail> knownBusy;
     private long budget = FIRST_BUDGET;
     private int plans;
+
+    Schedule(Predicate<Trail> knownBusy) {
+        this.knownBusy = knownBusy;
+    }
 
     long budget() {
         return budget;
@@ -121,8 +130,16 @@ final class Schedule {
                 allowance - busy.stream().mapToLong(Probe::workLeft).sum());
         long first = firstLimit(allowance, Math.min(open.size(), forFirsts / Probe.LOOKUP_WORK));
         long left = allowance;
+        int lastHurried = -1;
+        for (int i = 0; i < open.size() && allowance - left < forFirsts * HURRIED_PERCENT / 100; i++) {
+            if (!open.get(i).isProbed() && knownBusy.test(open.get(i))) {
+                granted.add(new Grant(open.get(i), first));
+                left -= Probe.LOOKUP_WORK + first / 4;
+                lastHurried = i;
+            }
+        }
         for (int i = 0; i < open.size() && allowance - left < forFirsts; i++) {
-            if (!open.get(i).isProbed()) {
+            if (!open.get(i).isProbed() && !(i <= lastHurried && knownBusy.test(open.get(i)))) {
                 granted.add(new Grant(open.get(i), first));
                 left -= Probe.LOOKUP_WORK;
             }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shortcuts {
     /** Looking at a known leg is this many times cheaper than listing an edge. */
-    private static final int LEGS_PER_WORK = 4;
+    private static final int LEGS_PER_WORK = 8;
 
     /** Amounts that differ by at most one part in this many count as the same. */
     private static final int ALIKE_AMOUNTS = 16;
@@ -75,14 +75,13 @@ final class Shortcuts {
             int from = shelf.from(trail.minAmount);
             int end = shelf.from(trail.maxAmount + 1);
             for (int i = from; i < end && join.isEmpty(); i++) {
-                var leg = shelf.leg(i);
-                long time = side.heading.time(leg.timeMicros());
-                long next = leg.to(side.heading);
+                long time = side.heading.time(shelf.timeMicros(i));
+                long next = shelf.farEnd(i);
                 if (time > trail.cursor
                         && time <= trail.until
-                        && scope.sees(leg.ref())
+                        && scope.sees(shelf.ref(i))
                         && trail.mayEnter(next, scope)) {
-                    arrive(trail.then(next, leg.amount(), leg.timeMicros(), leg.ref(), scope), opposite);
+                    arrive(trail.then(next, shelf.amount(i), shelf.timeMicros(i), shelf.ref(i), scope), opposite);
                 }
             }
             return 1 + end - from;

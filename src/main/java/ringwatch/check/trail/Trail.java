@@ -131,16 +131,18 @@ final class Trail {
         return previous;
     }
 
+    Leg lastLeg() {
+        long from = shorter().account;
+        return heading == Heading.FORWARD
+                ? new Leg(from, account, amount, heading.time(time), ref)
+                : new Leg(account, from, amount, heading.time(time), ref);
+    }
+
     /** In the order that money runs through them. */
     List<Leg> path() {
         var path = new ArrayList<Leg>(legs);
         for (var step = this; step.legs > 0; step = step.shorter()) {
-            long from = step.shorter().account;
-            long timeMicros = heading.time(step.time);
-            path.add(
-                    heading == Heading.FORWARD
-                            ? new Leg(from, step.account, step.amount, timeMicros, step.ref)
-                            : new Leg(step.account, from, step.amount, timeMicros, step.ref));
+            path.add(step.lastLeg());
         }
         return heading == Heading.FORWARD ? path.reversed() : path;
     }

@@ -21,6 +21,7 @@ import ringwatch.graph.disk.FolderDisk;
 import ringwatch.graph.runs.RunEdgeStore;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
+import ringwatch.model.Name;
 import ringwatch.model.Saved;
 import ringwatch.model.Transfer;
 
@@ -29,10 +30,13 @@ import ringwatch.model.Transfer;
  * position instead of being stored, and there is no reference data.
  */
 final class MeridianGraph implements Edges, Facts {
-    private static final int STORES = 8;
+    private static final int STORES = Integer.getInteger("stores", 8);
     private static final int BATCH = 1 << 22;
     private static final int BATCHES_IN_A_RUN = 8;
     private static final String MANIFEST = "manifest";
+
+    /** The largest provider takes the live traffic of the next two, which gives it 11% of all. */
+    private static final boolean HOT_HUB = Boolean.getBoolean("hotHub");
 
     final Meridian meridian;
     final Keys keys;
@@ -61,8 +65,9 @@ final class MeridianGraph implements Edges, Facts {
     /** Saves and announces the next live transfers, without the resends. */
     List<Saved> saveLive(int count) {
         var saved = LongStream.range(nextLive, nextLive += count)
+                .parallel()
                 .filter(index -> meridian.firstSending(index) == index)
-                .mapToObj(index -> new Saved(history + 1 + index, new Event.Live(meridian.live(index))))
+                .mapToObj(index -> new Saved(history + 1 + index, new Event.Live(live(index))))
                 .toList();
         for (var event : saved) {
             var transfer = ((Event.Live) event.event()).transfer();
@@ -74,6 +79,11 @@ final class MeridianGraph implements Edges, Facts {
         }
         stores.forEach(store -> store.announce(announced(), new long[0]));
         return saved;
+    }
+
+    boolean paysIntoHighRisk(Saved live) {
+        return meridian.isHighRisk(
+                meridian.liveLeg(live.position() - history - 1).payee());
     }
 
     long announced() {
@@ -98,8 +108,7 @@ final class MeridianGraph implements Edges, Facts {
     @Override
     public byte[] get(int shard, Table table, byte[] key) {
         long position = FactKey.number(key);
-        Transfer transfer =
-                position <= history ? meridian.history(position - 1) : meridian.live(position - history - 1);
+        Transfer transfer = position <= history ? meridian.history(position - 1) : live(position - history - 1);
         return Transfers.factsOf(shard, position, new Event.History(transfer))
                 .getLast()
                 .value();
@@ -108,6 +117,25 @@ final class MeridianGraph implements Edges, Facts {
     @Override
     public void scan(int shard, Table table, byte[] prefix, byte[] from, Facts.Visitor visitor) {
         // Only reference data is scanned.
+    }
+
+    private Transfer live(long index) {
+        var transfer = meridian.live(index);
+        var leg = meridian.liveLeg(index);
+        return !HOT_HUB
+                ? transfer
+                : new Transfer(
+                        transfer.id(),
+                        afterMerger(leg.payer()),
+                        afterMerger(leg.payee()),
+                        leg.amountMinor(),
+                        leg.timeMicros(),
+                        false,
+                        null);
+    }
+
+    private Name afterMerger(long account) {
+        return meridian.account(account == 2 || account == 3 ? 1 : account);
     }
 
     private EdgeStore storeOf(long account) {

@@ -1,0 +1,76 @@
+package ringwatch.check.trail;
+
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import ringwatch.check.OneProcessReads;
+import ringwatch.cluster.Question;
+import ringwatch.cluster.Reads;
+import ringwatch.graph.Edges;
+
+/** One thread's way to the shards, as if they lay on the ten nodes of a zone. It counts what passes. */
+final class Meter implements Reads {
+    static final int NODES = 10;
+
+    /** What one piece of work took. A message is all that one round asks of one node. */
+    static final class Cost {
+        final int[] probesByNode = new int[NODES];
+        final int[] edgesByNode = new int[NODES];
+        int questions;
+        int messages;
+        int rounds;
+        long cpuNanos;
+        boolean found;
+    }
+
+    private final OneProcessReads reads;
+    private Cost cost = new Cost();
+    private int nodesAsked;
+    private String payeeCountry;
+
+    Meter(OneProcessReads.Node node) {
+        reads = new OneProcessReads(List.of(node), new SplittableRandom(1));
+    }
+
+    /** Stands in for the account's row, which the graph lacks. */
+    void setPayeeCountry(String country) {
+        payeeCountry = country;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // One description takes the place of another.
+    public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
+        int node = shard % NODES;
+        cost.questions++;
+        nodesAsked |= 1 << node;
+        reads.ask(shard, question, answer -> {
+            if (answer instanceof Shards.Listed(var slices)) {
+                cost.probesByNode[node] += slices.size();
+                slices.forEach(slice -> cost.edgesByNode[node] += slice.edges().length / Edges.Slice.STRIDE);
+            }
+            then.accept(
+                    answer instanceof Shards.Description ? (A) new Shards.Description(false, payeeCountry) : answer);
+        });
+    }
+
+    @Override
+    public void slowly(Consumer<Reads> rest) {
+        reads.slowly(_ -> rest.accept(this));
+    }
+
+    /** Runs work to its end. */
+    Cost measure(Consumer<Cost> start) {
+        var threads = ManagementFactory.getThreadMXBean();
+        cost = new Cost();
+        long began = threads.getCurrentThreadCpuTime();
+        start.accept(cost);
+        do {
+            cost.rounds += Math.min(1, Integer.bitCount(nodesAsked));
+            cost.messages += Integer.bitCount(nodesAsked);
+            nodesAsked = 0;
+        } while (reads.runRound());
+        cost.cpuNanos = threads.getCurrentThreadCpuTime() - began;
+        return cost;
+    }
+}
