@@ -19,6 +19,11 @@ public interface Disk {
     /** A finished file's bytes. They stay readable after it is deleted, for as long as the segment is reachable. */
     MemorySegment map(String name);
 
+    /** Part of a finished file, past every cache if the device allows it. The offset is a whole number of MiB. */
+    default MemorySegment readUncached(String name, long offset, int length) {
+        return map(name).asSlice(offset, length);
+    }
+
     /** Replaces a small file in one durable step. */
     void replace(String name, byte[] bytes);
 

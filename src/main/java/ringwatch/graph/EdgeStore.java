@@ -45,6 +45,9 @@ public interface EdgeStore extends Edges {
     /** Slow thread. Merges runs of one shard, if any need it. Returns whether it did. */
     boolean compact();
 
+    /** Slow thread. */
+    Scrub scrub();
+
     /** Any thread. A shard's edges at or below an announced position. {@code from} is empty for the first page. */
     Page page(int shard, long position, byte[] from, int maxEdges);
 

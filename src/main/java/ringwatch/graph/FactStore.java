@@ -1,6 +1,7 @@
 package ringwatch.graph;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The facts of a node's shards. Any thread may write. After a crash it holds all that was flushed, and the later batches
@@ -18,6 +19,11 @@ public interface FactStore extends Facts {
 
     /** Forgets all of a shard. */
     void drop(int shard);
+
+    /** A store without files has nothing to verify. */
+    default Scrub scrub() {
+        return OptionalLong::empty;
+    }
 
     /** Removes the facts with these keys. A crash may bring them back, as it may those of {@link #eraseBelow}. */
     void erase(List<Fact> gone);

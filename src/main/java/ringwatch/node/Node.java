@@ -66,6 +66,7 @@ import ringwatch.sink.TransferLookup;
 import ringwatch.write.Checkpointer;
 import ringwatch.write.GraphWriter;
 import ringwatch.write.Rebuilder;
+import ringwatch.write.Scrubber;
 import ringwatch.write.ShardPages;
 
 /**
@@ -219,6 +220,7 @@ public final class Node implements Service {
             }
             follower.start();
             steward.start();
+            new Scrubber(storage.upkeepLoop, storage.stores).start();
             front.every(TICK_NANOS, this::tick);
         });
     }

@@ -112,6 +112,21 @@ class ExportIT {
         }
     }
 
+    @Test
+    void postgresTakesIdsAndCasesThatComeAgainAfterTheyWereForgotten() throws Exception {
+        var pages = Stream.of(Feed.values()).map(feed -> firstPage(feed, 1)).toList();
+        try (var session = open(postgres, "again")) {
+            var once = Bookmark.START.after(pages);
+            session.write(pages, once);
+            ((ObjectNode) pages.get(0).items().getFirst()).put("position", 1L << 40);
+            ((ObjectNode) pages.get(1).items().getFirst()).put("made_at", "2100-01-01T00:00:00Z");
+            session.write(pages, once.after(pages));
+        }
+        assertThat(postgres.read("again", Feed.DECISIONS)).hasSize(2);
+        assertThat(postgres.read("again", Feed.ALERTS)).hasSize(2);
+        assertThat(postgres.read("again", Feed.CASES)).hasSize(1);
+    }
+
     @ParameterizedTest(autoCloseArguments = false)
     @MethodSource("stores")
     void aTransactionThatBreaksOffLeavesNothing(Store store) throws Exception {

@@ -92,6 +92,11 @@ public final class FolderDisk implements Disk {
     }
 
     @Override
+    public MemorySegment readUncached(String name, long offset, int length) {
+        return io(() -> Uncached.read(folder.resolve(name), offset, length));
+    }
+
+    @Override
     public synchronized void replace(String name, byte[] bytes) {
         var draft = name + DRAFT_SUFFIX;
         delete(draft);
@@ -131,7 +136,7 @@ public final class FolderDisk implements Disk {
         });
         var bytes = mappedBytes.remove(name);
         if (bytes != null) {
-            unmapper.onDeleted(bytes);
+            unmapper.onDeleted(bytes, freeBytes());
         }
     }
 

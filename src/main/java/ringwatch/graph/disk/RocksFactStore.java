@@ -6,11 +6,13 @@ import static ringwatch.graph.disk.RocksSettings.HEADER_BYTES;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,16 +26,19 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import ringwatch.graph.Damaged;
 import ringwatch.graph.FactStore;
 import ringwatch.graph.Ids;
+import ringwatch.graph.Scrub;
 import ringwatch.graph.Table;
 import ringwatch.model.Invariant;
 
@@ -240,6 +245,12 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         return next.isPresent();
     }
 
+    @Override
+    public Scrub scrub() {
+        var files = new ArrayDeque<>(call(this::liveFiles));
+        return () -> files.isEmpty() ? OptionalLong.empty() : OptionalLong.of(call(() -> verify(files.remove())));
+    }
+
     /** Waits for the calls in progress. Later ones throw. */
     @Override
     public void close() {
@@ -251,6 +262,26 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
             settings.close();
         } finally {
             open.writeLock().unlock();
+        }
+    }
+
+    private List<Path> liveFiles() {
+        return db.getLiveFilesMetaData().stream()
+                .map(file -> Path.of(file.path(), file.fileName()))
+                .toList();
+    }
+
+    private long verify(Path file) throws RocksDBException {
+        try (var options = new Options().setUseDirectReads(Uncached.works(file));
+                var reader = new SstFileReader(options)) {
+            reader.open(file.toString());
+            reader.verifyChecksum();
+            return file.toFile().length();
+        } catch (RocksDBException e) {
+            if (liveFiles().contains(file)) {
+                throw e;
+            }
+            return 0; // A compaction has replaced it.
         }
     }
 

@@ -11,6 +11,9 @@ import java.util.concurrent.TimeUnit;
 final class Unmapper {
     private static final long MAX_BYTES = 512L << 20;
 
+    /** On a disk that is nearly full, no more than this part of what is free may wait. */
+    private static final int FREE_DISK_DIVISOR = 32;
+
     /** Linux allows a process about 65,000 mappings. */
     private static final int MAX_FILES = 2_000;
 
@@ -21,10 +24,10 @@ final class Unmapper {
     private int files;
     private boolean scheduled;
 
-    synchronized void onDeleted(long fileBytes) {
+    synchronized void onDeleted(long fileBytes, long freeDiskBytes) {
         bytes += fileBytes;
         files++;
-        if (!scheduled && (bytes >= MAX_BYTES || files >= MAX_FILES)) {
+        if (!scheduled && (bytes >= Math.min(MAX_BYTES, freeDiskBytes / FREE_DISK_DIVISOR) || files >= MAX_FILES)) {
             scheduled = true;
             CompletableFuture.delayedExecutor(DELAY_SECONDS, TimeUnit.SECONDS, Thread::startVirtualThread)
                     .execute(this::collect);

@@ -46,12 +46,22 @@ final class CheckedBytes {
         return new CheckedBytes(name, bytes, checksums);
     }
 
-    private void verify(int block) {
-        long start = (long) block << BLOCK_BITS;
-        var covered = bytes.asSlice(start, Math.min(COVERED_BYTES, bytes.byteSize() - start));
-        if (Envelope.checksum(covered.asByteBuffer()) != checksums[block]) {
-            throw new Damaged("Wrong checksum in " + name + " at byte " + start);
+    /** Verifies the blocks that start in a stretch, from a copy that begins there and reaches one word further. */
+    void verify(long offset, int length, MemorySegment copy) {
+        for (long at = 0; at < Math.min(length, copy.byteSize()); at += BLOCK_BYTES) {
+            verify((int) ((offset + at) >>> BLOCK_BITS), copy.asSlice(at));
         }
+    }
+
+    private void verify(int block) {
+        verify(block, bytes.asSlice((long) block << BLOCK_BITS));
         verified[block] = true;
+    }
+
+    private void verify(int block, MemorySegment fromItsStart) {
+        var covered = fromItsStart.asSlice(0, Math.min(COVERED_BYTES, fromItsStart.byteSize()));
+        if (Envelope.checksum(covered.asByteBuffer()) != checksums[block]) {
+            throw new Damaged("Wrong checksum in " + name + " at byte " + ((long) block << BLOCK_BITS));
+        }
     }
 }

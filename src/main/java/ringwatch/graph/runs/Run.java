@@ -76,6 +76,10 @@ final class Run extends SortedEdges implements Source {
         return bytes.size();
     }
 
+    void verify(long offset, int length, MemorySegment copy) {
+        bytes.verify(offset, length, copy);
+    }
+
     Bounds room() {
         return footer.room();
     }

@@ -3,16 +3,17 @@ package ringwatch.graph.runs;
 import com.esotericsoftware.kryo.KryoException;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.rocksdb.Slice;
 import ringwatch.graph.Direction;
 import ringwatch.graph.Disk;
 import ringwatch.graph.EdgeStore;
+import ringwatch.graph.Scrub;
 import ringwatch.model.Invariant;
 import ringwatch.model.Keys;
 
 /** Edges in sorted runs on a {@link Disk}. Any call that reads a run may throw {@link ringwatch.graph.Damaged}. */
 public final class RunEdgeStore implements EdgeStore {
+    private final Disk disk;
     private final Keys keys;
     private final Shards shards;
     private final RecentWriter writer;
@@ -20,6 +21,7 @@ public final class RunEdgeStore implements EdgeStore {
 
     private RunEdgeStore(Disk disk, Keys keys, Manifest manifest) {
         Invariant.check(manifest.shards() == keys.shards(), "the number of shards is fixed", manifest.shards());
+        this.disk = disk;
         this.keys = keys;
         shards = new Shards(keys.shards());
         writer = new RecentWriter(shards, manifest.position());
@@ -108,6 +110,11 @@ public final class RunEdgeStore implements EdgeStore {
     }
 
     @Override
+    public Scrub scrub() {
+        return new RunScrub(disk, shards);
+    }
+
+    @Override
     public Page page(int shard, long position, byte[] from, int maxEdges) {
         long maxRef = lastRefOf(position);
         return Pages.write(shards.get(shard).sources(), maxRef, from, maxEdges);
@@ -134,10 +141,7 @@ public final class RunEdgeStore implements EdgeStore {
 
     @Override
     public long runBytes() {
-        return shards.all().stream()
-                .flatMap(shard -> Stream.of(shard.runs()))
-                .mapToLong(Run::byteSize)
-                .sum();
+        return shards.runs().mapToLong(Run::byteSize).sum();
     }
 
     @Override

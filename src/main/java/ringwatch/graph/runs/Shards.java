@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The current state of every shard. Reading takes no lock. The writer and the slow thread take one to swap a state. */
 final class Shards {
@@ -25,6 +26,10 @@ final class Shards {
 
     List<Shard> all() {
         return Arrays.asList(states);
+    }
+
+    Stream<Run> runs() {
+        return all().stream().flatMap(shard -> Stream.of(shard.runs()));
     }
 
     synchronized void update(int shard, UnaryOperator<Shard> change) {

@@ -1,12 +1,14 @@
 package ringwatch.graph.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -65,6 +67,27 @@ class RocksFactStoreTest {
         Files.write(file, Arrays.copyOf(bytes, bytes.length - 20));
 
         assertThatThrownBy(this::countAll).isInstanceOf(Damaged.class);
+    }
+
+    @Test
+    void aScrubFindsWhatRottedAfterItWasReadButMindsNoFileThatIsGone() throws IOException {
+        try (var facts = open()) {
+            var file = files(".sst").getFirst();
+            var bytes = Files.readAllBytes(file);
+            assertThat(facts.scrub().step()).hasValue(bytes.length);
+
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(file, bytes, StandardOpenOption.WRITE);
+            assertThatThrownBy(facts.scrub()::step).isInstanceOf(Damaged.class);
+
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(file, bytes, StandardOpenOption.WRITE);
+            var scrub = facts.scrub();
+            facts.eraseBelow(3, Table.ROWS, FactKey.of(FACTS));
+            assertThat(facts.reclaim()).isTrue();
+            assertThatNoException().isThrownBy(scrub::step);
+            assertThat(facts.scrub().step()).as("erased facts leave no file").isEmpty();
+        }
     }
 
     @Test

@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.graph.Damaged;
@@ -19,6 +21,7 @@ import ringwatch.graph.Disk;
 import ringwatch.graph.EdgeStore;
 import ringwatch.graph.MemoryDisk;
 import ringwatch.graph.Ref;
+import ringwatch.graph.Scrub;
 import ringwatch.graph.disk.FolderDisk;
 import ringwatch.graph.runs.EdgeModel.Edge;
 import ringwatch.model.Keys;
@@ -110,6 +113,42 @@ class DamagedRunsTest {
 
         assertThatThrownBy(() -> store.page(0, position, new byte[0], 1_000)).isInstanceOf(Damaged.class);
         assertThatThrownBy(store::compact).isInstanceOf(Damaged.class);
+    }
+
+    @Test
+    void aScrubFindsWhatRottedAfterItWasRead(@TempDir Path folder) throws Exception {
+        var real = new FolderDisk(folder);
+        addRun(real, 20);
+        addRun(real, 100_000);
+        var store = readAll(real);
+        assertThat(scrubbedBytes(store.scrub())).isGreaterThanOrEqualTo(store.runBytes());
+
+        var name = real.list().getLast();
+        var sound = real.read(name).orElseThrow();
+        for (int at : new int[] {0, (1 << 20) - 1, 1 << 20, sound.length - 1000}) {
+            Files.write(folder.resolve(name), flipped(sound, at), StandardOpenOption.WRITE);
+            assertThatThrownBy(() -> scrubbedBytes(store.scrub()))
+                    .as("byte %d", at)
+                    .isInstanceOf(Damaged.class);
+        }
+    }
+
+    @Test
+    void aScrubPassesOverRunsThatWereErasedMeanwhile() {
+        addRun(disk, 20);
+        var store = readAll(disk);
+        var scrub = store.scrub();
+        store.eraseThrough(position);
+        assertThat(store.compact()).isTrue();
+
+        assertThat(scrubbedBytes(scrub)).isZero();
+    }
+
+    private static long scrubbedBytes(Scrub scrub) {
+        return Stream.generate(scrub::step)
+                .takeWhile(OptionalLong::isPresent)
+                .mapToLong(OptionalLong::getAsLong)
+                .sum();
     }
 
     @Test

@@ -1,0 +1,64 @@
+package ringwatch.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import ringwatch.model.Alert;
+import ringwatch.model.Event;
+import ringwatch.model.Flag;
+import ringwatch.model.Name;
+import ringwatch.model.Transfer;
+import ringwatch.sink.Results;
+
+class PagesTest {
+    private static final int ALERTS = 4500;
+    private static final int MULES = 9;
+
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+
+    @Test
+    void pagesOfLongIdsEndEarlyAndStillGiveEveryItemOnce() {
+        var mules = IntStream.range(0, MULES).mapToObj(i -> Name.of("M" + i)).toList();
+        cluster.clients.save(
+                cluster.leader(),
+                null,
+                mules.stream()
+                        .<Event>map(mule -> new Event.Flagged(mule, Flag.MULE, false))
+                        .toList());
+        cluster.runUntil("they are flagged", cluster.clients::areIdle);
+        for (int from = 0; from < ALERTS; from += 50) {
+            cluster.save(IntStream.range(from, from + 50)
+                    .mapToObj(i -> new Transfer(
+                            Name.of(i + "x".repeat(1200)), Name.of("P" + i), mules.get(i % MULES), 1, 1, false, null))
+                    .toList());
+        }
+        cluster.runUntil("all alerts are raised", () -> cluster.witness.alerts.size() == ALERTS);
+
+        var alerts = pages(Results::alerts);
+        assertThat(alerts).hasSize(2);
+        assertThat(alerts.stream().flatMap(List::stream).map(Alert::number))
+                .hasSize(ALERTS)
+                .isSorted()
+                .doesNotHaveDuplicates();
+        var cases = pages(Results::cases);
+        assertThat(cases).hasSize(2);
+        assertThat(cases.stream().flatMap(List::stream))
+                .hasSize(MULES)
+                .allMatch(one -> one.alerts().size() == ALERTS / MULES)
+                .extracting(Results.Case::id)
+                .doesNotHaveDuplicates();
+    }
+
+    private <T> List<List<T>> pages(FeedReader.Feed<T> feed) {
+        return Stream.iterate(page(feed, 0), page -> !page.items().isEmpty(), page -> page(feed, page.next()))
+                .map(Results.Page::items)
+                .toList();
+    }
+
+    private <T> Results.Page<T> page(FeedReader.Feed<T> feed, long after) {
+        return cluster.ask(node -> feed.page(node.results(), after, Results.MAX_PAGE));
+    }
+}
