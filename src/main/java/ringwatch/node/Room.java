@@ -9,8 +9,8 @@ final class Room {
     /** For the log, the facts' compactions and what is under way when refusing begins. */
     private static final long DISK_RESERVE_BYTES = 256 << 20;
 
-    /** A merge writes its run before the old ones go, so a further part of the edges' size is kept free. */
-    private static final int MERGE_RESERVE_DIVISOR = 4;
+    /** A merge writes one shard's run before its old ones go. On 32 nodes this part of the edges is about two shards. */
+    private static final int MERGE_RESERVE_DIVISOR = 12;
 
     private final Machine machine;
     private final EdgeStore edges;
