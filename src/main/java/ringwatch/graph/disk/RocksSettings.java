@@ -110,7 +110,6 @@ final class RocksSettings implements AutoCloseable {
 
     private ColumnFamilyOptions lookups() {
         return common().setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
                 .useCappedPrefixExtractor(FILTERED_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
