@@ -30,7 +30,7 @@ With 5 million transfers. Sizes are those of the last level.
 
 Only the last fits the budget, so the store uses zstd 3, with a restart every 64 keys as a compromise. The id is in both
 tables, and its 15 random bytes cannot be compressed. Leaving it out of one would save a fifth, but would change what a
-fact is, and was not tried.
+fact is, and was not tried then. [A node's share of an import](a-nodes-share-of-an-import.md) tells how it was done later.
 
 ## What did not pay
 

@@ -50,3 +50,4 @@ stall that nobody should notice. It now waits 5 s. All 52 are kept as tests.
 - On 34 machines 5,000 a second met the bar, and 15,000 did not. The next things to try are pushing the log to nodes rather than answering their fetches, letting the
   leader tell them of commits directly, and sending reports and verdicts without waiting for a tick.
 - Every node decodes and hashes every event, about 2 µs each on the writer. That caps an import near 400,000 rows a second at any size.
+  [A node's share of an import](a-nodes-share-of-an-import.md) takes this up.
