@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import ringwatch.check.OneProcessGraph;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Evidence;
 import ringwatch.model.Flag;
@@ -37,6 +38,17 @@ class MuleOracleTest {
         assertThat(found.get(Reason.NEAR_MULE)).isBetween(checks / 10, checks * 9 / 10);
     }
 
+    @Test
+    void agreesWhileOldTransfersCeaseToBeSteps() {
+        var found = new EnumMap<Reason, Long>(Reason.class);
+        for (long seed = 0; seed < WORLDS / 2; seed++) {
+            var world = new World(seed, found);
+            world.keptPositions = 5 + seed % 100;
+            world.run();
+        }
+        assertThat(found.get(Reason.NEAR_MULE)).isPositive();
+    }
+
     private static final class World {
         private static final int MAX_ROUNDS = 100_000;
 
@@ -52,6 +64,7 @@ class MuleOracleTest {
         private final List<MuleCheck> nodes = new ArrayList<>();
         private final List<Subject> subjects = new ArrayList<>();
         private final List<Event> removals = new ArrayList<>();
+        private long keptPositions = Long.MAX_VALUE;
         private int begun;
         private int ended;
 
@@ -114,6 +127,10 @@ class MuleOracleTest {
             oracle.add(saved);
             if (event instanceof Event.Live) {
                 subjects.add(graph.subjectOf(saved));
+            }
+            if (saved.position() > keptPositions && chance(10)) {
+                save(new Event.Forgot(
+                        new Cutoff(saved.position() + 1, saved.position() - keptPositions, 0, 0, 0, 0, 0)));
             }
         }
 

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Evidence;
 import ringwatch.model.Flag;
@@ -45,6 +46,18 @@ final class AgreementTest {
                 assertThat(seen).containsKey("RING of " + legs + " at " + place);
             }
         }
+    }
+
+    @Test
+    void agreesWhileOldLegsLeaveTheGraph() {
+        IntStream.range(0, GRAPHS / 3).parallel().forEach(seed -> {
+            var trial = new Trial(seed, new Keys(seed, 4));
+            trial.keptPositions = 10L + seed % 80;
+            trial.addGraph(Stream.iterate(0, n -> n + 1).map(n -> "A" + n), true);
+            trial.compare(_ -> true);
+        });
+
+        assertThat(seen).containsKey("RING of 5 at 5");
     }
 
     @Test
@@ -90,6 +103,8 @@ final class AgreementTest {
         private final Oracle oracle = new Oracle();
         private final List<Subject> subjects = new ArrayList<>();
 
+        private long keptPositions = Long.MAX_VALUE;
+
         Trial(int seed, Keys keys) {
             this.seed = seed;
             random = new SplittableRandom(seed);
@@ -115,6 +130,10 @@ final class AgreementTest {
                         random.nextInt(4) == 0 ? null : Bank.RISKY);
                 oracle.add(new Saved(subject.position(), new Event.Live(subject.transfer())));
                 subjects.add(subject);
+                if (subject.position() > keptPositions && random.nextInt(5) == 0) {
+                    save(new Event.Forgot(
+                            new Cutoff(subject.position() + 1, subject.position() - keptPositions, 0, 0, 0, 0, 0)));
+                }
             }
         }
 
