@@ -33,6 +33,9 @@ public final class Outbox {
     /** Chunks queue at the leader for long. Sending them again meanwhile would fill the log with repeats. */
     private static final long CHUNK_GRACE_NANOS = Nanos.millis(300);
 
+    /** A longer trip was a stall, and says little about the next. */
+    private static final long LONGEST_TRIP_NANOS = Nanos.millis(50);
+
     private record Sent(
             BatchId id,
             byte[] bytes,
@@ -50,6 +53,7 @@ public final class Outbox {
     private List<Runnable> barriers = new ArrayList<>();
     private long sequence;
     private long unsavedBytes;
+    private long tripNanos;
     private volatile long confirmedNanos;
     private volatile boolean confirmed;
 
@@ -112,6 +116,7 @@ public final class Outbox {
         unsavedBytes -= sent.bytes.length;
         confirmedNanos = sent.firstSentNanos;
         confirmed = true;
+        tripNanos += (Math.min(loop.nowNanos() - confirmedNanos, LONGEST_TRIP_NANOS) - tripNanos) / 4;
         sent.then.accept(accepted.events());
     }
 
@@ -133,6 +138,11 @@ public final class Outbox {
     /** From any thread: whether the ledger has all that was committed a moment ago. A change of leader is over before this notices. */
     public boolean isInTouch() {
         return confirmed && loop.nowNanos() - confirmedNanos < IN_TOUCH_NANOS;
+    }
+
+    /** How long a batch has lately taken to come back. */
+    public long usualTripNanos() {
+        return tripNanos;
     }
 
     public long unsavedBytes() {

@@ -1,83 +1,159 @@
 package ringwatch.ingest;
 
-import java.util.HashMap;
-import java.util.Map;
+import ringwatch.loop.Nanos;
 
 /**
  * Bounds the transfers that this node has under way, so that those it lets in are decided in time.
  *
- * <p>While the node is calm the bound is a quarter of a second's worth, so that a short stall refuses nobody. When most
- * answers stay slow, a queue is standing and the node is crowded. The bound is then steered, until nobody is refused any
- * more. Owned by the front loop.
+ * <p>A steered window holds what the cluster has shown that it can decide. A calm node lets in more: a little on trust,
+ * and its steady traffic even through a stall. A refusal or a standing queue makes it crowded, and then only the window
+ * counts, until nobody is refused any more. Owned by the front loop.
  */
 final class Admission {
-    private static final int SLOW_PERIODS_TO_CROWD = 3;
-    private static final int PERIODS_TO_CALM = 10;
-    private static final double CALM_HORIZON_PERIODS = 2.5;
-    private static final double RATE_SMOOTHING = 0.3;
+    private static final int FLOOR = 8;
 
-    private final int calmFloor;
-    private final Map<String, Integer> bySender = new HashMap<>();
-    private final Steering steering = new Steering();
+    /** What a stall leaves behind drains sooner than this. */
+    private static final int SLOW_PERIODS_TO_CROWD = 10;
+
+    private static final double SLOW_MEDIAN_MILLIS = 105;
+
+    /** Longer than the second after which refused senders come back. */
+    private static final int PERIODS_TO_CALM = 12;
+
+    private static final double UNUSED_DECAY = 0.98;
+
+    /** A request that waits for room keeps this much of its deadline, beside what the last answer took. */
+    private static final long MARGIN_NANOS = Nanos.millis(35);
+
+    private final int assumed;
+    private final Senders senders = new Senders();
+    private final Steering steering = new Steering(FLOOR);
+    private final Allowance allowance;
     private long periodStartNanos;
     private boolean refused;
+    private boolean paused;
     private int underWay;
-    private double limit;
-    private double inTimePerPeriod;
+    private int mostUnderWay;
+    private double trusted;
+    private double trustedInCluster;
+    private int unsaved;
+    private long lastTookNanos;
     private int slowPeriods;
     private int crowdedPeriodsLeft;
 
-    /** An idle node lets in {@code calmFloor} at once, before it knows what the cluster can take. */
-    Admission(int calmFloor, long nowNanos) {
-        this.calmFloor = calmFloor;
-        this.limit = calmFloor;
+    /** Until it has answers, the node assumes that the cluster can decide so many of its transfers within a deadline. */
+    Admission(int assumed, long nowNanos) {
+        this.assumed = assumed;
+        this.trusted = assumed;
+        this.allowance = new Allowance(nowNanos);
         this.periodStartNanos = nowNanos;
     }
 
-    /** A sender with little under way gets in even at the bound, so that one bank's flood cannot starve the others. */
+    /** The sooner the first answers can come, the less needs to be let in without them. */
+    void onLogTrip(long usualNanos) {
+        steering.usual().onLogTrip(usualNanos);
+        if (underWay == 0) {
+            trusted = assumed * Math.min(1, steering.usual().expectedMillis() / Steering.LATE_MILLIS);
+            lastTookNanos = Nanos.millis((long) steering.usual().expectedMillis());
+        }
+    }
+
+    /** A node may use the trust that the others leave unused, which the checks owed in the ledger show. */
+    void onLedger(int checkers, int owed) {
+        trustedInCluster = trusted * checkers - owed;
+    }
+
+    /** Whether a request of this age that finds no room should wait for answers to make some. */
+    boolean shouldWait(String sender, int transfers, long ageNanos) {
+        return !isCrowded()
+                && ageNanos + lastTookNanos + MARGIN_NANOS < Nanos.millis(Steering.LATE_MILLIS)
+                && !hasRoomFor(sender, transfers);
+    }
+
+    /** The request is refused otherwise. */
     boolean admits(String sender, int transfers) {
-        int own = bySender.getOrDefault(sender, 0);
-        boolean isLight = own == 0 || own + transfers <= limit / (2 * bySender.size());
-        boolean admits = underWay < limit || (isLight && underWay <= 2 * Math.max(limit, Intake.MAX_UNPACED));
-        refused |= !admits;
+        boolean admits = hasRoomFor(sender, transfers);
+        senders.onAsked(sender, transfers);
+        if (!admits) {
+            refused = true;
+            crowdedPeriodsLeft = isCrowded() ? crowdedPeriodsLeft : PERIODS_TO_CALM;
+        }
         return admits;
     }
 
     /** The cluster takes nothing for now. The quiet that follows is no sign that the crowd has gone. */
     void onRefusedForWantOfHeadroom() {
-        refused = true;
+        paused = true;
     }
 
     void onLetIn(String sender, int transfers) {
         underWay += transfers;
-        bySender.merge(sender, transfers, Integer::sum);
-    }
-
-    void onAnswered(String sender, long tookNanos) {
-        underWay--;
-        bySender.computeIfPresent(sender, (_, count) -> count == 1 ? null : count - 1);
-        if (steering.record(tookNanos) && slowPeriods > 0) {
-            // A timeout's check is still in the queue, so its place is not given to another transfer.
-            limit = Math.max(Steering.FLOOR, limit - 1);
+        unsaved += transfers;
+        mostUnderWay = Math.max(mostUnderWay, underWay);
+        allowance.spend(transfers);
+        senders.addUnderWay(sender, transfers);
+        if (!isCrowded()) {
+            steering.keepWithin(Math.min(underWay, trusted), Double.MAX_VALUE);
         }
     }
 
+    void onSaved() {
+        unsaved--;
+    }
+
+    /** The time leaves out any wait for room. */
+    void onAnswered(String sender, long tookNanos) {
+        underWay--;
+        lastTookNanos = tookNanos;
+        senders.addUnderWay(sender, -1);
+        steering.onAnswered(tookNanos, mostUnderWay);
+    }
+
     void tick(long nowNanos) {
+        allowance.tick(nowNanos);
         long elapsed = nowNanos - periodStartNanos;
         if (elapsed < Steering.PERIOD_NANOS) {
             return;
         }
-        var period = steering.endPeriod(limit, refused);
-        period.ifPresent(answers -> slowPeriods = answers.isSlow() ? slowPeriods + 1 : 0);
-        double inTime = (double) period.map(Steering.Period::inTime).orElse(0L) * Steering.PERIOD_NANOS / elapsed;
-        inTimePerPeriod += RATE_SMOOTHING * (inTime - inTimePerPeriod);
-        boolean isCrowded = (period.isPresent() && slowPeriods >= SLOW_PERIODS_TO_CROWD)
-                || (refused && (slowPeriods > 0 || crowdedPeriodsLeft > 0));
-        crowdedPeriodsLeft = isCrowded ? PERIODS_TO_CALM : Math.max(0, crowdedPeriodsLeft - 1);
-        double calm = Math.max(calmFloor, inTimePerPeriod * CALM_HORIZON_PERIODS);
-        double steered = limit * period.map(Steering.Period::change).orElse(1.0);
-        limit = crowdedPeriodsLeft == 0 ? calm : Math.clamp(steered, Steering.FLOOR, calm);
+        var period = steering.endPeriod(refused);
+        judgeCrowd(period, allowance.isStall(period, elapsed));
+        allowance.onPeriod(period, elapsed);
+        if (!isCrowded()) {
+            steering.keepWithin(
+                    allowance.inTimePerMilli() * steering.targetMillis(),
+                    Math.max(2 * mostUnderWay, UNUSED_DECAY * steering.window()));
+        }
+        senders.age();
         periodStartNanos = nowNanos;
+        mostUnderWay = underWay;
         refused = false;
+        paused = false;
+    }
+
+    private boolean isCrowded() {
+        return crowdedPeriodsLeft > 0;
+    }
+
+    /** A quiet sender gets in even at the bound, so that one bank's flood cannot starve the others. */
+    private boolean hasRoomFor(String sender, int transfers) {
+        double limit = isCrowded() ? steering.window() : Math.max(steering.window(), trusted);
+        int half = transfers / 2;
+        return underWay == 0
+                || underWay + half < limit
+                || (!isCrowded()
+                        && (allowance.covers(underWay) || unsaved + half < Math.min(trusted, trustedInCluster)))
+                || (senders.isLight(sender, transfers, limit) && underWay <= 2 * Math.max(limit, Intake.MAX_UNPACED));
+    }
+
+    /** A crowded node refuses during a stall at any load, so that keeps it crowded no longer than the stall lasts. */
+    private void judgeCrowd(Steering.Period period, boolean isStall) {
+        if (!period.isEmpty()) {
+            slowPeriods = period.medianMillis() > SLOW_MEDIAN_MILLIS ? slowPeriods + 1 : 0;
+        }
+        if ((!period.isEmpty() && slowPeriods >= SLOW_PERIODS_TO_CROWD) || (refused && !isStall)) {
+            crowdedPeriodsLeft = PERIODS_TO_CALM;
+        } else if (isCrowded() && !refused && !paused) {
+            crowdedPeriodsLeft--;
+        }
     }
 }

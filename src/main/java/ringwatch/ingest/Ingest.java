@@ -1,7 +1,9 @@
 package ringwatch.ingest;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -43,6 +45,10 @@ public final class Ingest implements Intake {
     /** The HTTP server bounds it, by the bodies that it holds at once. */
     private final Queue<Submission> arrived = new ConcurrentLinkedQueue<>();
 
+    /** Found no room in a calm node, and wait a moment for answers to make some. */
+    private final ArrayDeque<Submission> atTheDoor = new ArrayDeque<>();
+
+    private int checkers;
     private List<Ticket> batch = new ArrayList<>();
 
     public Ingest(Loop loop, Ledger ledger, Outbox outbox, Headroom headroom, TransferLookup lookup, int checkLoops) {
@@ -111,7 +117,10 @@ public final class Ingest implements Intake {
     public void tick() {
         long now = loop.nowNanos();
         headroom.tick(now);
+        checkers = ledger.placement().holders().size();
+        admission.onLogTrip(outbox.usualTripNanos());
         admission.tick(now);
+        pacer.onLogTrip(outbox.usualTripNanos());
         pacer.tick(now);
         replies.tick();
         importer.tick();
@@ -124,17 +133,39 @@ public final class Ingest implements Intake {
             hold(now);
             return;
         }
+        admission.onLedger(checkers, ledger.owed().size());
+        while (!atTheDoor.isEmpty() && !mayWait(atTheDoor.element(), now)) {
+            atTheDoor.element().onWaited(now);
+            settle(atTheDoor.remove(), refusal, now);
+        }
         for (var submission = arrived.poll(); submission != null; submission = arrived.poll()) {
-            if (refusal.isPresent()) {
-                admission.onRefusedForWantOfHeadroom();
-                submission.refuseRest(refusal.get());
-            } else if (!take(submission, now)) {
-                submission.refuseRest(OVERLOADED);
+            if (mayWait(submission, now)) {
+                submission.onWaiting(now);
+                atTheDoor.add(submission);
+            } else {
+                settle(submission, refusal, now);
             }
+        }
+        if (!atTheDoor.isEmpty()) {
+            outbox.wake();
         }
         refusal.ifPresentOrElse(
                 pacer::refuseAll, () -> pacer.letIn((submission, lines) -> letIn(submission, lines, now)));
         send();
+    }
+
+    private boolean mayWait(Submission submission, long now) {
+        return !submission.isPaced()
+                && admission.shouldWait(submission.sender, submission.waiting(), now - submission.arrivedNanos);
+    }
+
+    private void settle(Submission submission, Optional<String> refusal, long now) {
+        if (refusal.isPresent()) {
+            admission.onRefusedForWantOfHeadroom();
+            submission.refuseRest(refusal.get());
+        } else if (!take(submission, now)) {
+            submission.refuseRest(OVERLOADED);
+        }
     }
 
     private void hold(long now) {
@@ -186,6 +217,9 @@ public final class Ingest implements Intake {
         outbox.send(null, events, earliestNanos + CHECK_BUDGET_NANOS, saved -> {
             for (int i = 0; i < tickets.size(); i++) {
                 replies.onSaved(tickets.get(i), saved.get(i).position());
+                if (!tickets.get(i).submission.isPaced()) {
+                    admission.onSaved();
+                }
             }
         });
     }
@@ -199,7 +233,7 @@ public final class Ingest implements Intake {
                 outbox.wake();
             }
         } else {
-            admission.onAnswered(ticket.submission.sender, tookNanos);
+            admission.onAnswered(ticket.submission.sender, tookNanos - ticket.submission.waitedNanos());
         }
         ticket.submission.answer(ticket.line, outcome);
     }

@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
  * steered to stay well inside the deadline. Requests take turns. Owned by the front loop.
  */
 final class Pacer {
+    private static final int FLOOR = 16;
     private static final int MAX_WINDOW = 2048;
     private static final int LINES_PER_TURN = 64;
     private static final int MAX_WAITING_PER_SENDER = 10 * Intake.MAX_EVENTS;
@@ -19,10 +20,8 @@ final class Pacer {
     private static final int IDLE_PERIODS = 10;
 
     private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
-    private final Steering steering = new Steering();
-    private double window = Steering.FLOOR;
+    private final Steering steering = new Steering(FLOOR);
     private int underWay;
-    private boolean wasFull;
     private int idlePeriods;
     private long periodStartNanos;
 
@@ -40,20 +39,19 @@ final class Pacer {
     }
 
     boolean canLetIn() {
-        return underWay < (int) window && !waiting.isEmpty();
+        return underWay < window() && !waiting.isEmpty();
     }
 
     void letIn(BiConsumer<Submission, Integer> lines) {
         while (canLetIn()) {
             var next = waiting.remove();
-            int count = Math.min(next.waiting(), Math.min(LINES_PER_TURN, (int) window - underWay));
+            int count = Math.min(next.waiting(), Math.min(LINES_PER_TURN, window() - underWay));
             underWay += count;
             lines.accept(next, count);
             if (next.waiting() > 0) {
                 waiting.add(next);
             }
         }
-        wasFull |= !waiting.isEmpty();
     }
 
     void refuseAll(String cause) {
@@ -62,24 +60,29 @@ final class Pacer {
     }
 
     void onAnswered(long tookNanos) {
+        steering.onAnswered(tookNanos, waiting.isEmpty() ? 0 : window());
         underWay--;
-        if (steering.record(tookNanos)) {
-            window = Math.max(Steering.FLOOR, window - 1);
-        }
+    }
+
+    void onLogTrip(long usualNanos) {
+        steering.usual().onLogTrip(usualNanos);
     }
 
     void tick(long nowNanos) {
         if (nowNanos - periodStartNanos < Steering.PERIOD_NANOS) {
             return;
         }
-        var period = steering.endPeriod(window, true);
-        idlePeriods = period.isPresent() ? 0 : Math.min(idlePeriods + 1, IDLE_PERIODS);
-        double change = period.map(answers -> Math.min(answers.change(), MAX_TAIL_MILLIS / answers.tailMillis()))
-                .orElse(1.0);
-        window = idlePeriods == IDLE_PERIODS
-                ? Steering.FLOOR
-                : Math.clamp(window * (wasFull ? change : Math.min(1, change)), Steering.FLOOR, MAX_WINDOW);
+        int before = window();
+        // At its floor the window makes no queue, so answers then show what is usual.
+        var period = steering.endPeriod(before > FLOOR);
+        idlePeriods = period.isEmpty() ? Math.min(idlePeriods + 1, IDLE_PERIODS) : 0;
+        double most =
+                period.tailMillis() > MAX_TAIL_MILLIS ? before * MAX_TAIL_MILLIS / period.tailMillis() : MAX_WINDOW;
+        steering.keepWithin(FLOOR, idlePeriods == IDLE_PERIODS ? FLOOR : most);
         periodStartNanos = nowNanos;
-        wasFull = false;
+    }
+
+    private int window() {
+        return (int) Math.min(steering.window(), MAX_WINDOW);
     }
 }

@@ -1,64 +1,114 @@
 package ringwatch.ingest;
 
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 import ringwatch.loop.Nanos;
 
 /**
- * Watches how long answers take, period by period, and says how a bound on work under way should change so that the slow
- * end of them meets a target. Holding back cannot cure slow machines, so the target lies a little above what is usual
- * when nothing queues.
+ * A window on work under way. Answers widen it while even the slow ones are quick, or while most take no longer than is
+ * {@link Usual}. A period in which neither holds narrows it.
  */
 final class Steering {
     static final long PERIOD_NANOS = Nanos.millis(100);
-    static final int FLOOR = 16;
+    static final long LATE_MILLIS = 130;
 
-    private static final long LATE_MILLIS = 130;
-    private static final double TAIL_PERCENTILE = 95;
-    private static final double MIN_TARGET_MILLIS = 55;
-    private static final double QUEUEING_MILLIS = 15;
-    private static final double MOST_GROWTH = 1.15;
-    private static final double UNQUEUED_GROWTH = 1.4;
+    private static final double TAIL_PERCENTILE = 97;
+    private static final double QUICK_MILLIS = 55;
+    private static final double QUEUEING_MILLIS = 14;
 
-    /** What is usual falls within a second and rises over five, so that the start of an overload hardly moves it. */
-    private static final double USUAL_FALL = 0.1;
+    /** Answers lag the window by a round trip, so going the whole way at once would overshoot. */
+    private static final double GAIN = 0.25;
 
-    private static final double USUAL_RISE = 0.02;
+    private static final double UNQUEUED_GROWTH = 1.2;
 
-    /** One period's answers. It is slow if most were above the target. */
-    record Period(long inTime, boolean isSlow, double tailMillis, double change) {}
+    /** One quick period may be luck, so a slow tail holds growth back for a few more. */
+    private static final double TAIL_MEMORY = 0.95;
 
-    private final Histogram tookMillis = new Histogram(2);
-    private double usualTailMillis = MIN_TARGET_MILLIS - QUEUEING_MILLIS;
-
-    /** Returns whether the answer was late. */
-    boolean record(long tookNanos) {
-        long millis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(tookNanos), 1, LATE_MILLIS);
-        tookMillis.recordValue(millis);
-        return millis == LATE_MILLIS;
+    /** One period's answers. The times are 0 if there were none. */
+    record Period(
+            long inTime, long late, int mostUnderWay, double quickestMillis, double medianMillis, double tailMillis) {
+        boolean isEmpty() {
+            return inTime + late == 0;
+        }
     }
 
-    /** Gives nothing if there were no answers. {@code heldBack} says whether the bound kept any transfer out. */
-    Optional<Period> endPeriod(double bound, boolean heldBack) {
-        if (tookMillis.getTotalCount() == 0) {
-            return Optional.empty();
+    private final int floor;
+    private final Histogram tookMillis = new Histogram(2);
+    private final Usual usual = new Usual();
+    private double window;
+    private double recentTailMillis;
+    private int mostUnderWay;
+    private boolean wasAllLate;
+
+    /** A timeout's check is still in the queue, so its place stays taken until an answer in time shows that it has gone. */
+    private int lateInARow;
+
+    Steering(int floor) {
+        this.floor = floor;
+        this.window = floor;
+    }
+
+    double window() {
+        return Math.max(floor, window - lateInARow);
+    }
+
+    void keepWithin(double least, double most) {
+        window = Math.max(floor, Math.max(least, Math.min(window, most)));
+    }
+
+    Usual usual() {
+        return usual;
+    }
+
+    /** About how long an answer takes when the window is as wide as it should be. */
+    double targetMillis() {
+        return Math.max(QUICK_MILLIS, usual.millis() + QUEUEING_MILLIS);
+    }
+
+    /** A window that is mostly empty has not been put to the test, and does not grow. */
+    void onAnswered(long tookNanos, int underWay) {
+        long millis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(tookNanos), 1, LATE_MILLIS);
+        tookMillis.recordValue(millis);
+        mostUnderWay = Math.max(mostUnderWay, underWay);
+        lateInARow = millis == LATE_MILLIS ? lateInARow + 1 : 0;
+        if (2 * underWay >= window && lateInARow == 0) {
+            double room = QUICK_MILLIS / Math.max((double) millis, recentTailMillis) - 1;
+            window += Math.clamp(GAIN * room, 0, 1);
         }
-        double tail = (double) tookMillis.getValueAtPercentile(TAIL_PERCENTILE);
-        double target = Math.max(MIN_TARGET_MILLIS, usualTailMillis + QUEUEING_MILLIS);
-        // Near the floor this node causes no queue, so what it then sees is the machines' own slowness.
-        if (!heldBack || bound <= 4 * FLOOR || tail < usualTailMillis) {
-            usualTailMillis += (tail - usualTailMillis) * (tail < usualTailMillis ? USUAL_FALL : USUAL_RISE);
-        }
-        boolean isUnqueued = tail <= usualTailMillis + QUEUEING_MILLIS / 3 && tail < (double) LATE_MILLIS;
-        // Answers lag the bound by about a period, so going the whole way at once would overshoot.
-        double change = isUnqueued ? UNQUEUED_GROWTH : Math.min(Math.sqrt(target / tail), MOST_GROWTH);
+    }
+
+    /** {@code heldBack} says whether any work was kept out. */
+    Period endPeriod(boolean heldBack) {
+        long late = tookMillis.getCountAtValue(LATE_MILLIS);
         var period = new Period(
-                tookMillis.getCountBetweenValues(0, LATE_MILLIS - 1),
-                (double) tookMillis.getValueAtPercentile(50) > target,
-                tail,
-                change);
+                tookMillis.getTotalCount() - late,
+                late,
+                mostUnderWay,
+                percentile(0),
+                percentile(50),
+                percentile(TAIL_PERCENTILE));
+        recentTailMillis = Math.max(period.tailMillis, recentTailMillis * TAIL_MEMORY);
+        if (!period.isEmpty()) {
+            usual.onPeriod(period, heldBack, excess(period) > 1, window <= floor);
+            // While a backlog drains, the late answers already keep the window shut.
+            if (excess(period) > 1 && !(wasAllLate && period.inTime == 0)) {
+                window = Math.max(floor, window / Math.sqrt(excess(period)));
+            } else if (period.medianMillis <= usual.millis() + QUEUEING_MILLIS / 2 && 2 * mostUnderWay >= window) {
+                window *= UNQUEUED_GROWTH;
+            }
+            wasAllLate = period.inTime == 0;
+        }
         tookMillis.reset();
-        return Optional.of(period);
+        mostUnderWay = 0;
+        return period;
+    }
+
+    /** How many times too slow the answers were. */
+    private double excess(Period period) {
+        return Math.min(period.tailMillis / QUICK_MILLIS, period.medianMillis / (usual.millis() + QUEUEING_MILLIS));
+    }
+
+    private double percentile(double percent) {
+        return (double) tookMillis.getValueAtPercentile(percent);
     }
 }

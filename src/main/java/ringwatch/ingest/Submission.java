@@ -13,6 +13,7 @@ final class Submission {
 
     private final List<Transfer> transfers;
     private final Outcome[] outcomes;
+    private long waitedNanos;
     private int letIn;
     private int answered;
 
@@ -30,6 +31,19 @@ final class Submission {
 
     boolean isPaced() {
         return transfers.size() > Intake.MAX_UNPACED;
+    }
+
+    void onWaiting(long nowNanos) {
+        waitedNanos -= nowNanos;
+    }
+
+    void onWaited(long nowNanos) {
+        waitedNanos += nowNanos;
+    }
+
+    /** How long it waited for room, once that wait is over. */
+    long waitedNanos() {
+        return waitedNanos;
     }
 
     Ticket letInNext(long nowNanos) {

@@ -45,11 +45,9 @@ class AdmissionTest {
         assertThat(refused).isEmpty();
     }
 
-    /** The node needs the calm seconds to learn what is usual. Without them it refuses far too much at first. */
     @Test
     void slowMachinesAreKeptBusyToo() {
         delayMillis = 70;
-        run(5_000, Map.of("bank", 1), CAPACITY_PER_MILLI);
         overload(Map.of("bank", 100));
 
         assertThat(tookMillis).hasSizeGreaterThan(27_000).allMatch(took -> took < 130);

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import ringwatch.ingest.Outcome;
@@ -70,8 +71,33 @@ class ClientsTest {
     }
 
     @Test
+    void aBurstAtOneIdleNodeIsNeitherRefusedNorLate() {
+        cluster.limitCapacity(20_000);
+        var transfers = Stream.generate(cluster.world::harmless).limit(800).toList();
+
+        transfers.stream()
+                .gather(Gatherers.windowFixed(100))
+                .forEach(request -> cluster.clients.submitOnce(node, request, _ -> {}));
+
+        cluster.healAndCheck();
+        assertThat(cluster.rows()).hasSameSizeAs(transfers).noneMatch(Row::timedOut);
+    }
+
+    @Test
+    void theFirstSecondOfAFloodIsDecidedInTimeForTheMostPart() {
+        cluster.limitCapacity(2000);
+
+        cluster.flood(20_000, ofSeconds(1));
+        cluster.runFor(ofSeconds(1));
+
+        cluster.healAndCheck();
+        long timeouts = cluster.rows().stream().filter(Row::timedOut).count();
+        assertThat(cluster.rows().size() - timeouts).isGreaterThan(1600).isGreaterThan(4 * timeouts);
+    }
+
+    @Test
     void underTenTimesItsCapacityTheClusterRefusesDecidesTheRestInTimeAndRecovers() {
-        int capacity = 4000;
+        int capacity = 2000;
         cluster.limitCapacity(capacity);
 
         var sent = cluster.flood(10 * capacity, ofSeconds(4));

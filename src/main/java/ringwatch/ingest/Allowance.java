@@ -1,0 +1,64 @@
+package ringwatch.ingest;
+
+import ringwatch.loop.Nanos;
+
+/**
+ * Lets steady traffic ride out a stall, of the cluster or of its senders. Credit comes in a little faster than transfers
+ * have lately been decided, and fades. So traffic that keeps its pace always has some, a pause saves up for the burst
+ * that follows it, and a flood runs out at once.
+ */
+final class Allowance {
+    private static final double PACE = 1.4;
+    private static final double STALLED_PACE = 0.7;
+    private static final double FADE_MILLIS = 500;
+
+    /** A stall of 300 ms, on top of answers that take 100. */
+    private static final double STALL_MILLIS = 400;
+
+    /** Traffic is lumpier when there is little of it, so the bound is doubled, by up to this much. */
+    private static final double MOST_SLACK = 300;
+
+    private static final double RATE_RISE = 0.3;
+    private static final double RATE_FALL = 0.03;
+
+    private double inTimePerMilli;
+    private double credit;
+    private long creditedNanos;
+
+    Allowance(long nowNanos) {
+        creditedNanos = nowNanos;
+    }
+
+    double inTimePerMilli() {
+        return inTimePerMilli;
+    }
+
+    boolean covers(int underWay) {
+        double stalled = inTimePerMilli * STALL_MILLIS;
+        return credit > 0 && underWay < stalled + Math.min(stalled, MOST_SLACK);
+    }
+
+    void spend(int transfers) {
+        credit = Math.max(0, credit - transfers);
+    }
+
+    /** Whether answers came late, or at well under their recent pace. */
+    boolean isStall(Steering.Period period, long nanos) {
+        return period.late() > 0 || perMilli(period, nanos) <= STALLED_PACE * inTimePerMilli;
+    }
+
+    void onPeriod(Steering.Period period, long nanos) {
+        double rate = perMilli(period, nanos);
+        inTimePerMilli += (rate - inTimePerMilli) * (rate > inTimePerMilli ? RATE_RISE : RATE_FALL);
+    }
+
+    void tick(long nowNanos) {
+        double kept = Math.exp((double) (creditedNanos - nowNanos) / Nanos.millis(1) / FADE_MILLIS);
+        credit = credit * kept + PACE * inTimePerMilli * FADE_MILLIS * (1 - kept);
+        creditedNanos = nowNanos;
+    }
+
+    private static double perMilli(Steering.Period period, long nanos) {
+        return (double) period.inTime() * Nanos.millis(1) / nanos;
+    }
+}

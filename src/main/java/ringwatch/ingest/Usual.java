@@ -1,0 +1,76 @@
+package ringwatch.ingest;
+
+import org.jspecify.annotations.Nullable;
+import ringwatch.loop.Nanos;
+
+/**
+ * Learns the median time of an answer when nothing queues. Holding back cannot cure slow machines, but mistaking a queue
+ * for them makes it longer. So the figure falls readily, and rises only on evidence.
+ */
+final class Usual {
+    private static final double FALL = 0.1;
+    private static final double RISE = 0.05;
+
+    /** Slower machines leave no time for a check, and are not worth keeping busy. */
+    private static final double MOST_MILLIS = 100;
+
+    /** A decision takes three trips through the log, and its search about as long as a fourth. */
+    private static final int TRIPS_PER_DECISION = 4;
+
+    /** A median of over this many times what the log's trips would explain shows a queue. */
+    private static final double SPREAD = 2;
+
+    /** If what is under way has shrunk to this part and answers are hardly quicker, it is not what makes them slow. */
+    private static final double TELLING_SHRINK = 0.7;
+
+    private static final double TELLING_GAIN = 0.9;
+
+    private double millis;
+    private double expectedMillis = MOST_MILLIS;
+    private boolean hasAnswers;
+
+    /** The last period of the present run of slow ones that was clearly quicker than those before it. */
+    private Steering.@Nullable Period slowFrom;
+
+    double millis() {
+        return millis;
+    }
+
+    /** Checks queue apart from the log, so its trips show how slow the machines are even under a flood. */
+    void onLogTrip(long usualNanos) {
+        expectedMillis = (double) (TRIPS_PER_DECISION * usualNanos) / Nanos.millis(1);
+    }
+
+    double expectedMillis() {
+        return expectedMillis;
+    }
+
+    /** {@code heldBack} says whether any work was kept out, and {@code isSlow} whether the window shrinks. */
+    void onPeriod(Steering.Period period, boolean heldBack, boolean isSlow, boolean isAtFloor) {
+        if (period.late() > period.inTime()) {
+            slowFrom = null;
+            return;
+        }
+        millis = hasAnswers ? millis : Math.min(expectedMillis, period.quickestMillis());
+        hasAnswers = true;
+        double credible = Math.min(period.medianMillis(), Math.min(MOST_MILLIS, SPREAD * expectedMillis));
+        if (period.medianMillis() < millis) {
+            millis += (period.medianMillis() - millis) * FALL;
+        } else if (isSlow && (isAtFloor || hasShrunkInVain(period))) {
+            millis = Math.max(millis, credible);
+        } else if (!heldBack) {
+            millis += Math.max(0, Math.min(period.medianMillis(), MOST_MILLIS) - millis) * RISE;
+        }
+        if (!isSlow) {
+            slowFrom = null;
+        } else if (slowFrom == null || period.medianMillis() < TELLING_GAIN * slowFrom.medianMillis()) {
+            slowFrom = period;
+        }
+    }
+
+    private boolean hasShrunkInVain(Steering.Period period) {
+        return slowFrom != null
+                && period.mostUnderWay() <= TELLING_SHRINK * slowFrom.mostUnderWay()
+                && period.medianMillis() >= TELLING_GAIN * slowFrom.medianMillis();
+    }
+}

@@ -1,0 +1,117 @@
+package ringwatch.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.loop.Nanos;
+
+/**
+ * Runs the bound against a model of one node among many. Answers take 50 to 90 ms with no queue, and the cluster or the senders
+ * stall for 100 to 200 ms about every two seconds. A timeout is answered at once, and its check still takes its turn.
+ */
+class ManyMachinesTest {
+    private static final double CAPACITY_PER_MILLI = 5;
+    private static final int SEEDS = 20;
+
+    private record Answer(long dueMillis, long sentMillis) {}
+
+    private static final class Run {
+        final SplittableRandom random;
+        final int lines;
+        final Admission admission = new Admission(600, 0);
+        final PriorityQueue<Answer> underWay = new PriorityQueue<>(Comparator.comparingLong(Answer::dueMillis));
+        final ArrayDeque<Long> atTheDoor = new ArrayDeque<>();
+        long now;
+        long stalledUntil;
+        long sendersStalledUntil;
+        double busyUntil;
+        double owed;
+        long refused;
+        long inTime;
+
+        Run(long seed, int lines) {
+            this.random = new SplittableRandom(seed);
+            this.lines = lines;
+            admission.onLogTrip(Nanos.millis(12));
+        }
+
+        /** Counts anew. The rate changes evenly. */
+        void offer(double fromPerMilli, double toPerMilli, int millis) {
+            refused = 0;
+            inTime = 0;
+            for (int at = 0; at < millis; at++, now++) {
+                if (now > Math.max(stalledUntil, sendersStalledUntil) + 500 && random.nextInt(2000) == 0) {
+                    stalledUntil = now + random.nextLong(100, 201);
+                }
+                if (now > sendersStalledUntil + 500 && now > stalledUntil + 500 && random.nextInt(3000) == 0) {
+                    sendersStalledUntil = now + random.nextLong(100, 201);
+                }
+                answer();
+                admission.tick(Nanos.millis(now));
+                owed += fromPerMilli + (toPerMilli - fromPerMilli) * at / millis;
+                for (; owed >= 0 && now >= sendersStalledUntil; owed -= lines * random.nextDouble(2)) {
+                    atTheDoor.add(now);
+                }
+                while (!atTheDoor.isEmpty()
+                        && !admission.shouldWait("bank", lines, Nanos.millis(now - atTheDoor.element()))) {
+                    atTheDoor.remove();
+                    send();
+                }
+            }
+        }
+
+        void answer() {
+            while (now >= stalledUntil && !underWay.isEmpty() && underWay.element().dueMillis <= now) {
+                long took = now - underWay.remove().sentMillis;
+                inTime += took < 130 ? 1 : 0;
+                admission.onAnswered("bank", Nanos.millis(took));
+            }
+        }
+
+        void send() {
+            if (!admission.admits("bank", lines)) {
+                refused += lines;
+                return;
+            }
+            admission.onLetIn("bank", lines);
+            long way = random.nextLong(50, 91);
+            for (int i = 0; i < lines; i++) {
+                busyUntil = Math.max(busyUntil, (double) Math.max(now, stalledUntil)) + 1 / CAPACITY_PER_MILLI;
+                underWay.add(new Answer(Math.min((long) busyUntil + way, now + 150), now));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "3, 1", "1, 100", "2, 100"})
+    void aSteadyLoadIsNeverRefused(int perMilli, int lines) {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var run = new Run(seed, lines);
+            run.offer(0, perMilli, 5_000);
+            run.offer(perMilli, perMilli, 120_000);
+
+            assertThat(run.refused).as("refused with seed %d", seed).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aFloodFromIdleKeepsItBusyAndItRecoversWhenTheLoadFalls(int perMilli) {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var run = new Run(seed, 1);
+            run.offer(50, 50, 2_000);
+            run.offer(50, 50, 10_000);
+            assertThat(run.inTime).as("in time with seed %d", seed).isGreaterThan(30_000);
+
+            run.offer(perMilli, perMilli, 3_000);
+            run.offer(perMilli, perMilli, 20_000);
+            assertThat(run.refused).as("refused with seed %d", seed).isZero();
+        }
+    }
+}
