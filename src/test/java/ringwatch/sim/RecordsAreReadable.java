@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import static ringwatch.sim.Checker.require;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,10 @@ final class RecordsAreReadable implements Checker {
     private final Witness witness;
     private final List<Host> hosts;
     private final List<Alert> alerts = new ArrayList<>();
+
+    /** These reads may be the first to meet a file that a fault corrupted. That node then starts afresh, and others are asked. */
+    private final Map<Integer, Integer> wipesWhileCorrupt = new HashMap<>();
+
     private int unanswered;
 
     RecordsAreReadable(Scheduler scheduler, Witness witness, List<Host> hosts) {
@@ -45,6 +50,9 @@ final class RecordsAreReadable implements Checker {
 
     @Override
     public void atEnd() {
+        hosts.stream()
+                .filter(host -> host.drive.hasCorruptFile())
+                .forEach(host -> wipesWhileCorrupt.put(host.id, host.wipes));
         witness.firsts.values().stream()
                 .filter(first -> !witness.isForgotten(first))
                 .forEach(this::readTransfer);
@@ -104,11 +112,17 @@ final class RecordsAreReadable implements Checker {
         var host = scheduler.pick(hosts);
         unanswered++;
         host.call(node -> query.apply(node.results()), (Optional<Read<T>> answer) -> {
-            if (!(answer.orElse(null) instanceof Read.Found<T>(var value))) {
-                throw new AssertionError("Broken: A settled cluster answers. Node " + host.id + " said " + answer);
-            }
             unanswered--;
-            then.accept(value);
+            if (answer.orElse(null) instanceof Read.Found<T>(var value)) {
+                then.accept(value);
+            } else {
+                require(
+                        host.wipes > wipesWhileCorrupt.getOrDefault(host.id, host.wipes),
+                        "A settled cluster answers",
+                        host.id,
+                        answer);
+                read(query, then);
+            }
         });
     }
 
