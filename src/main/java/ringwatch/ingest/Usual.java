@@ -12,7 +12,7 @@ final class Usual {
     private static final double RISE = 0.05;
 
     /** Slower machines leave no time for a check, and are not worth keeping busy. */
-    private static final double MOST_MILLIS = 100;
+    private static final double MOST_MILLIS = 85;
 
     /** A decision takes three trips through the log, and its search about as long as a fourth. */
     private static final int TRIPS_PER_DECISION = 4;
@@ -25,6 +25,12 @@ final class Usual {
 
     private static final double TELLING_GAIN = 0.9;
 
+    /** Timeouts that outlast a stall put the figure in doubt. If it was right, shrinking in vain brings it back. */
+    private static final int STALL_PERIODS = 3;
+
+    private static final double LATE_PART = 0.005;
+
+    private int latePeriods;
     private double millis;
     private double expectedMillis = MOST_MILLIS;
     private boolean hasAnswers;
@@ -47,6 +53,10 @@ final class Usual {
 
     /** {@code heldBack} says whether any work was kept out, and {@code isSlow} whether the window shrinks. */
     void onPeriod(Steering.Period period, boolean heldBack, boolean isSlow, boolean isAtFloor) {
+        latePeriods = period.late() > LATE_PART * period.inTime() ? latePeriods + 1 : 0;
+        if (heldBack && latePeriods > STALL_PERIODS) {
+            millis *= 1 - FALL;
+        }
         if (period.late() > period.inTime()) {
             slowFrom = null;
             return;
