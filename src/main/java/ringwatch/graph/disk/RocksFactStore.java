@@ -52,14 +52,6 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         void run() throws RocksDBException;
     }
 
-    /** How many facts are gathered goes with the store's memory: one for each so many bytes. */
-    private static final int MEMORY_PER_STAGED_ID = 4 << 10;
-
-    private static final int MEMORY_PER_STAGED_REFERENCE = 16 << 10;
-
-    /** A new store takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
-    private static final int SEEN_IDS_DIVISOR = 4;
-
     private static final Comparator<Fact> BY_PLACE =
             Comparator.comparing(Fact::table).thenComparingInt(Fact::shard);
 
@@ -70,8 +62,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final WriteOptions unlogged;
     private final Queue<Step> unreclaimed = new ConcurrentLinkedQueue<>();
-    private final IdIndex ids;
-    private final ReferenceStage reference;
+    private final Stages stages;
     private final ExecutorService sorter = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("sort").daemon().factory());
     private final Set<Integer> droppedSinceFlush = ConcurrentHashMap.newKeySet();
@@ -87,10 +78,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         db = RocksDB.open(settings.database(mark.sequence() == 0), folder.toString(), settings.families(), families);
         unlogged = settings.own(new WriteOptions()).setDisableWAL(true);
         Executor background = task -> sorter.execute(() -> ifOpen(task));
-        var seen = db.getLatestSequenceNumber() == 0 ? new SeenIds(memoryBytes / SEEN_IDS_DIVISOR) : null;
-        ids = new IdIndex(columnOf(Table.IDS), seen, (int) (memoryBytes / MEMORY_PER_STAGED_ID), background);
-        reference = new ReferenceStage(
-                columnOf(Table.REFERENCE), (int) (memoryBytes / MEMORY_PER_STAGED_REFERENCE), background);
+        stages = Stages.of(columnOf(Table.IDS), columnOf(Table.REFERENCE), memoryBytes, background);
     }
 
     /**
@@ -119,7 +107,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     public byte @Nullable [] get(int shard, Table table, byte[] key) {
         Invariant.check(table != Table.IDS, "ids are scanned");
         return this.<byte @Nullable []>call(() -> {
-            drain(table);
+            stages.drain(table);
             return db.get(familyOf(table), stored(shard, table, key));
         });
     }
@@ -132,7 +120,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         }
         Visitor onward = (key, value) -> Arrays.compareUnsigned(key, from) < 0 || visitor.visit(key, value);
         if (prefix.length == Ids.STEM_BYTES) {
-            step(() -> ids.find(shard, prefix, onward));
+            step(() -> stages.ids().find(shard, prefix, onward));
         } else {
             var first = Arrays.copyOf(from, Math.min(from.length, Ids.STEM_BYTES));
             scanStored(shard, table, prefix, first, IdIndex.unpacking(onward));
@@ -143,7 +131,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         var storedPrefix = stored(shard, table, prefix);
         var start = Arrays.compareUnsigned(from, prefix) > 0 ? stored(shard, table, from) : storedPrefix;
         step(() -> {
-            drain(table);
+            stages.drain(table);
             try (var end = new Slice(afterAllWith(storedPrefix));
                     var options = new ReadOptions()
                             .setIterateUpperBound(end)
@@ -166,14 +154,14 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
             try (var puts = new WriteBatch()) {
                 // Facts of one shard and table mostly lie side by side, and RocksDB then finds their place only once.
                 for (var fact : batch.stream()
-                        .filter(fact -> !isStaged(fact))
+                        .filter(fact -> !Stages.takes(fact))
                         .sorted(BY_PLACE)
                         .toList()) {
                     puts.put(familyOf(fact.table()), stored(fact.shard(), fact.table(), fact.key()), fact.value());
                 }
                 db.write(unlogged, puts);
             }
-            stage(batch);
+            stages.add(batch);
         });
     }
 
@@ -183,8 +171,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         step(() -> {
             var dropped = List.copyOf(droppedSinceFlush);
             droppedSinceFlush.removeAll(dropped);
-            ids.drain();
-            reference.drain();
+            stages.drainAll();
             long sequence = db.getLatestSequenceNumber();
             try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
                 db.flush(options, families);
@@ -219,7 +206,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
             try (var deletes = new WriteBatch()) {
                 for (var fact : gone) {
                     Invariant.check(fact.table() != Table.IDS, "ids are not erased one by one");
-                    drain(fact.table());
+                    stages.drain(fact.table());
                     deletes.delete(familyOf(fact.table()), stored(fact.shard(), fact.table(), fact.key()));
                 }
                 db.write(unlogged, deletes);
@@ -232,7 +219,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         var first = stored(shard, table, new byte[0]);
         var last = stored(shard, table, end);
         step(() -> {
-            drain(table);
+            stages.drain(table);
             db.deleteRange(familyOf(table), unlogged, first, last);
         });
         unreclaimed.add(() -> compact(familyOf(table), first, last));
@@ -282,30 +269,6 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
                 throw e;
             }
             return 0; // A compaction has replaced it.
-        }
-    }
-
-    private static boolean isStaged(Fact fact) {
-        return fact.table() == Table.IDS || fact.table() == Table.REFERENCE;
-    }
-
-    private void stage(List<Fact> batch) throws RocksDBException {
-        for (var fact : batch) {
-            if (fact.table() == Table.IDS) {
-                ids.add(fact);
-            } else if (fact.table() == Table.REFERENCE) {
-                reference.add(stored(fact.shard(), fact.table(), fact.key()), fact.value());
-            }
-        }
-        ids.keepBounded();
-        reference.keepBounded();
-    }
-
-    private void drain(Table table) throws RocksDBException {
-        if (table == Table.IDS) {
-            ids.drain();
-        } else if (table == Table.REFERENCE) {
-            reference.drain();
         }
     }
 
@@ -380,7 +343,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         return new UncheckedIOException(new IOException("Cannot use the facts in " + folder + ": " + cause, e));
     }
 
-    private static byte[] stored(int shard, Table table, byte[] key) {
+    static byte[] stored(int shard, Table table, byte[] key) {
         var stored = new byte[HEADER_BYTES + key.length];
         stored[0] = (byte) shard;
         stored[1] = (byte) table.ordinal();
