@@ -12,10 +12,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import ringwatch.cli.DirOption;
-import ringwatch.cli.Failure;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
+import ringwatch.command.DirOption;
+import ringwatch.command.Failure;
 
 /** {@code ringwatch audit}. */
 @Command(name = "audit", description = "Checks a cluster's records against its promises. Exits 0 if they hold.")

@@ -10,6 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import ringwatch.backup.Backup;
 import ringwatch.backup.Horizon;
+import ringwatch.command.DirOption;
 
 @Command(name = "backup", description = "Writes a consistent backup of a running cluster. `up --restore` reads it.")
 final class BackupCommand extends Printing implements Callable<Integer> {

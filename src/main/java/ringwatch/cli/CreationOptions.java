@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 import ringwatch.backup.Backup;
 import ringwatch.backup.Restore;
+import ringwatch.command.Failure;
 import ringwatch.config.Blueprint;
 import ringwatch.config.ClusterConfig;
 import ringwatch.config.ClusterFolder;

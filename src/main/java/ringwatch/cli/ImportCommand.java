@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import ringwatch.command.DirOption;
 import ringwatch.dataset.Importer;
 import ringwatch.input.EventParser;
 

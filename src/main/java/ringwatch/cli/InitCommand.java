@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import ringwatch.command.DirOption;
 
 @Command(name = "init", description = "Writes the configuration and credentials of a cluster on many machines.")
 final class InitCommand extends Printing implements Callable<Integer> {

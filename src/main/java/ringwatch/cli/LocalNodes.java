@@ -17,6 +17,10 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import ringwatch.command.Failure;
+import ringwatch.command.NodeClaim;
+import ringwatch.command.NodeReport;
+import ringwatch.command.Survey;
 import ringwatch.config.ClusterFolder;
 
 /** Starts and stops the nodes of a cluster as processes of this machine. */

@@ -15,6 +15,7 @@ import picocli.CommandLine.ScopeType;
 import ringwatch.audit.AuditCommand;
 import ringwatch.bench.BenchCommand;
 import ringwatch.client.CallFailed;
+import ringwatch.command.Failure;
 import ringwatch.demo.DemoCommand;
 import ringwatch.export.ExportCommand;
 import ringwatch.generate.GenerateCommand;

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import ringwatch.command.DirOption;
+import ringwatch.command.NodeClaim;
 import ringwatch.machine.NodeProcess;
 import ringwatch.rehearsal.Rehearsal;
 

@@ -15,6 +15,10 @@ import picocli.CommandLine.Parameters;
 import ringwatch.client.Call;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
+import ringwatch.command.DirOption;
+import ringwatch.command.Failure;
+import ringwatch.command.NodeReport;
+import ringwatch.command.Survey;
 import ringwatch.config.Blueprint;
 
 @Command(name = "nodes", description = "Lists, adds and removes nodes, and declares one lost.")

@@ -5,6 +5,8 @@ import java.io.PrintWriter;
 import java.security.GeneralSecurityException;
 import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
+import ringwatch.command.DirOption;
+import ringwatch.command.NodeClaim;
 import ringwatch.config.Blueprint;
 import ringwatch.config.ClusterFolder;
 import ringwatch.model.Member;

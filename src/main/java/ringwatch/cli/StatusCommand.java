@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import ringwatch.command.DirOption;
+import ringwatch.command.NodeReport;
+import ringwatch.command.Survey;
 import tools.jackson.databind.json.JsonMapper;
 
 @Command(name = "status", description = "Shows each node's process, readiness, part in the log and size.")

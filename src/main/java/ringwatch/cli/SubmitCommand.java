@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import ringwatch.command.DirOption;
 import ringwatch.dataset.Submitter;
 
 @Command(name = "submit", description = "Submits a file of transfers in order, and prints one JSON line for each.")

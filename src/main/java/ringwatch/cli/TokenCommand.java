@@ -11,6 +11,7 @@ import picocli.CommandLine.Parameters;
 import ringwatch.client.Call;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
+import ringwatch.command.DirOption;
 import ringwatch.model.Grant;
 import tools.jackson.databind.json.JsonMapper;
 

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import ringwatch.command.DirOption;
+import ringwatch.command.Failure;
 import ringwatch.config.Blueprint;
 import ringwatch.config.ClusterConfig;
 import ringwatch.model.Member;

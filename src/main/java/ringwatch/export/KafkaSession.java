@@ -11,7 +11,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import ringwatch.cli.Failure;
+import ringwatch.command.Failure;
 
 /**
  * One transactional producer. All exporters to a prefix share one transactional id, so the start of a session settles the

@@ -23,7 +23,7 @@ import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import ringwatch.cli.Failure;
+import ringwatch.command.Failure;
 
 /** The topics under one prefix in a Kafka cluster: how to reach them, and which of its errors pass. */
 final class KafkaTarget implements Target {

@@ -5,7 +5,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import ringwatch.cli.Failure;
+import ringwatch.command.Failure;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The tables. A page goes to the server as one JSON parameter, so users' text never becomes part of a statement. */

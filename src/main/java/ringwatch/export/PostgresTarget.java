@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
-import ringwatch.cli.Failure;
+import ringwatch.command.Failure;
 
 /** A schema in a PostgreSQL database: how to reach it, and which of its errors pass. */
 final class PostgresTarget implements Target {

@@ -7,10 +7,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import ringwatch.cli.Failure;
 import ringwatch.client.CallFailed;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
+import ringwatch.command.Failure;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

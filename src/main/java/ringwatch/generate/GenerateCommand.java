@@ -17,8 +17,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import ringwatch.cli.Failure;
 import ringwatch.client.RingwatchClient;
+import ringwatch.command.Failure;
 import ringwatch.config.Blueprint;
 import ringwatch.config.ClusterFolder;
 

@@ -14,10 +14,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
-import ringwatch.cli.DirOption;
-import ringwatch.cli.Failure;
 import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
+import ringwatch.command.DirOption;
+import ringwatch.command.Failure;
 import ringwatch.loop.Nanos;
 import tools.jackson.databind.JsonNode;
 

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import ringwatch.cli.Failure;
+import ringwatch.command.Failure;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.cli.LocalCluster;
-import ringwatch.cli.NodeReport;
+import ringwatch.command.NodeReport;
 
 /** An analyst's main flows, in a real browser on a real cluster. A busy machine may turn a hold into a timeout. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.client.ClientSettings;
+import ringwatch.command.NodeReport;
+import ringwatch.command.Survey;
 import tools.jackson.databind.JsonNode;
 
 /** The commands, as a user runs them, on one cluster. Each test has ids of its own. */

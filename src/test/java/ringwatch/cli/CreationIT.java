@@ -12,6 +12,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.client.ClientSettings;
+import ringwatch.command.NodeReport;
 import ringwatch.config.Blueprint;
 
 class CreationIT {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import ringwatch.audit.Records;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
+import ringwatch.command.NodeReport;
 import ringwatch.config.Blueprint;
 import tools.jackson.databind.JsonNode;
 

@@ -42,13 +42,13 @@ class ArchitectureTest {
         "ringwatch.node"
     };
 
-    /** Two classes only assemble the program: one lists the commands, and one gives a node its warm-up. */
+    /** One class only assembles the program, by listing the commands. */
     @Test
     void dependenciesPointOneWay() {
         slices().matching("ringwatch.(*)..")
                 .should()
                 .beFreeOfCycles()
-                .ignoreDependency(simpleName("Main").or(simpleName("NodeCommand")), alwaysTrue())
+                .ignoreDependency(simpleName("Main"), alwaysTrue())
                 .check(CODE);
     }
 

@@ -1,4 +1,4 @@
-package ringwatch.cli;
+package ringwatch.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -22,7 +22,7 @@ import ringwatch.config.ClusterFolder;
  * frozen, so neither a reused pid nor a silent node misleads. One lock excludes a second process; the other is taken
  * once the pid is written, and is the one that readers test.
  */
-final class NodeClaim {
+public final class NodeClaim {
     private static final long EXCLUSIVE_BYTE = 0;
     private static final long PUBLISHED_BYTE = 1;
 
@@ -31,19 +31,19 @@ final class NodeClaim {
     private final Path defaultData;
     private final int id;
 
-    NodeClaim(ClusterFolder folder, int id) {
+    public NodeClaim(ClusterFolder folder, int id) {
         this.pidFile = folder.dir().resolve("run/node-" + id + ".pid");
         this.dataLink = folder.dir().resolve("run/node-" + id + ".data");
         this.defaultData = folder.dataFolder(id);
         this.id = id;
     }
 
-    int id() {
+    public int id() {
         return id;
     }
 
     /** Claims the node for this process, until the channel is closed or the process ends. */
-    FileChannel take(Path data) throws IOException {
+    public FileChannel take(Path data) throws IOException {
         Files.createDirectories(pidFile.resolveSibling(""));
         var file = FileChannel.open(pidFile, CREATE, WRITE);
         if (file.tryLock(EXCLUSIVE_BYTE, 1, false) == null) {
@@ -62,7 +62,7 @@ final class NodeClaim {
     }
 
     /** The data folder that the node last ran with. A restart keeps it, because any other would be empty or old. */
-    Path data() {
+    public Path data() {
         try {
             return Files.isSymbolicLink(dataLink) ? Files.readSymbolicLink(dataLink) : defaultData;
         } catch (IOException e) {
@@ -70,7 +70,7 @@ final class NodeClaim {
         }
     }
 
-    Optional<ProcessHandle> process() {
+    public Optional<ProcessHandle> process() {
         // A JVM may ask for one lock on a byte at a time.
         synchronized (NodeClaim.class) {
             try (var file = FileChannel.open(pidFile, READ)) {

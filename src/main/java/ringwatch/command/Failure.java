@@ -1,4 +1,4 @@
-package ringwatch.cli;
+package ringwatch.command;
 
 /** Ends a command with status 1 and this message, which tells the user the cause. */
 public final class Failure extends RuntimeException {

@@ -1,4 +1,4 @@
-package ringwatch.cli;
+package ringwatch.command;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -31,7 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Asks all nodes at once how they are. It uses the JDK's plain HTTP connection, because {@code status} has two seconds
  * in all and must ask each node once, where the client would load a network stack and try other nodes.
  */
-final class Survey {
+public final class Survey {
     /** Not virtual threads: their poller never leaves native code, for which an exiting JVM waits 300 ms. */
     private static final Executor THREAD_EACH =
             task -> Thread.ofPlatform().daemon().start(task);
@@ -40,13 +40,13 @@ final class Survey {
     private final String token;
     private final Optional<SSLSocketFactory> tls;
 
-    Survey(ClusterFolder folder) {
+    public Survey(ClusterFolder folder) {
         this.folder = folder;
         this.tls = folder.authority().map(Survey::trusting);
         this.token = folder.adminToken();
     }
 
-    List<NodeReport> take(Duration patience) {
+    public List<NodeReport> take(Duration patience) {
         var members = folder.members();
         var asked = members.stream()
                 .map(member -> CompletableFuture.supplyAsync(() -> ask(member, patience), THREAD_EACH)

@@ -1,4 +1,4 @@
-package ringwatch.cli;
+package ringwatch.command;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package ringwatch.cli;
+package ringwatch.command;
 
 import java.nio.file.Path;
 import java.time.Duration;
