@@ -164,7 +164,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="bench/soak", description=__doc__)
     parser.add_argument("out", type=Path, help="the folder for the results")
     parser.add_argument("--minutes", type=int, default=60, help="edges are kept a twelfth of this, records a sixth")
-    parser.add_argument("--rate", type=int, default=1000, help="transfers a second")
+    parser.add_argument("--rate", type=int, default=1500, help="transfers a second")
     parser.add_argument("--calm", type=int, default=90, help="mean seconds from a recovery to the next fault")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--base-port", type=int, default=7400)

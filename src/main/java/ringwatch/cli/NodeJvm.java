@@ -81,6 +81,8 @@ public final class NodeJvm {
                 "-XX:+PerfDisableSharedMem",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=20",
+                // RocksDB's churn leaves the C heap holding ever more free memory.
+                "-XX:TrimNativeHeapInterval=300000",
                 // Deleted edge files are unmapped by asking for a collection, which must not stop the node.
                 "-XX:+ExplicitGCInvokesConcurrent"));
         if (sharing > 1 && sharing >= cores) {
