@@ -17,7 +17,10 @@ final class PeerLink {
     private static final long RECONNECT_NANOS = Nanos.millis(20);
 
     /** A packet costs ten times what a frame in it does, so a busy link sends no more than one in this time. */
-    private static final long GAP_NANOS = Nanos.micros(500);
+    private static final long GAP_NANOS = Nanos.micros(1500);
+
+    /** A link that has been quiet sends this many more without waiting. */
+    private static final int BURST = 3;
 
     private final Bootstrap bootstrap;
     private final EventLoop loop;
@@ -25,7 +28,7 @@ final class PeerLink {
     private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean writing = new AtomicBoolean();
 
-    private volatile long wroteNanos = System.nanoTime() - GAP_NANOS;
+    private volatile long nextPacketNanos = System.nanoTime();
 
     // Owned by the event loop.
     private @Nullable Channel channel;
@@ -41,7 +44,7 @@ final class PeerLink {
     void send(byte[] frame) {
         frames.add(frame);
         if (!writing.getAndSet(true) && !loop.isShuttingDown()) {
-            loop.schedule(this::write, wroteNanos + GAP_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
+            loop.schedule(this::write, nextPacketNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }
 
@@ -57,7 +60,8 @@ final class PeerLink {
     }
 
     private void write() {
-        wroteNanos = System.nanoTime();
+        long now = System.nanoTime();
+        nextPacketNanos = now + Math.max(nextPacketNanos - now, -BURST * GAP_NANOS) + GAP_NANOS;
         writing.set(false);
         if ((channel == null || !channel.isOpen()) && System.nanoTime() - attemptNanos >= RECONNECT_NANOS) {
             connect();
