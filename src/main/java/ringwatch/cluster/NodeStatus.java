@@ -7,6 +7,7 @@ package ringwatch.cluster;
  * @param leader the log's, as far as it knows, or -1
  * @param edges how many list entries it holds: a transfer makes one at its payer and one at its payee
  * @param writtenIndex the log index that its writer has applied
+ * @param strainNanos how long questions have lately waited for its threads
  * @param wholeShards those that it can answer for
  * @param durableShards those that its last checkpoint, at {@code checkpointIndex}, holds whole
  * @param shortage why it has no room for more, for people; empty if it has
@@ -21,6 +22,7 @@ public record NodeStatus(
         long announcedThrough,
         long writtenIndex,
         long writerLagNanos,
+        long strainNanos,
         long checkpointIndex,
         int[] wholeShards,
         int[] durableShards,

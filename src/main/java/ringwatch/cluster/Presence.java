@@ -114,6 +114,12 @@ public final class Presence {
         return isUp(node) && status != null && status.writerLagNanos() < patienceNanos;
     }
 
+    /** How long questions have lately waited on it. */
+    long strainNanos(int node) {
+        var status = peer(node).status;
+        return status == null ? 0 : status.strainNanos();
+    }
+
     /** How long it has said nothing, at most since this node started. */
     public long awayNanos(int node) {
         return loop.nowNanos() - peer(node).heardNanos;

@@ -1,5 +1,6 @@
 package ringwatch.cluster;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class Shards {
     private final Questions questions;
     private final int quickLoops;
     private final Rooms rooms;
+    private final Strain strain;
     private final Mishaps mishaps;
 
     /** Those of the quick loops, then of the slow one, the query one and the front one. */
@@ -49,6 +51,7 @@ public final class Shards {
         this.questions = questions;
         this.mishaps = new Mishaps(loops.front::nowNanos);
         this.quickLoops = loops.quick.size();
+        this.strain = new Strain(loops.front.nowNanos());
         for (var loop : Stream.concat(loops.quick.stream(), Stream.of(loops.slow, loops.query, loops.front))
                 .toList()) {
             routers.add(new Router(loop, new Questions.Asker(incarnation, routers.size()), this, mishaps));
@@ -77,6 +80,11 @@ public final class Shards {
 
     public Mishaps mishaps() {
         return mishaps;
+    }
+
+    /** On the front loop: how long questions have lately waited on this node. */
+    public long strainNanos(long writerLagNanos) {
+        return strain.update(front().loop().nowNanos(), writerLagNanos);
     }
 
     Rooms rooms() {
@@ -119,10 +127,26 @@ public final class Shards {
             int prompt = firstOf(copies, start, node -> node != last && presence.isPrompt(node));
             int chosen = prompt >= 0 ? prompt : firstOf(copies, start, node -> node != last && presence.isUp(node));
             if (chosen >= 0) {
-                return chosen;
+                return tries == 0 ? relieved(shard, chosen, copies) : chosen;
             }
         }
         return copies[start % copies.length];
+    }
+
+    /** Each asker turns away from a strained copy for its own choice of shards, so that its questions still share packets. */
+    private int relieved(int shard, int usual, int[] copies) {
+        long usualNanos = presence.strainNanos(usual);
+        int best = usual;
+        long bestNanos = usualNanos;
+        for (int i = 0; i < Math.min(copies.length, Placement.COPIES); i++) {
+            long nanos = presence.strainNanos(copies[i]);
+            if (nanos < bestNanos && presence.isPrompt(copies[i])) {
+                best = copies[i];
+                bestNanos = nanos;
+            }
+        }
+        double lot = (HashCommon.murmurHash3((shard << 16) + mesh.self()) >>> 8) / (double) (1 << 24);
+        return lot < Strain.shareToSpare(usualNanos, bestNanos) ? best : usual;
     }
 
     boolean hasPrompterCopy(int shard, int than) {
@@ -176,7 +200,13 @@ public final class Shards {
     private void onReplies(int from, Replies replies) {
         if (replies.asker().router() < routers.size()) {
             var router = routers.get(replies.asker().router());
-            router.loop().execute(() -> router.onReplies(from, replies));
+            long cameNanos = router.loop().nowNanos();
+            router.loop().execute(() -> {
+                if (replies.asker().router() < quickLoops) {
+                    strain.onWaited(router.loop().nowNanos() - cameNanos);
+                }
+                router.onReplies(from, replies);
+            });
         }
     }
 }

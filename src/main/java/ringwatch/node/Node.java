@@ -385,6 +385,7 @@ public final class Node implements Service {
         var leader = leadership.current();
         // Read first: the shards that follow are then no older than this index.
         long writtenIndex = storage.copies.writtenIndex();
+        long writerLagNanos = storage.queue.lagNanos();
         var durable = checkpointer.durable();
         return new NodeStatus(
                 id,
@@ -395,7 +396,8 @@ public final class Node implements Service {
                 storage.stores.edges().size(),
                 ledger.announcedThrough(),
                 writtenIndex,
-                storage.queue.lagNanos(),
+                writerLagNanos,
+                shards.strainNanos(writerLagNanos),
                 durable.index(),
                 storage.copies.whole().stream().toArray(),
                 durable.shards(),
