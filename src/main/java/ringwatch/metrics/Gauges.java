@@ -13,18 +13,19 @@ import ringwatch.ledger.Ledger;
 import ringwatch.ledger.Placement;
 import ringwatch.ledger.RecentPast;
 import ringwatch.loop.Nanos;
+import ringwatch.model.Cutoff;
 
 /** How a node and its cluster stand. Values are worked out when they are scraped, on the scraper's thread. */
 public final class Gauges {
     private static final long ALERT_DUE_NANOS = Nanos.seconds(5);
 
-    private record Books(long index, long lastPosition, int owed, long late) {}
+    private record Books(long index, long lastPosition, int owed, long late, Cutoff cutoff) {}
 
     private final PrometheusRegistry registry;
     private final Ledger ledger;
     private final Presence presence;
     private final int self;
-    private volatile Books books = new Books(0, 0, 0, 0);
+    private volatile Books books = new Books(0, 0, 0, 0, Cutoff.NONE);
     private final RecentPast saved = new RecentPast();
 
     public Gauges(PrometheusRegistry registry, int self, Ledger ledger, Presence presence, Supplier<Outlook> outlook) {
@@ -41,7 +42,7 @@ public final class Gauges {
         add("memory_free_bytes", "Memory left for edges", () -> outlook.get().freeMemoryBytes());
         add(
                 "disk_hours_left",
-                "Until the disk is full, at the last hour's pace",
+                "Until this node refuses for want of disk, at the last hour's pace",
                 () -> outlook.get().hoursToFullDisk());
         add(
                 "memory_hours_left",
@@ -53,7 +54,12 @@ public final class Gauges {
     public void tick(long nowNanos) {
         saved.note(nowNanos, ledger.lastPosition());
         long late = ledger.owed().through(saved.at(nowNanos - ALERT_DUE_NANOS)).count();
-        books = new Books(ledger.index(), ledger.lastPosition(), ledger.owed().size(), late);
+        books = new Books(
+                ledger.index(),
+                ledger.lastPosition(),
+                ledger.owed().size(),
+                late,
+                ledger.policy().cutoff());
     }
 
     private void addLog() {
@@ -69,6 +75,8 @@ public final class Gauges {
         add("log_checkpoint_index", "The entry that a restart would begin after", () -> own().checkpointIndex());
         add("saved_position", "The last event saved", () -> books.lastPosition);
         add("announced_position", "The last event announced", () -> own().announcedThrough());
+        add("edges_forgotten_position", "The last transfer that has left the graph", () -> books.cutoff.edges());
+        add("records_forgotten_position", "The last transfer whose record is forgotten", () -> books.cutoff.records());
     }
 
     private void addCopies() {

@@ -317,6 +317,8 @@ public final class Node implements Service {
         storage.queue.add(() -> writer.begin(state, wholeShards));
         outbox.barrier(() -> {
             caughtUp = true;
+            // How far earlier starts erased is not stored, but it was no further than any node may now.
+            storage.stores.cutoffs().onErased(ledger.state().erasable().since());
             storage.queue.add(writer::open);
             machine.log().seat(ledger.placement().seatedMembers());
         });

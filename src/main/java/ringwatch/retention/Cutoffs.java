@@ -15,12 +15,6 @@ public final class Cutoffs {
     private final AtomicLong erasedSince = new AtomicLong();
     private volatile Cutoff latest = Cutoff.NONE;
 
-    /** Writer. An earlier start may have erased all that was forgotten by then. */
-    public void begin(Cutoff announced) {
-        add(announced);
-        onErased(announced.since());
-    }
-
     /** Writer. Comes before any fact of a later position is written. */
     public void add(Cutoff cutoff) {
         recent.put(cutoff.since(), cutoff);

@@ -81,7 +81,7 @@ public final class GraphWriter {
         holdings.begin(whole, state.index() > 0, keys.shards());
         announcedThrough = state.announcedThrough();
         heldThrough = announcedThrough;
-        cutoffs.begin(state.announcedCutoff());
+        cutoffs.add(state.announcedCutoff());
         edges.announce(announcedThrough, new long[0]);
         save(SavedEvents.of(state.unannounced()));
         holdings.assign(state.placement().shardsOf(self), heldThrough, this::publish);
