@@ -76,8 +76,6 @@ import ringwatch.write.ShardPages;
 public final class Node implements Service {
     private static final long TICK_NANOS = Nanos.millis(10);
 
-    private static final int WARM_UP_BARRIERS = 150;
-
     private final int id;
     private final Machine machine;
     private final Grant firstAdmin;
@@ -110,7 +108,6 @@ public final class Node implements Service {
     private final Intake intake;
     private final Controls controls;
     private final Readiness readiness;
-    private int warmUpBarriersLeft = WARM_UP_BARRIERS;
     private boolean begun;
     private boolean caughtUp;
 
@@ -321,6 +318,7 @@ public final class Node implements Service {
             storage.stores.cutoffs().onErased(ledger.state().erasable().since());
             storage.queue.add(writer::open);
             machine.log().seat(ledger.placement().seatedMembers());
+            readiness.warmTheLog();
         });
     }
 
@@ -372,10 +370,6 @@ public final class Node implements Service {
         ingest.tick();
         if (begun) {
             outbox.tick();
-            if (warmUpBarriersLeft > 0 && !machine.isWarm() && outbox.unsavedBytes() == 0) {
-                warmUpBarriersLeft--;
-                outbox.barrier(() -> {}); // The log's own code needs warming too.
-            }
             reporter.tick();
             dispatcher.tick();
             checkpointer.tick(ledger);

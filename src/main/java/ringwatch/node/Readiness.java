@@ -11,6 +11,8 @@ import ringwatch.write.GraphWriter;
 final class Readiness {
     static final String OUT_OF_TOUCH = "This node is behind the log, or cannot reach three of its five members";
 
+    private static final int BARRIERS_PER_CHECK_LOOP = 300;
+
     private final int id;
     private final Machine machine;
     private final Ledger ledger;
@@ -18,6 +20,7 @@ final class Readiness {
     private final GraphWriter writer;
     private final Checkpointer checkpointer;
     private final List<Check> checks;
+    private int barriersLeft;
     private boolean hasBeenReady;
     private boolean stopping;
 
@@ -30,12 +33,20 @@ final class Readiness {
             Checkpointer checkpointer,
             List<Check> checks) {
         this.checkpointer = checkpointer;
+        this.barriersLeft = BARRIERS_PER_CHECK_LOOP * machine.checkLoops();
         this.id = id;
         this.machine = machine;
         this.ledger = ledger;
         this.outbox = outbox;
         this.writer = writer;
         this.checks = checks;
+    }
+
+    /** The rehearsal has a stand-in for the log, so the real one is kept busy with barriers meanwhile. */
+    void warmTheLog() {
+        if (!machine.isWarm() && barriersLeft-- > 0) {
+            outbox.barrier(this::warmTheLog);
+        }
     }
 
     void onStopping() {

@@ -55,12 +55,23 @@ public final class Rehearsal {
     private static final int HOLDERS = 4;
     private static final double SCALE = 0.000_002;
     private static final int LINES = 20;
-    private static final int REQUESTS_AT_ONCE = 16;
 
-    /** It ends after the most rounds, or once it has had both the fewest and its time. */
+    /** One more each round, as the code gets quicker. */
+    private static final int FIRST_AT_ONCE = 16;
+
+    private static final int MOST_AT_ONCE = 80;
+
+    /** It ends after the most rounds, or once it has had both enough and its time. */
     private static final int MOST_ROUNDS = 1000;
 
+    /** Compilers count calls, not seconds. A busy machine gets this many times the time to make enough. */
+    private static final int ENOUGH_ROUNDS = 300;
+
+    private static final int OVERTIME = 2;
+
+    /** All that is asked of a node with one core, which others are likely to be waiting for. */
     private static final int FEWEST_ROUNDS = 12;
+
     private static final long LOCAL_TIME_NANOS = Nanos.seconds(3);
 
     /** A node with TLS serves real banks, and has the ciphers to compile as well. */
@@ -134,10 +145,10 @@ public final class Rehearsal {
 
     private int submit(RingwatchClient client) {
         long startNanos = System.nanoTime();
-        long timeNanos = tls.isPresent() ? TLS_TIME_NANOS : LOCAL_TIME_NANOS;
-        var slots = new Semaphore(REQUESTS_AT_ONCE);
+        var slots = new Semaphore(FIRST_AT_ONCE);
         int round = 0;
-        for (; round < MOST_ROUNDS && (round < FEWEST_ROUNDS || System.nanoTime() - startNanos < timeNanos); round++) {
+        for (; goesOn(round, System.nanoTime() - startNanos); round++) {
+            slots.release(FIRST_AT_ONCE + round < MOST_AT_ONCE ? 1 : 0);
             var transfers = LongStream.range(2L * LINES * round, 2L * LINES * (round + 1))
                     .mapToObj(index -> Rows.json(data.live(index), config.currency()))
                     .toList();
@@ -151,8 +162,14 @@ public final class Rehearsal {
             }
         }
         client.page("alerts", null, LINES).join();
-        slots.acquireUninterruptibly(REQUESTS_AT_ONCE);
+        slots.acquireUninterruptibly(Math.min(MOST_AT_ONCE, FIRST_AT_ONCE + round));
         return round;
+    }
+
+    private boolean goesOn(int round, long spentNanos) {
+        long timeNanos = tls.isPresent() ? TLS_TIME_NANOS : LOCAL_TIME_NANOS;
+        boolean hasOvertime = round < ENOUGH_ROUNDS && Runtime.getRuntime().availableProcessors() > 1;
+        return round < FEWEST_ROUNDS || (round < MOST_ROUNDS && spentNanos < timeNanos * (hasOvertime ? OVERTIME : 1));
     }
 
     private RealMachine machine(int id) {
