@@ -39,10 +39,6 @@ final class KnownLegs {
         return store.busy.has(account) ? store.shelves.getOrDefault(account, Shelf.EMPTY) : Shelf.EMPTY;
     }
 
-    boolean isBusy(Trail trail) {
-        return store(trail.heading).busy.has(trail.account);
-    }
-
     /** Takes a trail that has just been probed, and the longer ones that this made. */
     void onListed(Trail trail, List<Trail> longer) {
         var store = store(trail.heading);
@@ -78,6 +74,10 @@ final class KnownLegs {
                 }
             }
         }
+    }
+
+    private boolean isBusy(Trail trail) {
+        return store(trail.heading).busy.has(trail.account);
     }
 
     private boolean isBusy(long account, Join ring) {

@@ -22,7 +22,7 @@ final class RingSearch implements Search {
     private final long maxTrails;
     private final Side forward;
     private final Side backward;
-    private final Schedule schedule;
+    private final Schedule schedule = new Schedule();
     private @Nullable Shortcuts shortcuts;
     private @Nullable Overflow overflow;
     private Optional<Join> join = Optional.empty();
@@ -34,7 +34,6 @@ final class RingSearch implements Search {
         this.scope = scope;
         this.known = known;
         this.maxTrails = maxTrails;
-        this.schedule = new Schedule(known::isBusy);
         this.forward = new Side(Heading.FORWARD, scope);
         this.backward = new Side(Heading.BACKWARD, scope);
     }

@@ -3,7 +3,6 @@ package ringwatch.check.trail;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * Decides which trails a ring search probes next. The search ends when either side runs out, or at the first join, so
@@ -18,7 +17,7 @@ final class Schedule {
     private static final int THRIFTY_PLANS = 2;
 
     /** The least budget of each plan. A search that needs more plans is late, and then only its work matters. */
-    private static final int[] LEAST_BUDGETS = {128, 128, 512, 1024, 2048, 4096, 8192, 16_384};
+    private static final int[] LEAST_BUDGETS = {128, 128, 512, 1536, 4096, 12_288, 24_576, 32_768};
 
     /** A side that is this many times dearer than the other gets that much less. */
     private static final int LOPSIDED = 4;
@@ -26,21 +25,16 @@ final class Schedule {
     /** A busy trail gets at least this share of the budget, so that the oldest few get deep slices. */
     private static final int MOST_SLICES = 8;
 
-    /** This share of the first probes goes to accounts that are known to be busy, ahead of their turn. */
-    private static final int HURRIED_PERCENT = 0;
+    /** Sides bound each other only between plans, so a larger plan would list what the next would have ruled out. */
+    private static final int MAX_ALLOWANCE = 4 * Probe.MAX_ROUND_WORK;
 
     private static final int MAX_FIRST_LIMIT = 1024;
 
     private record Grant(Trail trail, long edges) {}
 
     private final ArrayDeque<Grant> granted = new ArrayDeque<>();
-    private final Predicate<Trail> knownBusy;
     private long budget = FIRST_BUDGET;
     private int plans;
-
-    Schedule(Predicate<Trail> knownBusy) {
-        this.knownBusy = knownBusy;
-    }
 
     long budget() {
         return budget;
@@ -54,8 +48,8 @@ final class Schedule {
         if (!isLate()) {
             budget = Math.max(budget, LEAST_BUDGETS[plans]);
         }
-        plan(forward.open, forwardWork, allowance(forwardWork, cheapest));
-        plan(backward.open, backwardWork, allowance(backwardWork, cheapest));
+        plan(forward.open, forwardWork, Math.min(allowance(forwardWork, cheapest), MAX_ALLOWANCE));
+        plan(backward.open, backwardWork, Math.min(allowance(backwardWork, cheapest), MAX_ALLOWANCE));
         if (plans++ == 0) {
             // Nearly every transfer is the latest of its payee's, so the next plan mostly drops this twin unasked.
             granted.removeIf(grant -> grant.trail.heading == Heading.BACKWARD && grant.trail.stage == Trail.Stage.SEAM);
@@ -130,16 +124,8 @@ final class Schedule {
                 allowance - busy.stream().mapToLong(Probe::workLeft).sum());
         long first = firstLimit(allowance, Math.min(open.size(), forFirsts / Probe.LOOKUP_WORK));
         long left = allowance;
-        int lastHurried = -1;
-        for (int i = 0; i < open.size() && allowance - left < forFirsts * HURRIED_PERCENT / 100; i++) {
-            if (!open.get(i).isProbed() && knownBusy.test(open.get(i))) {
-                granted.add(new Grant(open.get(i), first));
-                left -= Probe.LOOKUP_WORK + first / 4;
-                lastHurried = i;
-            }
-        }
         for (int i = 0; i < open.size() && allowance - left < forFirsts; i++) {
-            if (!open.get(i).isProbed() && !(i <= lastHurried && knownBusy.test(open.get(i)))) {
+            if (!open.get(i).isProbed()) {
                 granted.add(new Grant(open.get(i), first));
                 left -= Probe.LOOKUP_WORK;
             }

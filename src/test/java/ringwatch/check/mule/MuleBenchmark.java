@@ -24,14 +24,14 @@ import ringwatch.model.Transfer;
 import ringwatch.oracle.Oracle;
 
 /**
- * Runs the check on generated traffic in one thread, on real stores. A tick stands for a millisecond at 30,000 transfers
+ * Runs the check on generated traffic in one thread, on real stores. A tick stands for 5 ms at 30,000 transfers
  * a second: one notice, one round of questions and one of background reads.
  *
  * <p>Arguments: an empty folder, a seed, a scale, and {@code verify} to compare a sample of verdicts with brute force.
  */
 public final class MuleBenchmark {
-    private static final int PER_TICK = 30;
-    private static final int TICKS = 1_500;
+    private static final int PER_TICK = 150;
+    private static final int TICKS = 600;
     private static final int IMPORT_NOTICE = 10_000;
     private static final int IMPORT_CHECKPOINT = 5_000_000;
     private static final int SAMPLE_ONE_IN = 101;
@@ -50,6 +50,7 @@ public final class MuleBenchmark {
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<Subject> fresh = new ArrayList<>();
     private final List<Verdict> sample = new ArrayList<>();
+    private final List<Name> flagged = new ArrayList<>();
     private final int sharers;
     private MuleCheck check;
     private long live;
@@ -98,15 +99,18 @@ public final class MuleBenchmark {
 
     private void everyday() {
         measure("steady", _ -> {});
-        var flagged = new ArrayList<Name>();
-        measure("100 flags a second", t -> {
-            if (t % 20 == 0) {
-                flagged.add(meridian.account(meridian.size(Part.ACCOUNTS) / 2 + random.nextInt(scaled(500_000))));
-                flag(flagged.getLast(), Flag.MULE, true);
-            } else if (t % 20 == 10 && flagged.size() > 5) {
-                flag(flagged.removeFirst(), Flag.MULE, false);
-            }
-        });
+        measure("2 flags a second", t -> churn(t, 200));
+        measure("100 flags a second", t -> churn(t, 4));
+    }
+
+    /** Sets one flag and removes one in each period of ticks. */
+    private void churn(int tick, int period) {
+        if (tick % period == 0) {
+            flagged.add(meridian.account(meridian.size(Part.ACCOUNTS) / 2 + random.nextInt(scaled(500_000))));
+            flag(flagged.getLast(), Flag.MULE, true);
+        } else if (tick % period == period / 2 && !flagged.isEmpty()) {
+            flag(flagged.removeFirst(), Flag.MULE, false);
+        }
     }
 
     private void hardCases() {
@@ -171,20 +175,22 @@ public final class MuleBenchmark {
             }
             nanos[0] += time(graph::announce);
             nanos[1] += time(() -> judgeFresh(rounds));
-            nanos[2] += time(graph.background()::runRound);
+            // Moving to the slow lane takes a turn here, but no round on a network.
+            nanos[2] += time(graph.background()::runRound) + time(graph.background()::runRound);
         }
         double checks = rounds.getTotalCount();
         System.out.printf(
-                "%-24s found %4.1f%%, questions %6.2f, rounds %.2f / p99 %d / p99.9 %d / max %d, over 100 %.3f%%,"
-                        + " us: check %.1f, notice %.1f, background %.1f; filter %d%n",
+                "%-24s found %4.1f%%, questions %6.2f, rounds %.2f / p99 %d / p99.9 %d / p99.99 %d / max %d,"
+                        + " over 8 %.3f%%, us: check %.1f, notice %.1f, background %.1f; filter %d%n",
                 phase,
                 100 * found / checks,
                 (graph.reads().questions() - questions) / checks,
                 rounds.getMean(),
                 rounds.getValueAtPercentile(99),
                 rounds.getValueAtPercentile(99.9),
+                rounds.getValueAtPercentile(99.99),
                 rounds.getMaxValue(),
-                100 - rounds.getPercentileAtOrBelowValue(100),
+                100 - rounds.getPercentileAtOrBelowValue(8),
                 nanos[1] / checks / 1e3,
                 nanos[0] / checks / 1e3,
                 nanos[2] / checks / 1e3,
