@@ -1,20 +1,44 @@
 package ringwatch.client;
 
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 
 /** Lets the many small messages of one HTTP/2 connection share a system call and a TLS record, at either end. */
-public final class GatheredWrites {
+public final class GatheredWrites extends FlushConsolidationHandler {
     private static final int MAX_GATHERED = 256;
 
-    private GatheredWrites() {}
+    private final Http2RemoteFlowController streams;
+
+    private GatheredWrites(Http2RemoteFlowController streams) {
+        super(MAX_GATHERED, true);
+        this.streams = streams;
+    }
 
     public static void enable(HttpConnection connection) {
         var codec = ((ConnectionBase) connection).channelHandlerContext();
-        if (codec.handler() instanceof Http2ConnectionHandler) {
-            codec.pipeline().addBefore(codec.name(), "gather", new FlushConsolidationHandler(MAX_GATHERED, true));
+        if (codec.handler() instanceof Http2ConnectionHandler http2) {
+            codec.pipeline()
+                    .addBefore(
+                            codec.name(),
+                            "gather",
+                            new GatheredWrites(http2.encoder().flowController()));
+        }
+    }
+
+    /**
+     * Netty wakes the streams that wait for room only if it had noticed that the channel was full. Writes that gather in
+     * front of TLS fill it with a late event, and by then it may be empty again. Setting the streams' window, even to
+     * what it is, makes Netty look at each of them.
+     */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) throws Exception {
+        super.channelWritabilityChanged(context);
+        if (context.channel().isWritable()) {
+            streams.initialWindowSize(streams.initialWindowSize());
         }
     }
 }

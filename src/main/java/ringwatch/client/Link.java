@@ -88,7 +88,7 @@ final class Link {
             shunned = true;
             List.copyOf(attempts).stream()
                     .filter(attempt -> attempt.listener.mayMove(attempt.request != null))
-                    .forEach(attempt -> attempt.lose("it is silent"));
+                    .forEach(attempt -> attempt.abandon("it is silent"));
         }
     }
 
@@ -167,11 +167,17 @@ final class Link {
         }
 
         void lose(String cause) {
+            var stream = attempts.contains(this) ? request : null;
+            abandon(cause);
+            if (stream != null) {
+                cancel(stream);
+            }
+        }
+
+        /** Leaves the stream open: a server takes a few hundred cancellations for an attack, and hangs up on all calls. */
+        void abandon(String cause) {
             if (attempts.remove(this)) {
                 shunned = true;
-                if (request != null) {
-                    cancel(request);
-                }
                 listener.lost(Link.this, request != null, cause);
             }
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static ringwatch.api.Caller.transfer;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.core.Vertx;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -16,25 +17,35 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.client.Call;
+import ringwatch.client.ClientSettings;
+import ringwatch.client.RingwatchClient;
 import ringwatch.config.Blueprint;
 import ringwatch.config.ClusterFolder;
+import ringwatch.ingest.Outcome;
 import ringwatch.model.Alert;
 import ringwatch.model.Evidence;
 import ringwatch.model.Grant;
 import ringwatch.model.Member;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
+import ringwatch.model.Transfer;
 
 /** Protocols, and clients that are slow, stuck or greedy. */
 class ConnectionsTest {
     private static final long MEMORY_BYTES = 64 << 20;
+    private static final int BURST = 2000;
     private static final Duration LONG = Duration.ofMinutes(1);
 
     private static Served served(long memoryBytes, int connections, Duration patience) {
@@ -53,11 +64,16 @@ class ConnectionsTest {
         return memoryBytes - 4096 - (long) Double.parseDouble(line.substring(line.indexOf(' ')));
     }
 
-    @Test
-    void speaksBothVersionsOverTls(@TempDir Path dir) throws Exception {
+    private static ClusterFolder withTls(Path dir) {
         var folder = new ClusterFolder(dir);
         folder.create(new Blueprint(
                 Blueprint.loopbackHosts(5), 1, true, false, Blueprint.DEFAULT_CURRENCY, ZoneOffset.UTC, LONG));
+        return folder;
+    }
+
+    @Test
+    void speaksBothVersionsOverTls(@TempDir Path dir) throws Exception {
+        var folder = withTls(dir);
         try (var served = new Served(new FakeService(), folder.credentials(0), Limits.DEFAULT)) {
             for (var version : List.of(HttpClient.Version.HTTP_1_1, HttpClient.Version.HTTP_2)) {
                 try (var client = HttpClient.newBuilder()
@@ -68,6 +84,25 @@ class ConnectionsTest {
                 }
             }
             Served.await(() -> served.node.transfers().size() == 2 * 5002);
+        }
+    }
+
+    /** Whether a connection fills and empties between two of its events depends on the size of the replies. */
+    @Test
+    void sendsEveryReplyOfABurstThatOverfillsTheConnection(@TempDir Path dir) {
+        var folder = withTls(dir);
+        try (var served = new Served(new HeldAnswers(), folder.credentials(0), Limits.DEFAULT);
+                var client = new RingwatchClient(new ClientSettings(
+                        List.of(served.admin.node()), served.admin.token(), folder.authority(), 1, Duration.ZERO))) {
+            for (int lines = 1; lines <= 10; lines++) {
+                var call = Call.transfers(
+                        Call.NDJSON, (transfer("T") + "\n").repeat(lines).getBytes(UTF_8));
+                var replies =
+                        Stream.generate(() -> client.call(call)).limit(BURST).toList();
+
+                Served.await(() -> replies.stream().allMatch(CompletableFuture::isDone));
+                assertThat(replies).allMatch(reply -> reply.join().status() == 200);
+            }
         }
     }
 
@@ -194,5 +229,23 @@ class ConnectionsTest {
         var context = SSLContext.getInstance("TLS");
         context.init(null, trust.getTrustManagers(), null);
         return context;
+    }
+
+    /** A node that answers nothing until it has a burst of requests, and then all in one turn of the connection's thread. */
+    private static final class HeldAnswers extends FakeService {
+        private final List<Runnable> held = new ArrayList<>();
+
+        @Override
+        public synchronized CompletableFuture<List<Outcome>> submit(
+                String sender, List<Transfer> transfers, long nanos) {
+            var answer = new CompletableFuture<List<Outcome>>();
+            held.add(() -> answer.complete(transfers.stream().map(outcome).toList()));
+            if (held.size() == BURST) {
+                var burst = List.copyOf(held);
+                held.clear();
+                Objects.requireNonNull(Vertx.currentContext()).runOnContext(_ -> burst.forEach(Runnable::run));
+            }
+            return answer;
+        }
     }
 }

@@ -4,6 +4,7 @@ import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.net.URI;
 import java.util.List;
@@ -26,7 +27,9 @@ public final class FakeNode implements AutoCloseable {
     private final URI url;
 
     public FakeNode(Handler<Seen> script) {
-        int port = vertx.createHttpServer()
+        var options = new HttpServerOptions();
+        options.getInitialSettings().setMaxConcurrentStreams(4096);
+        int port = vertx.createHttpServer(options)
                 .requestHandler(request -> request.body().onSuccess(body -> {
                     var call = new Seen(request, body);
                     boolean probe = !request.path().startsWith("/v1");

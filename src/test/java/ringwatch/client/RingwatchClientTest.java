@@ -86,6 +86,29 @@ class RingwatchClientTest {
         }
     }
 
+    /** A server takes a few hundred cancelled calls for an attack, and hangs up. */
+    @Test
+    void movingManyCallsFromASilentNodeSparesAChangeThatMustWaitThere() {
+        try (var sleeper = new FakeNode(call -> call.answer(200, "sleeper"));
+                var other = new FakeNode(call -> call.answer(200, "other"));
+                var client = new RingwatchClient(FakeNode.settings(sleeper, other))) {
+            assertThat(answerers(client)).contains("sleeper", "other");
+            sleeper.frozen = true;
+            var changes = List.of(client.post("/v1/flags", "{}"), client.post("/v1/flags", "{}"));
+            var transfers =
+                    Stream.generate(() -> client.submit(TRANSFER)).limit(1000).toList();
+            assertThat(transfers).allMatch(reply -> reply.join().text().equals("other"));
+
+            sleeper.frozen = false;
+            assertThat(Stream.generate(() -> answerers(client)).anyMatch(names -> names.contains("sleeper")))
+                    .isTrue();
+            sleeper.seen.stream()
+                    .filter(call -> call.request().path().equals("/v1/flags"))
+                    .forEach(call -> call.answer(200, "sleeper"));
+            assertThat(changes).map(reply -> reply.join().text()).containsExactlyInAnyOrder("sleeper", "other");
+        }
+    }
+
     @Test
     void movesEvenAChangeAwayFromANodeThatNeverTookTheConnection() throws IOException {
         try (var deaf = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
