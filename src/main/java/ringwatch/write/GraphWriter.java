@@ -150,7 +150,6 @@ public final class GraphWriter {
             rule(saved, holdings::isWhole);
         } else if (saved.event() instanceof Event.Forgot(var cutoff)) {
             cutoffs.add(cutoff);
-            rule(saved, holdings::isWhole);
         } else if (saved.event() instanceof Event.Acted(var action)) {
             if (holdings.holds(keys.shard(action.subject()))) {
                 batch.addAll(Indexes.factsOf(keys, saved.position(), action));
@@ -161,9 +160,7 @@ public final class GraphWriter {
     }
 
     private void rule(Saved saved, IntPredicate onShard) {
-        if (saved.event() instanceof Event.Forgot) {
-            writeFacts(); // An id that was taken earlier in this batch may be free from here on.
-        } else if (saved.event() instanceof Event.Payment payment) {
+        if (saved.event() instanceof Event.Payment payment) {
             var cutoff = cutoffs.at(saved.position());
             int shard = keys.shard(payment.transfer().id());
             if (onShard.test(shard)

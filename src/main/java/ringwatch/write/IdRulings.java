@@ -16,7 +16,7 @@ import ringwatch.model.Name;
 final class IdRulings {
     private final Facts facts;
 
-    /** Ids whose facts are not in the store yet. */
+    /** Ids whose facts are not in the store yet. None is announced, so none can be forgotten meanwhile. */
     private final Set<Name> unwritten = new HashSet<>();
 
     /** Above the announced position. */
@@ -28,8 +28,7 @@ final class IdRulings {
 
     /** A store that is ahead of a replay already has the id, at this very position. */
     boolean isFirst(int shard, long position, Name id, Cutoff cutoff) {
-        boolean isFirst = unwritten.add(id)
-                && Ids.positionBelow(facts, shard, cutoff, id, position).isEmpty();
+        boolean isFirst = Ids.positionBelow(facts, shard, cutoff, id, position).isEmpty() && unwritten.add(id);
         if (!isFirst) {
             voids.add(position);
         }

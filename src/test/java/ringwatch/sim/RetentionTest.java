@@ -80,6 +80,31 @@ class RetentionTest {
     }
 
     @Test
+    void aSlowCopyThatIsRebuiltFromOthersThatHaveErasedAnIdStillKnowsItsResend() {
+        var cluster = SimulatedCluster.withSeed(1, new Shape(5, 0, 1, ofMillis(500), Duration.ofMinutes(10)));
+        var transfer = cluster.world.harmless();
+        cluster.save(List.of(transfer));
+        cluster.awaitTrim();
+        var slow = cluster.followers().getFirst();
+        cluster.faults.emptyDisk(slow).run();
+        cluster.runUntil("it has started", () -> slow.status().isPresent());
+        cluster.faults.stall(slow, "upkeep", Nanos.seconds(4));
+        cluster.runFor(ofSeconds(1));
+        cluster.faults.stall(slow, "write", Nanos.seconds(4));
+
+        cluster.decide(cluster.leader(), transfer);
+        cluster.retain(new Retention(900_000, 900_000));
+        cluster.runUntil("it is forgotten", () -> cluster.witness.cutoff.records() > 0);
+        cluster.retain(Retention.KEEP_ALL);
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(cluster.witness.resends)
+                .singleElement()
+                .matches(position -> position > cluster.witness.cutoff.records());
+        cluster.healAndCheck();
+    }
+
+    @Test
     void aCaseOutlivesTheTransfersThatItCitesAndThenLeavesTheQueue() {
         cluster.retain(TWO_SECONDS);
         var ring = cluster.openRing(3);
