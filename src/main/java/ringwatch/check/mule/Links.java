@@ -89,7 +89,7 @@ final class Links {
     }
 
     private void listIdentifiers(Path path, Name customer, @Nullable Name from) {
-        moves.ask(keys.shard(customer), new Ask.IdentifiersOf(customer, from, Span.at(position), QUICK), page -> {
+        moves.ask(keys.shard(customer), identifiersOf(customer, from), page -> {
             tryEach(
                     page.names(),
                     0,
@@ -112,6 +112,7 @@ final class Links {
         if (exemptIdentifiers.contains(identifier) || !isNew(way, holder)) {
             return;
         }
+        askAhead(way, holder);
         moves.ask(keys.shard(identifier), new Ask.Holds(identifier, holder, position), holding -> {
             switch (holding) {
                 case HELD -> toAccounts(way, holder);
@@ -119,6 +120,24 @@ final class Links {
                 case NOT_HELD -> {}
             }
         });
+    }
+
+    /** The filter's holders nearly always do hold, so what comes next is asked along with that. */
+    private void askAhead(Way way, Name holder) {
+        var known = guide.accountsOf(holder, way.goal());
+        var accounts = known.ofMules().isEmpty() ? known.ofNeighbours() : known.ofMules();
+        if (!accounts.isEmpty()) {
+            var account = accounts.getFirst();
+            moves.askEarly(
+                    keys.shard(account), Ask.Probe.first(account, way.goal().afterStep(), position));
+        }
+        if (known.ofMules().isEmpty() && way.goal() == Goal.NEAR) {
+            moves.askEarly(keys.shard(holder), identifiersOf(holder, null));
+        }
+    }
+
+    private Ask.IdentifiersOf identifiersOf(Name customer, @Nullable Name from) {
+        return new Ask.IdentifiersOf(customer, from, Span.at(position), QUICK);
     }
 
     private void listHolders(Way way, Name identifier, int triedLeads, @Nullable Name from) {

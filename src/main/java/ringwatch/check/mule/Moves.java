@@ -3,7 +3,9 @@ package ringwatch.check.mule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ final class Moves {
     private static final int WIDENING = 4;
     private static final int MAX_WIDTH = 512;
 
+    /** A search that has guessed its next question so often is mostly following false leads. */
+    private static final int MAX_GUESSES = 12;
+
     /** After either, the search goes on in the lane for long work. */
     private static final int QUICK_ROUNDS = 48;
 
@@ -27,12 +32,15 @@ final class Moves {
     private final Deque<Runnable> stack = new ArrayDeque<>();
     private final List<Runnable> added = new ArrayList<>();
     private final List<Asked<?>> round = new ArrayList<>();
+    private final List<Asked<?>> early = new ArrayList<>(0);
+    private final Map<Question<?>, Object> answeredEarly = new HashMap<>();
     private final Runnable afterRound;
     private final Consumer<Optional<Path>> done;
     private @Nullable Path found;
     private int width = 1;
     private int rounds;
     private int questions;
+    private int guesses;
     private int unanswered;
 
     /** {@code afterRound} runs after the answers of each round that found nothing. */
@@ -51,7 +59,23 @@ final class Moves {
     }
 
     <A> void ask(int shard, Question<A> question, Consumer<A> then) {
-        add(() -> round.add(new Asked<>(shard, question, then)));
+        add(() -> {
+            @SuppressWarnings("unchecked") // An answer is filed under its own question.
+            A answer = (A) answeredEarly.remove(question);
+            if (answer == null) {
+                round.add(new Asked<>(shard, question, then));
+            } else {
+                questions++;
+                then.accept(answer);
+            }
+        });
+    }
+
+    /** Sends a question with the next round, so that it costs no round of its own if a later move asks it. */
+    <A> void askEarly(int shard, Question<A> question) {
+        if (++guesses <= MAX_GUESSES) {
+            early.add(new Asked<>(shard, question, answer -> answeredEarly.put(question, answer)));
+        }
     }
 
     /** Forgets all moves that are still to run. */
@@ -76,8 +100,10 @@ final class Moves {
             done.accept(Optional.ofNullable(found));
             return;
         }
+        questions += round.size();
+        round.addAll(early);
+        early.clear();
         unanswered = round.size();
-        questions += unanswered;
         if (++rounds >= NARROW_ROUNDS) {
             width = Math.min(width * WIDENING, MAX_WIDTH);
         }
