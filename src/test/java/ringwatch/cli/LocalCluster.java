@@ -140,6 +140,17 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** The sum of the series whose names and labels start so. */
+    public static double metric(RingwatchClient node, String series) {
+        return node.get("/metrics")
+                .join()
+                .text()
+                .lines()
+                .filter(line -> line.startsWith(series))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
     public List<NodeReport> status() {
         return new Survey(folder).take(Duration.ofSeconds(1));
     }

@@ -1,6 +1,7 @@
 package ringwatch.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.cli.LocalCluster.metric;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.cli.LocalCluster;
 import ringwatch.cli.SteadyLoad;
-import ringwatch.client.RingwatchClient;
 
 class MetricsIT {
     @Test
@@ -22,30 +22,30 @@ class MetricsIT {
                 cluster.await("some rings", () -> load.answers().size() > 300);
             }
             var rows = cluster.feed("decisions");
-            cluster.await("node 0 to count every row", () -> sum(node, "ringwatch_decisions_total") == rows.size());
+            cluster.await("node 0 to count every row", () -> metric(node, "ringwatch_decisions_total") == rows.size());
 
             for (var reason : List.of("ring", "timeout")) {
                 long count = rows.stream()
                         .filter(row -> row.path("reasons").toString().contains(reason))
                         .count();
-                assertThat(sum(node, "ringwatch_reasons_total{reason=\"" + reason))
+                assertThat(metric(node, "ringwatch_reasons_total{reason=\"" + reason))
                         .isEqualTo((double) count);
             }
             for (var stage : List.of("save", "announce", "check", "whole")) {
-                assertThat(sum(node, "ringwatch_stage_seconds_count{stage=\"" + stage))
+                assertThat(metric(node, "ringwatch_stage_seconds_count{stage=\"" + stage))
                         .isPositive();
             }
-            assertThat(sum(node, "jvm_memory_used_bytes")).isPositive();
-            cluster.await("three copies", () -> sum(node, "ringwatch_fewest_copies") == 3);
+            assertThat(metric(node, "jvm_memory_used_bytes")).isPositive();
+            cluster.await("three copies", () -> metric(node, "ringwatch_fewest_copies") == 3);
 
             cluster.kill(4);
-            cluster.await("its shards to be short", () -> sum(node, "ringwatch_shards_short_of_copies") == 36);
+            cluster.await("its shards to be short", () -> metric(node, "ringwatch_shards_short_of_copies") == 36);
             cluster.kill(3);
             cluster.kill(2);
-            cluster.await("node 0 to notice", () -> sum(node, "ringwatch_ready") == 0);
+            cluster.await("node 0 to notice", () -> metric(node, "ringwatch_ready") == 0);
             assertThat(node.submit(SteadyLoad.transfer("late", "A", "B")).join().status())
                     .isEqualTo(429);
-            assertThat(sum(node, "ringwatch_refusals_total{cause=\"This node is behind the log"))
+            assertThat(metric(node, "ringwatch_refusals_total{cause=\"This node is behind the log"))
                     .isPositive();
 
             var names =
@@ -55,15 +55,5 @@ class MetricsIT {
                     .isNotEmpty()
                     .allSatisfy(name -> assertThat(scraped).containsPattern("(?m)^" + name.group() + "[ {]"));
         }
-    }
-
-    private static double sum(RingwatchClient node, String series) {
-        return node.get("/metrics")
-                .join()
-                .text()
-                .lines()
-                .filter(line -> line.startsWith(series))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                .sum();
     }
 }
