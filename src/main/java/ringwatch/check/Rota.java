@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import ringwatch.cluster.Presence;
-import ringwatch.ledger.Placement;
 
 /**
  * Whose turn it is to check a position, as this node sees the cluster now. Turns go by position, not by account, so a
@@ -13,7 +12,10 @@ import ringwatch.ledger.Placement;
 final class Rota {
     private static final int IN_LINE = 3;
 
-    /** So many neighbouring positions go to one node: one for each peer that it asks, so that questions share packets. */
+    /** With fewer, a node has so few peers that its questions share packets anyway. */
+    private static final int MIN_NODES_FOR_RUNS = 9;
+
+    /** So many neighbouring positions go to one node, so that their questions share packets. */
     private final int runLength;
 
     private final int[] nodes;
@@ -22,7 +24,7 @@ final class Rota {
 
     Rota(List<Integer> holders, Presence presence) {
         nodes = holders.stream().mapToInt(Integer::intValue).toArray();
-        runLength = Math.max(1, nodes.length / Placement.COPIES);
+        runLength = nodes.length < MIN_NODES_FOR_RUNS ? 1 : nodes.length;
         up = new boolean[nodes.length];
         prompt = new boolean[nodes.length];
         for (int i = 0; i < nodes.length; i++) {

@@ -20,7 +20,7 @@ final class PeerLink {
     private static final long GAP_NANOS = Nanos.micros(1500);
 
     /** A link that has been quiet sends this many more without waiting. */
-    private static final int BURST = 3;
+    private static final int BURST = 1;
 
     private final Bootstrap bootstrap;
     private final EventLoop loop;
