@@ -17,8 +17,6 @@ import ringwatch.loop.Nanos;
  * other members whenever that is silent. Owned by one loop, which also unpacks the entries.
  */
 public final class Follower {
-    /** Entries that the writer has not got through yet. At the bound this node stops reading, and so falls behind. */
-    private static final long MAX_BACKLOG_BYTES = 32 << 20;
 
     private static final long COPY_RETRY_NANOS = Nanos.millis(500);
 
@@ -44,6 +42,10 @@ public final class Follower {
     private final Presence presence;
     private final Leadership leadership;
     private final Listener listener;
+
+    /** Of entries that the writer has not got through yet. At the bound this node stops reading, and so falls behind. */
+    private final long maxBacklogBytes;
+
     private final Coalescer reading;
     private final FeedSource source;
     private final AtomicLong backlogBytes = new AtomicLong();
@@ -60,7 +62,9 @@ public final class Follower {
             Ledger ledger,
             Presence presence,
             Leadership leadership,
+            long maxBacklogBytes,
             Listener listener) {
+        this.maxBacklogBytes = maxBacklogBytes;
         this.loop = loop;
         this.mesh = mesh;
         this.log = log;
@@ -88,14 +92,14 @@ public final class Follower {
 
     /** From any thread: the writer is done with an entry. */
     public void release(Envelope.Opened entry) {
-        if (backlogBytes.getAndAdd(-entry.bytes()) >= MAX_BACKLOG_BYTES) {
+        if (backlogBytes.getAndAdd(-entry.bytes()) >= maxBacklogBytes) {
             reading.request();
         }
     }
 
     /** From any thread. */
     public boolean isBackedUp() {
-        return backlogBytes.get() >= MAX_BACKLOG_BYTES;
+        return backlogBytes.get() >= maxBacklogBytes;
     }
 
     private void readOwnSeat() {

@@ -25,14 +25,18 @@ public final class Headroom {
     /** Imports wait for a writer that is this far behind. */
     private static final long IMPORT_LAG_NANOS = Nanos.millis(100);
 
-    /** With no live traffic to spare they allow more, since among many nodes one is nearly always a little behind. */
-    private static final long LONE_IMPORT_LAG_NANOS = Nanos.millis(700);
+    /** At the log's top speed, which is about 50 MB a second. */
+    private static final long NANOS_PER_LOG_BYTE = 20;
 
     private final Ledger ledger;
     private final Presence presence;
     private final Outbox outbox;
     private final Intermission intermission;
     private final int self;
+
+    /** With no live traffic to spare, imports allow what a backlog can hold: among many writers one is nearly always behind. */
+    private final long loneImportLagNanos;
+
     private final BooleanSupplier isHeapNearlyFull;
     private long heapRoomNanos;
     private final RecentPast saved = new RecentPast();
@@ -47,7 +51,9 @@ public final class Headroom {
             Presence presence,
             Outbox outbox,
             Intermission intermission,
+            long maxBacklogBytes,
             BooleanSupplier isHeapNearlyFull) {
+        this.loneImportLagNanos = maxBacklogBytes * NANOS_PER_LOG_BYTE;
         this.intermission = intermission;
         this.isHeapNearlyFull = isHeapNearlyFull;
         this.self = self;
@@ -84,7 +90,7 @@ public final class Headroom {
         saved.note(nowNanos, ledger.lastPosition());
         live.note(nowNanos, ledger.owed().liveTransfers());
         hasLiveTraffic = live.at(nowNanos - OVERDUE_NANOS) != ledger.owed().liveTransfers();
-        long allowedLagNanos = hasLiveTraffic ? IMPORT_LAG_NANOS : LONE_IMPORT_LAG_NANOS;
+        long allowedLagNanos = hasLiveTraffic ? IMPORT_LAG_NANOS : loneImportLagNanos;
         writersLag =
                 presence.statuses().anyMatch(status -> status.ready() && status.writerLagNanos() > allowedLagNanos);
         heapRoomNanos = isHeapNearlyFull.getAsBoolean() ? heapRoomNanos : nowNanos;

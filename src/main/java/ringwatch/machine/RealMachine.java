@@ -107,6 +107,12 @@ public final class RealMachine implements Machine, AutoCloseable {
         return Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - HEAP_BYTES - FACT_BYTES);
     }
 
+    /** During an import, it carries the cluster through one writer's stall. */
+    @Override
+    public long maxBacklogBytes() {
+        return Math.max(Machine.super.maxBacklogBytes(), HEAP_BYTES / 32);
+    }
+
     @Override
     public boolean isHeapNearlyFull() {
         var heap = Runtime.getRuntime();

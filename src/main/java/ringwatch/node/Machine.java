@@ -34,6 +34,11 @@ public interface Machine {
         return 3;
     }
 
+    /** How much of the log may wait in memory for the writer. */
+    default long maxBacklogBytes() {
+        return 32 << 20;
+    }
+
     default boolean isHeapNearlyFull() {
         return false;
     }

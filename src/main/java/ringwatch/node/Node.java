@@ -154,7 +154,14 @@ public final class Node implements Service {
         sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros, machine.entriesUnderWay());
         var intermission = new Intermission(front, mesh, ledger);
         follower = new Follower(
-                machine.loop("follow"), mesh, machine.log(), ledger, presence, leadership, new FeedEvents());
+                machine.loop("follow"),
+                mesh,
+                machine.log(),
+                ledger,
+                presence,
+                leadership,
+                machine.maxBacklogBytes(),
+                new FeedEvents());
         handOver = new HandOver(front, id, machine.log(), sequencer, presence, intermission, follower::isBackedUp);
         steward = new Steward(front, ledger, presence, sequencer, config.rebuildAfter());
 
@@ -174,7 +181,14 @@ public final class Node implements Service {
                 front,
                 ledger,
                 outbox,
-                new Headroom(id, ledger, presence, outbox, intermission, machine::isHeapNearlyFull),
+                new Headroom(
+                        id,
+                        ledger,
+                        presence,
+                        outbox,
+                        intermission,
+                        machine.maxBacklogBytes(),
+                        machine::isHeapNearlyFull),
                 lookup,
                 machine.checkLoops());
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
