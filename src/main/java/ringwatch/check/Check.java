@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import ringwatch.cluster.Answers;
 import ringwatch.cluster.Reads;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Evidence;
 import ringwatch.model.Saved;
 import ringwatch.model.Subject;
@@ -29,6 +30,9 @@ public interface Check {
      * @param background gives reads as of this notice, in the lane for long work, that are never called off
      */
     default void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {}
+
+    /** Called after {@link #onAnnounced} when the notice covered a new cutoff. Checks still owed may lie below it. */
+    default void onForgot(Cutoff cutoff, Consumer<Consumer<Reads>> background) {}
 
     /** False while a node that has just started would be too slow at this check to be called ready. */
     default boolean isWarm() {

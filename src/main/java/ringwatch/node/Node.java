@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ import ringwatch.cluster.NodeStatus;
 import ringwatch.cluster.Outbox;
 import ringwatch.cluster.Presence;
 import ringwatch.cluster.Questions;
+import ringwatch.cluster.Reads;
 import ringwatch.cluster.Shards;
 import ringwatch.cluster.Uplink;
 import ringwatch.config.ClusterConfig;
@@ -432,6 +434,8 @@ public final class Node implements Service {
     }
 
     private final class WriterEvents implements GraphWriter.Listener {
+        private long forgottenThrough;
+
         @Override
         public void onHeld(Uplink.Held report) {
             reporter.onHeld(report);
@@ -439,8 +443,13 @@ public final class Node implements Service {
 
         @Override
         public void onAnnounced(long index, long through, List<Saved> events) {
-            checks.forEach(check ->
-                    check.onAnnounced(through, events, work -> shards.slow().run(new Job(index), work)));
+            Consumer<Consumer<Reads>> background = work -> shards.slow().run(new Job(index), work);
+            checks.forEach(check -> check.onAnnounced(through, events, background));
+            var cutoff = storage.stores.cutoffs().at(through);
+            if (cutoff.edges() > forgottenThrough) {
+                forgottenThrough = cutoff.edges();
+                checks.forEach(check -> check.onForgot(cutoff, background));
+            }
         }
 
         @Override

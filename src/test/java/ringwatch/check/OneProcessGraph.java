@@ -123,6 +123,9 @@ public final class OneProcessGraph {
             unannounced.clear();
             Consumer<Consumer<Reads>> slowly = background::slowly;
             checks.forEach(check -> check.onAnnounced(position, events, slowly));
+            if (policy.cutoff().since() >= events.getFirst().position()) {
+                checks.forEach(check -> check.onForgot(policy.cutoff(), slowly));
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Reads;
 import ringwatch.graph.Edges;
 import ringwatch.graph.Ref;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
 import ringwatch.model.Saved;
@@ -58,6 +59,7 @@ final class DeadEnds {
     // The writer's thread owns these.
     private final List<Thinning> thinnings = new ArrayList<>();
     private @Nullable Underway underway;
+    private long lastClearedAt;
 
     DeadEnds(Keys keys, Edges edges, Limits limits) {
         this.keys = keys;
@@ -93,6 +95,17 @@ final class DeadEnds {
         List.copyOf(thinnings).forEach(this::publish);
         if (underway == null && surveyWanted) {
             startSurvey(through, background);
+        }
+    }
+
+    /** Once the graph has turned over, the room that old surveys take is needed for new ones. */
+    void onForgot(Cutoff cutoff) {
+        if (cutoff.edges() > lastClearedAt) {
+            lastClearedAt = cutoff.since();
+            lists.clear();
+            listed.clear();
+            thinnings.clear();
+            underway = null;
         }
     }
 

@@ -76,6 +76,19 @@ final class KnownLegs {
         }
     }
 
+    /** Legs that have left the graph would keep their places for ever, since they were once much used. */
+    void forgetThrough(long position) {
+        for (var store : byHeading) {
+            store.shelves
+                    .keySet()
+                    .forEach(account -> store.shelves.computeIfPresent(account, (_, before) -> {
+                        var after = before.above(position);
+                        store.entries.addAndGet(after.size() - before.size());
+                        return after.size() == 0 ? null : after;
+                    }));
+        }
+    }
+
     private boolean isBusy(Trail trail) {
         return store(trail.heading).busy.has(trail.account);
     }

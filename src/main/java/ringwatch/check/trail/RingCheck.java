@@ -11,6 +11,7 @@ import ringwatch.cluster.Answers;
 import ringwatch.cluster.Reads;
 import ringwatch.graph.Edges;
 import ringwatch.graph.Facts;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Evidence;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
@@ -48,6 +49,12 @@ public final class RingCheck implements Check {
     @Override
     public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         deadEnds.onAnnounced(through, events, background);
+    }
+
+    @Override
+    public void onForgot(Cutoff cutoff, Consumer<Consumer<Reads>> background) {
+        deadEnds.onForgot(cutoff);
+        background.accept(_ -> Stream.of(known, knownAroundExempt).forEach(legs -> legs.forgetThrough(cutoff.edges())));
     }
 
     @Override

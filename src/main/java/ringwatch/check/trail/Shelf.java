@@ -1,6 +1,8 @@
 package ringwatch.check.trail;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import ringwatch.graph.Ref;
 
 /** The known legs that lead on from one account, in order of amount. Only the counts of their uses change. */
 final class Shelf {
@@ -81,6 +83,18 @@ final class Shelf {
         var one = new Shelf(
                 new long[] {2 * leg.amount()}, new long[] {leg.to(heading), leg.timeMicros(), leg.ref()}, new int[1]);
         return rest.spliced(rest.from(leg.amount()), 0, one);
+    }
+
+    /** Without the legs at or below a position. */
+    Shelf above(long position) {
+        int[] kept = IntStream.range(0, size())
+                .filter(i -> Ref.position(ref(i)) > position)
+                .toArray();
+        var rest = new Shelf(new long[kept.length], new long[kept.length * STRIDE], new int[kept.length]);
+        for (int i = 0; i < kept.length; i++) {
+            copy(kept[i], rest, i, 1);
+        }
+        return rest;
     }
 
     private int indexOf(Leg leg) {

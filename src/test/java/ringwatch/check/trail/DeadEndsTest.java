@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
 import ringwatch.model.Reason;
@@ -51,6 +52,17 @@ final class DeadEndsTest {
         }
 
         assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isPresent();
+    }
+
+    @Test
+    void aHubIsSurveyedAnewOnceTheGraphHasTurnedOver() {
+        var bank = payrollAfterItsSurvey();
+        long position = bank.pay("A", "B", 1, 1).position();
+        bank.save(new Event.Forgot(new Cutoff(position + 1, 1, 0, 0, 0, 0, 0)));
+        long before = bank.work();
+
+        assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isEmpty();
+        assertThat(bank.work() - before).isGreaterThan(1000);
     }
 
     /** Surveys of a few edges each, which finish some notices after they start, while legs arrive in any order of time. */
