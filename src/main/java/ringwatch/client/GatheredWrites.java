@@ -21,6 +21,7 @@ public final class GatheredWrites extends FlushConsolidationHandler {
     public static void enable(HttpConnection connection) {
         var codec = ((ConnectionBase) connection).channelHandlerContext();
         if (codec.handler() instanceof Http2ConnectionHandler http2) {
+            http2.connection().addListener(new BrokenStreams(http2.connection()));
             codec.pipeline()
                     .addBefore(
                             codec.name(),

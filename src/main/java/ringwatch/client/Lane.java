@@ -2,6 +2,9 @@ package ringwatch.client;
 
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.OpenSSLEngineOptions;
@@ -28,9 +31,26 @@ final class Lane extends VerticleBase {
     private final List<Link> links = new ArrayList<>();
     private int turn;
 
-    Lane(ClientSettings settings) {
+    private Lane(ClientSettings settings) {
         this.settings = settings;
         turn = ThreadLocalRandom.current().nextInt(settings.nodes().size());
+    }
+
+    /** Each has its own Vert.x, because a shared one gives some lanes the same thread and leaves others idle. */
+    static Lane started(ClientSettings settings) {
+        var vertx = Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(1)
+                .setPreferNativeTransport(true)
+                .setUseDaemonThread(true)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        var lane = new Lane(settings);
+        vertx.deployVerticle(lane).await();
+        return lane;
+    }
+
+    /** Not on the lane's own thread. */
+    void close() {
+        vertx.close().await();
     }
 
     @Override

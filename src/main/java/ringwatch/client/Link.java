@@ -77,7 +77,7 @@ final class Link {
 
     void tick(long nowNanos) {
         while (!attempts.isEmpty() && nowNanos - attempts.getFirst().startNanos > ATTEMPT_LIMIT_NANOS) {
-            attempts.getFirst().lose("no answer for a minute");
+            attempts.getFirst().expire();
         }
         boolean silent = !attempts.isEmpty() && nowNanos - heardNanos > SILENCE_NANOS;
         if (!probing && (shunned ? nowNanos - probedNanos > SHUN_NANOS : silent)) {
@@ -88,7 +88,7 @@ final class Link {
             shunned = true;
             List.copyOf(attempts).stream()
                     .filter(attempt -> attempt.listener.mayMove(attempt.request != null))
-                    .forEach(attempt -> attempt.abandon("it is silent"));
+                    .forEach(attempt -> attempt.lose("it is silent"));
         }
     }
 
@@ -98,7 +98,9 @@ final class Link {
         probing = true;
         probedNanos = nowNanos;
         http.request(options(Call.get(forReadiness ? "/readyz" : "/healthz")).setIdleTimeout(PROBE_LIMIT_MILLIS))
-                .compose(HttpClientRequest::send)
+                // Without handlers, Vert.x logs a broken connection.
+                .compose(request -> request.exceptionHandler(_ -> {}).send())
+                .map(response -> response.exceptionHandler(_ -> {}))
                 .onComplete(answer -> {
                     probing = false;
                     if (answer.succeeded()) {
@@ -166,16 +168,15 @@ final class Link {
             lose(cause.getMessage() == null ? cause.toString() : cause.getMessage());
         }
 
-        void lose(String cause) {
-            var stream = attempts.contains(this) ? request : null;
-            abandon(cause);
-            if (stream != null) {
-                cancel(stream);
+        void expire() {
+            lose("no answer for a minute");
+            if (request != null) {
+                cancel(request);
             }
         }
 
-        /** Leaves the stream open: a server takes a few hundred cancellations for an attack, and hangs up on all calls. */
-        void abandon(String cause) {
+        /** Leaves the stream alone: a server takes a few hundred cancellations for an attack, and hangs up on all calls. */
+        void lose(String cause) {
             if (attempts.remove(this)) {
                 shunned = true;
                 listener.lost(Link.this, request != null, cause);

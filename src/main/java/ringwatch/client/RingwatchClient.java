@@ -3,9 +3,6 @@ package ringwatch.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,7 +26,6 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class RingwatchClient implements AutoCloseable {
     private final ClientSettings settings;
-    private final Vertx vertx;
     private final List<Lane> lanes;
     private final AtomicInteger turn = new AtomicInteger();
 
@@ -40,15 +36,9 @@ public final class RingwatchClient implements AutoCloseable {
 
     public RingwatchClient(ClientSettings settings) {
         this.settings = settings;
-        vertx = Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(settings.threads())
-                .setPreferNativeTransport(true)
-                .setUseDaemonThread(true)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        lanes = Stream.generate(() -> new Lane(settings))
+        lanes = Stream.generate(() -> Lane.started(settings))
                 .limit(settings.threads())
                 .toList();
-        lanes.forEach(lane -> vertx.deployVerticle(lane).await());
     }
 
     /** Any call of the API. */
@@ -119,7 +109,7 @@ public final class RingwatchClient implements AutoCloseable {
     /** Calls still under way are dropped. */
     @Override
     public void close() {
-        vertx.close().await();
+        lanes.forEach(Lane::close);
     }
 
     private static byte[] ndjson(List<byte[]> lines) {

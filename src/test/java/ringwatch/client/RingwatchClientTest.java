@@ -12,10 +12,14 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RingwatchClientTest {
@@ -35,6 +39,26 @@ class RingwatchClientTest {
                 assertThat(call.request().getHeader("authorization")).isEqualTo("Bearer secret");
                 assertThat(call.request().version()).isEqualTo(HttpVersion.HTTP_2);
             });
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 8})
+    void spreadsItsCallsOverAllItsThreads(int threads) {
+        try (var node = new FakeNode(_ -> {});
+                var client = new RingwatchClient(FakeNode.settings(node).withThreads(threads))) {
+            var answeredOn = Stream.generate(() -> client.submit(TRANSFER).thenApply(_ -> Thread.currentThread()))
+                    .limit(threads)
+                    .toList();
+            while (node.seen.size() < threads) {
+                LockSupport.parkNanos(1_000_000);
+            }
+            node.seen.forEach(call -> call.answer(200, "{}"));
+
+            while (!answeredOn.stream().allMatch(CompletableFuture::isDone)) {
+                LockSupport.parkNanos(1_000_000);
+            }
+            assertThat(answeredOn).map(CompletableFuture::join).doesNotHaveDuplicates();
         }
     }
 
