@@ -20,6 +20,7 @@ import ringwatch.graph.disk.GraphFolder;
 import ringwatch.graph.disk.RocksFactStore;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
 import ringwatch.node.Machine;
 import ringwatch.write.Checkpoint;
 
@@ -36,6 +37,8 @@ public final class RealMachine implements Machine, AutoCloseable {
     private static final long MEMORY_BYTES = Long.getLong(
             "ringwatch.memory.bytes",
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+
+    private static final long TOUCH_NANOS = Nanos.seconds(20);
 
     private final long incarnation = new SecureRandom().nextLong();
     private final List<ThreadLoop> loops = new ArrayList<>();
@@ -59,6 +62,7 @@ public final class RealMachine implements Machine, AutoCloseable {
             throw new Damaged("There is a checkpoint, but its facts are missing from " + factsFolder);
         }
         facts = RocksFactStore.open(factsFolder, FACT_BYTES);
+        loop("touch").every(TOUCH_NANOS, disk::keepInMemory);
     }
 
     @Override

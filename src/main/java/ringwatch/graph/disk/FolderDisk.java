@@ -37,7 +37,7 @@ public final class FolderDisk implements Disk {
 
     private final Path folder;
     private final Map<String, FileChannel> unfinished = new ConcurrentHashMap<>();
-    private final Map<String, Long> mappedBytes = new ConcurrentHashMap<>();
+    private final Map<String, MemorySegment> mapped = new ConcurrentHashMap<>();
     private final Unmapper unmapper = new Unmapper();
 
     /** Creates the folder if need be. */
@@ -82,13 +82,23 @@ public final class FolderDisk implements Disk {
     @Override
     public MemorySegment map(String name) {
         try (var channel = FileChannel.open(folder.resolve(name), READ)) {
-            mappedBytes.put(name, channel.size());
-            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+            var segment = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+            segment.load();
+            mapped.put(name, segment);
+            return segment;
         } catch (NoSuchFileException e) {
             throw new Damaged("The file " + folder.resolve(name) + " is missing", e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /**
+     * Touches every mapped page. The kernel then makes room by dropping other files' pages, and no check waits for the disk
+     * to read an edge, and megabytes around it.
+     */
+    public void keepInMemory() {
+        mapped.values().forEach(MemorySegment::load);
     }
 
     @Override
@@ -134,9 +144,9 @@ public final class FolderDisk implements Disk {
             close(name);
             Files.deleteIfExists(folder.resolve(name));
         });
-        var bytes = mappedBytes.remove(name);
-        if (bytes != null) {
-            unmapper.onDeleted(bytes, freeBytes());
+        var segment = mapped.remove(name);
+        if (segment != null) {
+            unmapper.onDeleted(segment.byteSize(), freeBytes());
         }
     }
 
