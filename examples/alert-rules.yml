@@ -61,6 +61,10 @@ groups:
         expr: min(ringwatch_late_checks) > 0
         labels: {severity: ticket}
         annotations: {summary: "A check has run for over 5 s"}
+      - alert: RingwatchWorkFails
+        expr: sum(increase(ringwatch_failures_total[15m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A check or a read ended in an exception"}
       - alert: RingwatchLeaderFlaps
         expr: max(changes(ringwatch_log_term[15m])) > 6
         for: 1m

@@ -14,7 +14,7 @@ must refuse nothing, even through a pause of the collector. The cluster's capaci
 | Two modes: a loose bound while queues drain, and the recent rate times 50 ms once a queue stands (commit d9941f0) | Collapsed; see below |
 | The same, but shrinking while the mean is over 70 ms and growing otherwise (commit cc79fc3) | Better, and still collapsed on slow machines |
 | That, with a second threshold for creeping up (commit 1e3e121), or with one for the tail | Each passed one test and failed another |
-| **Two modes, and one signal: steer the 95th percentile to 15 ms above what is usual, or 55 ms** | Chosen |
+| Two modes, and one signal: steer the 95th percentile to 15 ms above what is usual, or 55 ms | The second design |
 
 A queue *stands* when most answers stay slow for 300 ms, or are slow while the bound is reached. A short stall does neither.
 
@@ -27,20 +27,59 @@ while retries of the refused kept it in that mode.
 
 With a fixed threshold of 70 ms the same happened whenever the machines were noisy: offered 4,000 a second it decided 1,100 to 2,100, and
 a tenth of those still timed out. Refusing does not cure a slow machine. So the target follows what is usual, and the node learns that
-whenever it refuses nobody or is near its floor. `AdmissionTest` keeps that case, but only after 5 s of calm traffic.
-Flooded from its start, the same model falls from a capacity of 10,000 a second to 224, and needs 14 s to reach it. That is not solved.
+whenever it refuses nobody or is near its floor. That took 5 s of calm traffic.
+Flooded from its start, a model of that case fell from a capacity of 10,000 a second to 224, and needed 14 s to reach it.
 
 Steps of fixed size probed until some answers timed out, and then backed off. A step that shrinks as the tail nears the target does not.
 
 The simulator found another: while the whole cluster refused because checks had backed up, the quiet looked like calm, and each pause
 ended in a new burst of timeouts. A refusal for any cause now keeps a crowded node crowded.
 
-## Where it stands
+## Where the second design stood
 
 The simulator offers 40,000 a second to an idle cluster that can take 4,000. With a floor of 1,000 a node, about 6,000 transfers timed
-out at once, and a fifth of the rest for 3.5 s. Now the floor is 300 for each check loop. On six seeds, 2,700 to 3,400 time out, nearly
+out at once, and a fifth of the rest for 3.5 s. Then the floor became 300 for each check loop. On six seeds, 2,700 to 3,400 time out, nearly
 all in the first second. After 1.5 s the cluster runs at its capacity, with 0 to 2 timeouts in 14,000 at a target of 65 ms, which is why the target is 55. The onset is still a miss: an idle
 node cannot know what the cluster will take, and a lower floor would refuse harmless bursts.
+
+## The third design
+
+It had to mend three things at once: the onset, the simulator's story at a capacity of 2,000, and slow machines that are flooded from the start.
+A second model, `ManyMachinesTest`, kept it honest on the other side: answers take 50 to 90 ms with no queue, and stalls come every two seconds.
+
+| Idea | Why |
+| --- | --- |
+| Trust less where answers come sooner | The log's trip is known even when idle. With a quick one, the first answers can open the window before more is needed |
+| Wait at the door, and share unused trust | Less trust alone would have refused eight requests of 100 at an idle node |
+| Credit for steady traffic, in place of a bound on what is under way | A stall and the burst after it leave the average rate as it was. A flood does not |
+| A timeout keeps its place only until an answer is in time | Taking it from the window for good made every stall a collapse |
+| A light sender is one that asks for little | It had been one with nothing under way. Two flooding banks then each got a request in, which alone was twice too much at 2,000 |
+
+Timeouts in each second of a flood of ten times the capacity, in the simulator:
+
+| Capacity, and load before | Second design, mean of 12 seeds | Third, mean of 36 | Decided in time in the first second |
+| --- | --- | --- | --- |
+| 2,000, idle | 2,726, 20, 64, 73 | @A@ |
+| 4,000, idle | 3,228, 148, 3, 2 | @B@ |
+| 2,000, at 40 percent | 2,761, 33, 31, 51 | @C@ |
+| 2,000, idle, and only 1.5 times the capacity | 1,449, 142, 26, 40 | @D@ |
+
+The last row got worse. A queue must now stand for a second, not 300 ms, because the model refused steady load after stalls with 600 and
+800 ms. With 3,000 a second in requests of 100, against a capacity of 5,000, it still refuses a few requests in some two-minute runs, and
+the test leaves that case out. The story's own seed has no timeout from 2 s on, but @E@ of 36 seeds have some.
+
+What failed on the way:
+
+- **Steering the tail to what is usual** passed the simulator and collapsed in the model, to 600 a second of 5,000. Each stall narrowed the
+  window, and a target that only just met the tail never widened it. The median does not notice stalls, and gave 4,300.
+- **Taking the first answers for usual.** On some nodes they had stood behind the other nodes' floods.
+- **Believing that a node with little under way makes no queue.** True, but it sees the others' queue. It learnt 100 ms, took over the
+  cluster, and the starved nodes then learnt the same. The log's trips now cap what a crowded node can learn.
+- **A cap of six trips** left the model stuck at 2,000 a second. It is eight. Machines whose unqueued answers take much longer than that, and over
+  55 ms, would be refused too hard for as long as they stay crowded.
+
+On five real nodes that shared a busy machine, the flood's first second had no timeout and the second had 69, where the second design timed out
+3,708 of its first 3,709. Later seconds followed the other tenants' load, and showed nothing.
 
 ## Large requests
 

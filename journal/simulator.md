@@ -65,7 +65,8 @@ slowly once answers pass 80 ms, and not to give a late answer's place to another
 only in the simulator.
 
 With the [steered bound](admission.md) the story is back at 2 s, which seeds 1 to 6 all meet at a capacity of 4,000. At 2,000 all six
-still miss it: 21 to 215 transfers time out in the third second, and 0 to 17 in the fourth. So the capacity stays eased.
+still miss it: 21 to 215 transfers time out in the third second, and 0 to 17 in the fourth. The capacity stayed eased
+until the [third design](admission.md#the-third-design), which brought it back to 2,000.
 
 ## The long search
 
@@ -110,4 +111,12 @@ take milliseconds, so the windows hardly open. The last two look guarded twice i
 
 After the fixes to chunks and hand-overs, seeds 200,000 to 219,999 all passed. With disks counted as good from readiness, one of seeds 300,000 to
 307,999 failed: in 303219 an alert was recorded 0.1 s after its transfer, but a reader on a node that had been cut off, and then frozen, had not
-seen it 5 s after service returned. We guess at a query that was still backing off from the cut. It is not traced, and not among the fixed seeds.
+seen it 5 s after service returned.
+
+Other reads on that node were answered meanwhile, and the stuck one ended a millisecond after a frozen peer woke. Only a question's first
+try left a copy that was known to be away. Later tries went round all copies and waited at each: about 1 s at a dead node, and 2 s at one that
+had lost the question and was answering others. Now every try leaves a copy that is away if another is prompt, and is repeated when its copy
+comes back. Of the twelve runs of the story in `ReadsTest`, one failed before the change.
+
+Seed 37 later failed by a fault of the simulator. Its last reads were the first to meet a file that it had corrupted, and it took the node's
+restart for a missing answer. Such a read is now sent again.

@@ -8,13 +8,15 @@ barrier through the log in front of every transfer.
 
 - **A miss** asks the cluster before it answers 401. Misses share a query, one at a time, so a flood of bad tokens costs
   one barrier for each round trip. A miss never joins a query that is already running, which may be older than its token.
-- **A revocation** answers only when every peer in touch reports a notice at or past its position, or after 3 s.
+- **A revocation** answers only when every member reports a notice at or past its position, or after 2 s.
 - **A read** checks the token again before it is sent. The query has then brought the node up to date, or failed.
   We first took that for true of every read. A decided row is found without the log, so a node that is not ready refuses it.
 - **A slow upload** is checked again when its body ends.
 
-Leases were the other option: a node would stop serving unless it had heard from the leader lately, and a revocation would
-wait one lease out. That closes the gap below, but ties the answer to clock rates. It was not built.
+**The gap.** At first that was all. A node that was frozen through a revocation could accept the old token in the moment after it woke,
+because only its next tick noticed that it was out of touch. Leases had been turned down, since they tie an answer to clock rates.
 
-**The gap.** A node that was frozen through a revocation, and handles a request in the moment before it catches up or
-notices that it is out of touch, can accept a write with the old token, or show that bank a row which is already decided.
+It turned out that there already was one. A node counts as in touch for 1.5 s after it sent a barrier that came back. So a token is now
+checked against that at each use, which costs one read of the clock, and a revocation waits 2 s for any member that it has not heard
+from. A clock would have to run a quarter slow, or stop with a paused machine, to reopen the gap. The price is that a node which is cut
+off shows its status only to the first admin token.

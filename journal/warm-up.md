@@ -26,3 +26,18 @@ On five nodes that shared two cores the start took 152 s, mostly in five optimis
 Nodes that share a core now use only the quick compiler, and the least is 480 transfers. That start takes 30 to 46 s.
 
 It is not enough for peak load. Forty seconds after a restart under traffic, the optimising compiler still used 24 to 40 percent of a core.
+
+## Counting work, not seconds
+
+Cold starts still timed out. Listing the classes loaded after readiness showed only about 35, so that guess was wrong. The rehearsal was simply
+short: 3 s with 16 requests at once made 3,000 transfers on a quiet machine, and 600 to 1,500 on a busy one. The log got 150 barriers.
+
+Now the rehearsal widens to 80 requests at once, and takes up to twice its time to reach 12,000 transfers. Barriers follow each other until it ends.
+Five nodes on 32 cores with a load average of 45 to 60 got 1,000 transfers a second from the moment that all were ready, three times each:
+
+| | Start, s | Timeouts in the first 6 s | Refusals |
+| --- | --- | --- | --- |
+| Before | 8, 8, 9 | 444, 868, 296 | 496, 494, 0 |
+| After | 11, 12, 13 | 0, 7, 474 | 0, 0, 0 |
+
+With a load of about 20, at 300 a second, neither had a timeout.

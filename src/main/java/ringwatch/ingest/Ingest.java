@@ -29,8 +29,9 @@ public final class Ingest implements Intake {
     private static final int FIRST_PER_CHECK_LOOP = 300;
 
     /** While the lead passes, a request waits this long at most, which leaves it time to be checked. */
-    private static final long MAX_HELD_NANOS = Nanos.millis(60);
+    private static final long MAX_HELD_NANOS = Nanos.millis(45);
 
+    private static final String LEAD_CHANGING = "The log is changing its leader";
     private static final String OVERLOADED = "More transfers are under way than can be decided in time";
 
     private final Loop loop;
@@ -39,6 +40,7 @@ public final class Ingest implements Intake {
     private final Headroom headroom;
     private final Admission admission;
     private final Pacer pacer;
+    private final LeadChange leadChange;
     private final Replies replies;
     private final Importer importer;
 
@@ -58,6 +60,7 @@ public final class Ingest implements Intake {
         this.headroom = headroom;
         this.admission = new Admission(FIRST_PER_CHECK_LOOP * checkLoops, loop.nowNanos());
         this.pacer = new Pacer(loop.nowNanos());
+        this.leadChange = new LeadChange(headroom, outbox);
         this.replies = new Replies(loop, ledger, lookup, this::onAnswered);
         this.importer = new Importer(loop, outbox, headroom, lookup);
         outbox.addSource(this::gather);
@@ -129,7 +132,7 @@ public final class Ingest implements Intake {
     private void gather() {
         long now = loop.nowNanos();
         var refusal = headroom.refusal();
-        if (refusal.isEmpty() && headroom.isLeadPassing()) {
+        if (leadChange.isOn() && refusal.isEmpty()) {
             hold(now);
             return;
         }
@@ -169,9 +172,12 @@ public final class Ingest implements Intake {
     }
 
     private void hold(long now) {
+        while (!atTheDoor.isEmpty()) {
+            atTheDoor.remove().refuseRest(LEAD_CHANGING);
+        }
         while (!arrived.isEmpty() && now - arrived.element().arrivedNanos > MAX_HELD_NANOS) {
             admission.onRefusedForWantOfHeadroom();
-            arrived.remove().refuseRest("The log is changing its leader");
+            arrived.remove().refuseRest(LEAD_CHANGING);
         }
         if (!arrived.isEmpty() || pacer.canLetIn()) {
             outbox.wake();
