@@ -120,7 +120,7 @@ final class Admission {
         allowance.onPeriod(period, elapsed);
         if (!isCrowded()) {
             steering.keepWithin(
-                    allowance.inTimePerMilli() * steering.targetMillis(),
+                    steering.ampleFor(allowance.inTimePerMilli()),
                     Math.max(2 * mostUnderWay, UNUSED_DECAY * steering.window()));
         }
         senders.age();

@@ -15,8 +15,8 @@ final class Allowance {
     /** A stall of 300 ms, on top of answers that take 100. */
     private static final double STALL_MILLIS = 400;
 
-    /** Traffic is lumpier when there is little of it, so the bound is doubled, by up to this much. */
-    private static final double MOST_SLACK = 300;
+    /** Traffic is lumpier when there is little of it. */
+    private static final double SLACK = 400;
 
     private static final double RATE_RISE = 0.3;
     private static final double RATE_FALL = 0.03;
@@ -34,8 +34,7 @@ final class Allowance {
     }
 
     boolean covers(int underWay) {
-        double stalled = inTimePerMilli * STALL_MILLIS;
-        return credit > 0 && underWay < stalled + Math.min(stalled, MOST_SLACK);
+        return credit > 0 && underWay < inTimePerMilli * STALL_MILLIS + SLACK;
     }
 
     void spend(int transfers) {

@@ -14,7 +14,11 @@ final class Steering {
 
     private static final double TAIL_PERCENTILE = 97;
     private static final double QUICK_MILLIS = 55;
-    private static final double QUEUEING_MILLIS = 14;
+
+    /** A median of over this many times the usual one shows a queue, and one within half that margin shows none. */
+    private static final double QUEUED = 1.2;
+
+    private static final double UNQUEUED = 1.1;
 
     /** Answers lag the window by a round trip, so going the whole way at once would overshoot. */
     private static final double GAIN = 0.25;
@@ -60,9 +64,9 @@ final class Steering {
         return usual;
     }
 
-    /** About how long an answer takes when the window is as wide as it should be. */
-    double targetMillis() {
-        return Math.max(QUICK_MILLIS, usual.millis() + QUEUEING_MILLIS);
+    /** A window that leaves steady traffic of this rate room for its ups and downs. */
+    double ampleFor(double perMilli) {
+        return perMilli * Math.max(QUICK_MILLIS, 2 * usual.millis());
     }
 
     /** A window that is mostly empty has not been put to the test, and does not grow. */
@@ -93,7 +97,7 @@ final class Steering {
             // While a backlog drains, the late answers already keep the window shut.
             if (excess(period) > 1 && !(wasAllLate && period.inTime == 0)) {
                 window = Math.max(floor, window / Math.sqrt(excess(period)));
-            } else if (period.medianMillis <= usual.millis() + QUEUEING_MILLIS / 2 && 2 * mostUnderWay >= window) {
+            } else if (period.medianMillis <= UNQUEUED * usual.millis() && 2 * mostUnderWay >= window) {
                 window *= UNQUEUED_GROWTH;
             }
             wasAllLate = period.inTime == 0;
@@ -105,7 +109,7 @@ final class Steering {
 
     /** How many times too slow the answers were. */
     private double excess(Period period) {
-        return Math.min(period.tailMillis / QUICK_MILLIS, period.medianMillis / (usual.millis() + QUEUEING_MILLIS));
+        return Math.min(period.tailMillis / QUICK_MILLIS, period.medianMillis / (QUEUED * usual.millis()));
     }
 
     private double percentile(double percent) {
