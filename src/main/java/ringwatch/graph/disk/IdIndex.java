@@ -2,7 +2,7 @@ package ringwatch.graph.disk;
 
 import static ringwatch.graph.Ids.DIGEST_BYTES;
 import static ringwatch.graph.Ids.STEM_BYTES;
-import static ringwatch.graph.disk.RocksSettings.HEADER_BYTES;
+import static ringwatch.graph.disk.StoredKeys.HEADER_BYTES;
 
 import com.esotericsoftware.kryo.io.Input;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;

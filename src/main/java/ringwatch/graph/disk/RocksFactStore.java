@@ -1,7 +1,11 @@
 package ringwatch.graph.disk;
 
 import static ringwatch.graph.disk.RocksSettings.FILTERED_PREFIX_BYTES;
-import static ringwatch.graph.disk.RocksSettings.HEADER_BYTES;
+import static ringwatch.graph.disk.StoredKeys.HEADER_BYTES;
+import static ringwatch.graph.disk.StoredKeys.afterAllWith;
+import static ringwatch.graph.disk.StoredKeys.firstOf;
+import static ringwatch.graph.disk.StoredKeys.lastOf;
+import static ringwatch.graph.disk.StoredKeys.stored;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,12 +30,10 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
-import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -234,8 +236,10 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
 
     @Override
     public Scrub scrub() {
-        var files = new ArrayDeque<>(call(this::liveFiles));
-        return () -> files.isEmpty() ? OptionalLong.empty() : OptionalLong.of(call(() -> verify(files.remove())));
+        var tables = new TableFiles(db);
+        var files = new ArrayDeque<>(call(tables::live));
+        return () ->
+                files.isEmpty() ? OptionalLong.empty() : OptionalLong.of(call(() -> tables.verify(files.remove())));
     }
 
     /** Waits for the calls in progress. Later ones throw. */
@@ -249,26 +253,6 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
             settings.close();
         } finally {
             open.writeLock().unlock();
-        }
-    }
-
-    private List<Path> liveFiles() {
-        return db.getLiveFilesMetaData().stream()
-                .map(file -> Path.of(file.path(), file.fileName()))
-                .toList();
-    }
-
-    private long verify(Path file) throws RocksDBException {
-        try (var options = new Options().setUseDirectReads(Uncached.works(file));
-                var reader = new SstFileReader(options)) {
-            reader.open(file.toString());
-            reader.verifyChecksum();
-            return file.toFile().length();
-        } catch (RocksDBException e) {
-            if (liveFiles().contains(file)) {
-                throw e;
-            }
-            return 0; // A compaction has replaced it.
         }
     }
 
@@ -341,33 +325,5 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
             return new Damaged("The facts in " + folder + " are damaged: " + cause, e);
         }
         return new UncheckedIOException(new IOException("Cannot use the facts in " + folder + ": " + cause, e));
-    }
-
-    static byte[] stored(int shard, Table table, byte[] key) {
-        var stored = new byte[HEADER_BYTES + key.length];
-        stored[0] = (byte) shard;
-        stored[1] = (byte) table.ordinal();
-        System.arraycopy(key, 0, stored, HEADER_BYTES, key.length);
-        return stored;
-    }
-
-    private static byte[] firstOf(int shard) {
-        return new byte[] {(byte) shard};
-    }
-
-    /** Above every key of the shard, since no table has this number. */
-    private static byte[] lastOf(int shard) {
-        return new byte[] {(byte) shard, -1};
-    }
-
-    /** The table's byte is never the highest, so there always is such a key. */
-    private static byte[] afterAllWith(byte[] storedPrefix) {
-        int length = storedPrefix.length;
-        while (storedPrefix[length - 1] == -1) {
-            length--;
-        }
-        var after = Arrays.copyOf(storedPrefix, length);
-        after[length - 1]++;
-        return after;
     }
 }

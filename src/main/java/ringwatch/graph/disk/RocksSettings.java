@@ -1,5 +1,7 @@
 package ringwatch.graph.disk;
 
+import static ringwatch.graph.disk.StoredKeys.HEADER_BYTES;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.AbstractNativeReference;
@@ -19,9 +21,6 @@ import org.rocksdb.WriteBufferManager;
 
 /** How RocksDB is tuned for facts. It owns the native objects that say so. */
 final class RocksSettings implements AutoCloseable {
-    /** A stored key starts with its shard and its table. */
-    static final int HEADER_BYTES = 2;
-
     /** The filters of {@link Family#LOOKUPS} serve prefixes of this length or more. That of an account just has it. */
     static final int FILTERED_PREFIX_BYTES = HEADER_BYTES + 10;
 

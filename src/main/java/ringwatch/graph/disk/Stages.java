@@ -33,7 +33,7 @@ record Stages(IdIndex ids, ReferenceStage reference) {
             if (fact.table() == Table.IDS) {
                 ids.add(fact);
             } else if (fact.table() == Table.REFERENCE) {
-                reference.add(RocksFactStore.stored(fact.shard(), fact.table(), fact.key()), fact.value());
+                reference.add(StoredKeys.stored(fact.shard(), fact.table(), fact.key()), fact.value());
             }
         }
         ids.keepBounded();
