@@ -30,8 +30,12 @@ final class FeedSource {
     private final BooleanSupplier isBackedUp;
     private int source = ReplicatedLog.NOBODY;
     private long through;
-    private long chosenNanos;
+    private long choices;
+    private long reviewedNanos;
     private long quietSinceNanos;
+
+    /** The last source had trimmed what comes next, so there is no stream to wait for. */
+    private boolean turnedAway;
 
     private boolean owesConfirmation;
     private int turn;
@@ -47,17 +51,16 @@ final class FeedSource {
         this.through = ledger.index();
         this.turn = mesh.self();
         this.quietSinceNanos = loop.nowNanos();
-        this.chosenNanos = quietSinceNanos - RETURN_NANOS;
-
+        this.reviewedNanos = quietSinceNanos - RETURN_NANOS;
         mesh.listen(FeedServer.Ahead.class, loop, this::onAhead);
     }
 
     /** This node has all through an index, the last of it from the given node, which may be itself. */
     void onProgress(int from, long index) {
         through = index;
+        turnedAway = false;
         quietSinceNanos = loop.nowNanos();
         if (from == mesh.self()) {
-
             leaveSource();
         }
     }
@@ -65,6 +68,10 @@ final class FeedSource {
     /** Part of a stream came, whether or not it was news. */
     void onStreamed(int from) {
         owesConfirmation |= from == source;
+    }
+
+    void onTrimmed(int from) {
+        turnedAway |= from == source;
     }
 
     /** A node that is backed up confirms nothing, which stops the stream. */
@@ -86,8 +93,8 @@ final class FeedSource {
             quietSinceNanos = now;
             var members = members();
             mesh.send(members.get(Math.floorMod(turn++, members.size())), new FeedServer.Watch(through));
-        } else if (now - chosenNanos >= RETURN_NANOS && source != ReplicatedLog.NOBODY) {
-            chosenNanos = now;
+        } else if (now - reviewedNanos >= RETURN_NANOS && source != ReplicatedLog.NOBODY) {
+            reviewedNanos = now;
             int usual = usual();
             if (usual != source && presence.isPrompt(usual)) {
                 choose(usual);
@@ -97,9 +104,9 @@ final class FeedSource {
 
     private void onAhead(int from, FeedServer.Ahead ahead) {
         long askedAfter = ahead.after();
-        long chosenBefore = chosenNanos;
-        loop.after(GRACE_NANOS + ahead.bytes() * GRACE_NANOS_PER_BYTE, () -> {
-            if (through == askedAfter && chosenNanos == chosenBefore && !isBackedUp.getAsBoolean()) {
+        long choicesBefore = choices;
+        loop.after(turnedAway ? 0 : GRACE_NANOS + ahead.bytes() * GRACE_NANOS_PER_BYTE, () -> {
+            if (through == askedAfter && choices == choicesBefore && !isBackedUp.getAsBoolean()) {
                 choose(from);
             }
         });
@@ -115,8 +122,10 @@ final class FeedSource {
     private void choose(int member) {
         leaveSource();
         source = member;
-        chosenNanos = loop.nowNanos();
-        quietSinceNanos = chosenNanos;
+        choices++;
+        turnedAway = false;
+        reviewedNanos = loop.nowNanos();
+        quietSinceNanos = reviewedNanos;
         mesh.send(member, new FeedServer.Fetch(through));
     }
 

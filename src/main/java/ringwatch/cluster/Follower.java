@@ -126,6 +126,7 @@ public final class Follower {
             }
             case ReplicatedLog.Trimmed _ -> {
                 if (fetched.after() == through) {
+                    source.onTrimmed(from);
                     onTrimmedAway(from);
                 }
             }

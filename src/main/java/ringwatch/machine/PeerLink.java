@@ -52,10 +52,12 @@ final class PeerLink {
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the old connection to close.
     void adopt(Channel theirs) {
         loop.execute(() -> {
-            if (channel != null) {
-                channel.close();
+            if (theirs.isOpen() && !theirs.equals(channel)) {
+                if (channel != null) {
+                    channel.close();
+                }
+                channel = theirs;
             }
-            channel = theirs;
         });
     }
 

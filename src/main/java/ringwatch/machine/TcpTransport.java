@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,7 @@ import ringwatch.wire.Codec;
  * Frames over TCP. Either node may connect, but both settle on the connection that the one with the lower id made, so that
  * TCP's acknowledgements ride on answers instead of doubling the packets.
  */
-final class TcpTransport implements Transport {
+final class TcpTransport implements Transport, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
     private static final Codec<Hello> HELLO = Codec.of(Hello.class);
 
@@ -86,7 +87,10 @@ final class TcpTransport implements Transport {
 
     @Override
     public void meet(List<Member> members) {
-        members.forEach(member -> links.computeIfAbsent(member.id(), _ -> linkTo(member)));
+        for (var member : members) {
+            links.computeIfAbsent(member.id(), _ -> linkTo(member));
+            settleWith(member.id());
+        }
     }
 
     @Override
@@ -94,6 +98,21 @@ final class TcpTransport implements Transport {
         var link = links.get(to);
         if (link != null) {
             link.send(frame);
+        }
+    }
+
+    /** When it returns, the port is free. */
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    /** A node may call before this one has met it, or after. */
+    private void settleWith(int peer) {
+        var link = links.get(peer);
+        var theirs = inbound.get(peer);
+        if (link != null && theirs != null && peer < self.id()) {
+            link.adopt(theirs);
         }
     }
 
@@ -163,10 +182,7 @@ final class TcpTransport implements Transport {
             if (replaced != null) {
                 replaced.close();
             }
-            var link = links.get(from);
-            if (link != null && from < self.id()) {
-                link.adopt(channel);
-            }
+            settleWith(from);
         }
     }
 

@@ -12,13 +12,13 @@ import ringwatch.config.Blueprint;
  * Ten ports for each node of a cluster, below those that the kernel hands out. It listens on the last of each ten, which
  * no node uses, so that another test cannot take the ports of a node that is down.
  */
-final class FreePorts implements AutoCloseable {
+public final class FreePorts implements AutoCloseable {
     private static final int EACH = Blueprint.PORTS_PER_NODE;
 
     private final List<ServerSocket> held = new ArrayList<>();
     private int base;
 
-    FreePorts(int nodes) throws IOException {
+    public FreePorts(int nodes) throws IOException {
         for (int attempt = 0; attempt < 100; attempt++) {
             base = EACH * ThreadLocalRandom.current().nextInt(1000, 1600);
             try {
@@ -36,7 +36,7 @@ final class FreePorts implements AutoCloseable {
         throw new IOException("Found no free ports for " + nodes + " nodes");
     }
 
-    int base() {
+    public int base() {
         return base;
     }
 

@@ -1,0 +1,207 @@
+package ringwatch.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import ringwatch.config.ClusterConfig;
+import ringwatch.graph.Damaged;
+import ringwatch.ledger.Envelope;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.LedgerState;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Grant;
+import ringwatch.model.Member;
+
+/** A node without a seat, among scripted members. The simulator's entries are too small for these stories. */
+class FollowerTest {
+    private static final int SELF = 5;
+    private static final int LARGEST_SPAN_BYTES = 5 << 20;
+
+    /** What a member has beyond the follower, and how many bytes it says that is. */
+    private record News(ReplicatedLog.Span span, int bytes) {}
+
+    private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
+    private final Map<Integer, Transport.Receiver> receivers = new HashMap<>();
+    private final Map<Integer, News> news = new HashMap<>();
+    private long nowNanos;
+    private long confirmed;
+
+    private final Loop loop = new Loop() {
+        @Override
+        public void execute(Runnable task) {
+            after(0, task);
+        }
+
+        @Override
+        public void after(long delayNanos, Runnable task) {
+            tasks.computeIfAbsent(nowNanos + delayNanos, _ -> new ArrayList<>()).add(task);
+        }
+
+        @Override
+        public long nowNanos() {
+            return nowNanos;
+        }
+    };
+
+    FollowerTest() {
+        IntStream.range(0, SELF).forEach(this::startMember);
+        startFollower();
+    }
+
+    @Test
+    void leavesADeadSourceHoweverLargeTheNextSpanIs() {
+        followMember(0);
+
+        news.put(1, new News(through(9), LARGEST_SPAN_BYTES));
+        runFor(Nanos.seconds(3));
+
+        assertThat(confirmed).isEqualTo(9);
+    }
+
+    @Test
+    void keepsItsDataWhileOneMemberHasWhatTheOthersHaveTrimmed() {
+        followMember(0);
+
+        IntStream.range(0, SELF).forEach(member -> news.put(member, new News(new ReplicatedLog.Trimmed(), 0)));
+        news.put(3, new News(through(9), FeedServer.SPAN_BYTES));
+        runFor(Nanos.seconds(1));
+
+        assertThat(confirmed).isEqualTo(9);
+    }
+
+    @Test
+    void givesUpItsDataWhenAllHaveTrimmed() {
+        followMember(0);
+
+        IntStream.range(0, SELF).forEach(member -> news.put(member, new News(new ReplicatedLog.Trimmed(), 0)));
+
+        assertThatThrownBy(() -> runFor(Nanos.seconds(1))).isInstanceOf(Damaged.class);
+    }
+
+    private void followMember(int member) {
+        news.put(member, new News(through(5), 100));
+        runFor(Nanos.millis(200));
+        assertThat(confirmed).isEqualTo(5);
+    }
+
+    private static ReplicatedLog.Span through(long index) {
+        return new ReplicatedLog.Entries(List.of(), index);
+    }
+
+    private void runFor(long nanos) {
+        long end = nowNanos + nanos;
+        while (tasks.firstKey() <= end) {
+            var due = tasks.pollFirstEntry();
+            nowNanos = due.getKey();
+            due.getValue().forEach(Runnable::run);
+        }
+    }
+
+    private void startMember(int id) {
+        var mesh = meshOf(id);
+        mesh.listen(FeedServer.Ahead.class, loop, (_, _) -> {});
+        mesh.listen(FeedServer.Fetched.class, loop, (_, _) -> {});
+        mesh.listen(FeedServer.Watch.class, loop, (from, watch) -> {
+            if (news.get(id) instanceof News(var _, int bytes)) {
+                mesh.send(from, new FeedServer.Ahead(watch.after(), bytes));
+            }
+        });
+        mesh.listen(FeedServer.Fetch.class, loop, (from, fetch) -> {
+            if (news.get(id) instanceof News(var span, int _)) {
+                mesh.send(from, new FeedServer.Fetched(fetch.after(), span, 1, 0));
+            }
+        });
+        mesh.listen(FeedServer.Confirm.class, loop, (_, confirm) -> {
+            confirmed = confirm.through();
+            news.clear();
+        });
+        mesh.open();
+    }
+
+    private void startFollower() {
+        var members = IntStream.rangeClosed(0, SELF)
+                .mapToObj(id -> new Member(id, "node" + id, 1, true))
+                .toList();
+        var config = new ClusterConfig(
+                new UUID(0, 0), 0, 1, Currency.getInstance("EUR"), ZoneOffset.UTC, members, "", Duration.ZERO);
+        var ledger =
+                new Ledger(LedgerState.first(config).restoredInto(config, new Grant("", "admin", Grant.Role.ADMIN)));
+        var mesh = meshOf(SELF);
+        var leadership = new Leadership();
+        var log = new NoSeat();
+        var presence = new Presence(loop, mesh, ledger, leadership);
+        var _ = new FeedServer(loop, mesh, log);
+        new Follower(loop, mesh, log, ledger, presence, leadership, Long.MAX_VALUE, log).start();
+        mesh.open();
+    }
+
+    private Mesh meshOf(int id) {
+        return new Mesh(id, new Transport() {
+            @Override
+            public void listen(Receiver receiver) {
+                receivers.put(id, receiver);
+            }
+
+            @Override
+            public void meet(List<Member> members) {}
+
+            @Override
+            public void send(int to, byte[] frame) {
+                loop.after(
+                        Nanos.millis(1),
+                        () -> Objects.requireNonNull(receivers.get(to)).receive(id, frame));
+            }
+        });
+    }
+
+    /** The follower's own side: it has no seat, and the spans bring it no entry. */
+    private static final class NoSeat implements ReplicatedLog, Follower.Listener {
+        @Override
+        public State state() {
+            return new State(0, NOBODY, false, false, List.of());
+        }
+
+        @Override
+        public Span read(long afterIndex, int maxBytes) {
+            return through(afterIndex);
+        }
+
+        @Override
+        public void onChange(Runnable listener) {}
+
+        @Override
+        public void append(byte[] entry) {}
+
+        @Override
+        public void trim(long throughIndex) {}
+
+        @Override
+        public void seat(List<Member> seats) {}
+
+        @Override
+        public void handOver() {}
+
+        @Override
+        public void declareLost(int node) {}
+
+        @Override
+        public void onLedgerCopy(LedgerState state) {}
+
+        @Override
+        public void onEntries(List<Envelope.Opened> entries) {}
+    }
+}
