@@ -59,14 +59,14 @@ Timeouts in each second of a flood of ten times the capacity, in the simulator:
 
 | Capacity, and load before | Second design, mean of 12 seeds | Third, mean of 36 | Decided in time in the first second |
 | --- | --- | --- | --- |
-| 2,000, idle | 2,726, 20, 64, 73 | 200, 0, 0, 0 | 108 before, 1,803 now |
-| 4,000, idle | 3,228, 148, 3, 2 | 25, 0, 1, 1 | 335 before, 4,071 now |
-| 2,000, at 40 percent | 2,761, 33, 31, 51 | 1,616, 98, 0, 0 | 103 before, 154 now |
-| 2,000, idle, and only 1.5 times the capacity | 1,449, 142, 26, 40 | 1,323, 317, 3, 3 | 621 before, 833 now |
+| 2,000, idle | 2,726, 20, 64, 73 | 26, 0, 0, 0 | 108 before, 2,020 now |
+| 4,000, idle | 3,228, 148, 3, 2 | 2, 0, 0, 0 | 335 before, 4,089 now |
+| 2,000, at 40 percent | 2,761, 33, 31, 51 | 805, 0, 0, 0 | 103 before, 1,089 now |
+| 2,000, idle, and only 1.5 times the capacity | 1,449, 142, 26, 40 | 85, 44, 24, 16 | 621 before, 1,971 now |
 
-The last two rows are still poor. A queue must now stand for a second, not 300 ms, because the model refused steady load after stalls with 600 and
+A working cluster still loses much of the first second, to the credit that its traffic had saved up. A queue must now stand for a second, not 300 ms, because the model refused steady load after stalls with 600 and
 800 ms. With 3,000 a second in requests of 100, against a capacity of 5,000, it still refuses a few requests in some two-minute runs, and
-the test leaves that case out. The story's own seed has no timeout from 2 s on, but 2 of 36 seeds have some.
+the test leaves that case out. The story's own seed has no timeout from 2 s on, but 5 of 36 seeds have some.
 
 What failed on the way:
 

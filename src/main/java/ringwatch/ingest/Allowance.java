@@ -18,6 +18,9 @@ final class Allowance {
     /** Traffic is lumpier when there is little of it. */
     private static final double SLACK = 400;
 
+    /** A request gets in whole, so the trickle between two ticks must not be enough. */
+    private static final double LEAST_CREDIT = 10;
+
     private static final double RATE_RISE = 0.3;
     private static final double RATE_FALL = 0.03;
 
@@ -34,7 +37,7 @@ final class Allowance {
     }
 
     boolean covers(int underWay) {
-        return credit > 0 && underWay < inTimePerMilli * STALL_MILLIS + SLACK;
+        return credit > LEAST_CREDIT && underWay < inTimePerMilli * STALL_MILLIS + SLACK;
     }
 
     void spend(int transfers) {
