@@ -76,7 +76,7 @@ final class Filter {
 
     /** Whether the account is certainly no mule, and neither its customer nor an identifier leads towards one. */
     boolean isUnlinked(long key, long position) {
-        return stages.covers(Stage.LINKS, position)
+        return stages.covers(Stage.ACCOUNTS, position)
                 && !hasUnnamed
                 && !nearKeys.mayReach(key, Goal.NEAR)
                 && linkedAccounts.get(key) == 0;
@@ -231,7 +231,7 @@ final class Filter {
     }
 
     private void onLinkedToNeighbour(Name customer) {
-        survey.accountsOf(Stage.LINKS, customer, this::addLinked);
+        survey.accountsOf(Stage.ACCOUNTS, customer, this::addLinked);
     }
 
     private void addLinked(Name account) {

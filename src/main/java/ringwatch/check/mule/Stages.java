@@ -30,8 +30,10 @@ final class Stages {
         MULES,
         /** The accounts one step from a mule. */
         NEIGHBOURS,
-        /** The customers and identifiers of those accounts, and every other account that shares one. */
-        LINKS;
+        /** The customers and identifiers of those accounts, and the other holders of the identifiers. */
+        LINKS,
+        /** The accounts of all those customers. They are most of the reading, and only spare a check one question. */
+        ACCOUNTS;
 
         /** The stage that finds the accounts that meet a goal. */
         static Stage toKnow(Goal goal) {
