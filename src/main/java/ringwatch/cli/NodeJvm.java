@@ -81,6 +81,10 @@ public final class NodeJvm {
                 "-XX:+PerfDisableSharedMem",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=20",
+                // The mule filter is millions of small objects, and G1 would move them in pauses of 80 ms.
+                "-XX:G1MixedGCCountTarget=64",
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:G1MixedGCLiveThresholdPercent=60",
                 // RocksDB's churn leaves the C heap holding ever more free memory.
                 "-XX:TrimNativeHeapInterval=300000",
                 // Deleted edge files are unmapped by asking for a collection, which must not stop the node.

@@ -12,8 +12,10 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.StringAppendOperator;
@@ -41,6 +43,8 @@ final class RocksSettings implements AutoCloseable {
 
     RocksSettings(long memoryBytes) {
         RocksDB.loadLibrary();
+        // Compactions take whole cores for seconds, and can wait where checks cannot.
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         this.memoryBytes = memoryBytes;
         cache = own(new LRUCache(memoryBytes));
     }
