@@ -14,10 +14,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import ringwatch.client.CallFailed;
 import ringwatch.client.RingwatchClient;
+import ringwatch.ingest.Intake;
 import ringwatch.input.BadInput;
 import ringwatch.input.Fields;
 import ringwatch.input.Names;
 import ringwatch.iso.Pacs008Reader;
+import ringwatch.loop.Nanos;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -30,6 +32,7 @@ public final class Submitter {
     private static final int BATCH_TRANSFERS = 2000;
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int MAX_LINE_BYTES = 1 << 20;
+    private static final long QUICK_NANOS = Nanos.millis(45);
     private static final int SNIFF_BYTES = 1024;
     private static final String JSON_LINES_NAME = "(?is).*\\.(ndjson|jsonl)(\\.gz)?";
     private static final byte[] UTF8_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
@@ -174,23 +177,37 @@ public final class Submitter {
         }
     }
 
+    /**
+     * A node paces a large request itself, but lets a small one in at once, which is too much for a cold or slow machine.
+     * So a few lines go in requests that grow while their answers are quick.
+     */
     private void flush() {
-        var transfers = batch.stream()
+        int size = batch.size() > Intake.MAX_UNPACED ? batch.size() : 1;
+        while (!batch.isEmpty()) {
+            var next = batch.subList(0, Math.min(size, batch.size()));
+            long sentNanos = System.nanoTime();
+            send(next);
+            size = System.nanoTime() - sentNanos < QUICK_NANOS ? 2 * size : Math.max(1, size / 2);
+            next.clear();
+        }
+        batchBytes = 0;
+    }
+
+    private void send(List<Entry> entries) {
+        var transfers = entries.stream()
                 .filter(entry -> entry.answer() == null)
                 .map(Entry::json)
                 .toList();
         var replies = transfers.isEmpty()
                 ? List.<String>of().iterator()
                 : client.submitLines(transfers).join().orThrow().text().lines().iterator();
-        var answers = batch.stream()
+        var answers = entries.stream()
                 .map(entry -> Objects.requireNonNullElseGet(entry.answer(), replies::next))
                 .toList();
         listener.answers(answers);
         for (int i = 0; i < answers.size(); i++) {
-            check(batch.get(i).place(), answers.get(i));
+            check(entries.get(i).place(), answers.get(i));
         }
-        batch.clear();
-        batchBytes = 0;
     }
 
     private void check(String place, String answer) {
