@@ -117,6 +117,10 @@ public final class Ingest implements Intake {
         replies.onDecided(row);
     }
 
+    public void onStopping() {
+        pacer.onStopping();
+    }
+
     public void tick() {
         long now = loop.nowNanos();
         headroom.tick(now);
@@ -125,6 +129,9 @@ public final class Ingest implements Intake {
         admission.tick(now);
         pacer.onLogTrip(outbox.usualTripNanos());
         pacer.tick(now);
+        if (pacer.canLetIn()) {
+            outbox.wake();
+        }
         replies.tick();
         importer.tick();
     }
@@ -153,7 +160,8 @@ public final class Ingest implements Intake {
             outbox.wake();
         }
         refusal.ifPresentOrElse(
-                pacer::refuseAll, () -> pacer.letIn((submission, lines) -> letIn(submission, lines, now)));
+                cause -> pacer.onNoHeadroom(cause, now),
+                () -> pacer.letIn(now, (submission, lines) -> letIn(submission, lines, now)));
         send();
     }
 

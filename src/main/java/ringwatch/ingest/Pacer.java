@@ -2,6 +2,7 @@ package ringwatch.ingest;
 
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
+import ringwatch.loop.Nanos;
 
 /**
  * Lets the lines of large requests in only as fast as they are decided. They share one window, which starts small and is
@@ -10,6 +11,7 @@ import java.util.function.BiConsumer;
 final class Pacer {
     private static final int FLOOR = 16;
     private static final int MAX_WINDOW = 2048;
+    private static final long PATIENCE_NANOS = Nanos.seconds(5);
     private static final int LINES_PER_TURN = 64;
     private static final int MAX_WAITING_PER_SENDER = 10 * Intake.MAX_EVENTS;
 
@@ -23,6 +25,8 @@ final class Pacer {
     private final Steering steering = new Steering(FLOOR);
     private int underWay;
     private int idlePeriods;
+    private long headroomNanos;
+    private boolean isStopping;
     private long periodStartNanos;
 
     Pacer(long nowNanos) {
@@ -42,7 +46,8 @@ final class Pacer {
         return underWay < window() && !waiting.isEmpty();
     }
 
-    void letIn(BiConsumer<Submission, Integer> lines) {
+    void letIn(long nowNanos, BiConsumer<Submission, Integer> lines) {
+        headroomNanos = nowNanos;
         while (canLetIn()) {
             var next = waiting.remove();
             int count = Math.min(next.waiting(), Math.min(LINES_PER_TURN, window() - underWay));
@@ -54,9 +59,16 @@ final class Pacer {
         }
     }
 
-    void refuseAll(String cause) {
-        waiting.forEach(submission -> submission.refuseRest(cause));
-        waiting.clear();
+    /** Lines that wait lose nothing by sitting out a short spell in which the cluster takes nothing. */
+    void onNoHeadroom(String cause, long nowNanos) {
+        if (isStopping || nowNanos - headroomNanos > PATIENCE_NANOS) {
+            waiting.forEach(submission -> submission.refuseRest(cause));
+            waiting.clear();
+        }
+    }
+
+    void onStopping() {
+        isStopping = true;
     }
 
     void onAnswered(long tookNanos) {

@@ -243,6 +243,7 @@ public final class Node implements Service {
         var stopped = new CompletableFuture<Void>();
         front.execute(() -> {
             readiness.onStopping();
+            ingest.onStopping();
             presence.hear(ownStatus());
             presence.tellAll();
             new Departure(front, ledger, handOver, checkpointer).begin(() -> stopped.complete(null));

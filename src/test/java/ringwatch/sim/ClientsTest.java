@@ -1,5 +1,6 @@
 package ringwatch.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import ringwatch.ingest.Outcome;
+import ringwatch.loop.Nanos;
 import ringwatch.model.Chunk;
 import ringwatch.model.Decision;
 import ringwatch.model.Event;
@@ -68,6 +70,18 @@ class ClientsTest {
 
         cluster.healAndCheck();
         assertThat(cluster.rows()).hasSameSizeAs(transfers).noneMatch(Row::timedOut);
+    }
+
+    @Test
+    void theLinesOfALargeRequestSitOutAShortStall() {
+        var transfers = Stream.generate(cluster.world::harmless).limit(2000).toList();
+        cluster.clients.submitOnce(node, transfers, _ -> {});
+        cluster.runFor(ofMillis(30));
+
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "write", Nanos.seconds(2)));
+
+        cluster.healAndCheck();
+        assertThat(cluster.rows()).hasSameSizeAs(transfers);
     }
 
     @Test
