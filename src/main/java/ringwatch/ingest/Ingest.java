@@ -25,6 +25,10 @@ public final class Ingest implements Intake {
 
     private static final long GIVE_UP_NANOS = Nanos.seconds(5);
     private static final int MAX_TRANSFERS_PER_BATCH = 1000;
+
+    /** A batch has the deadline of its oldest transfer, so after a pause the old ones do not take the new ones with them. */
+    private static final long MAX_SPREAD_NANOS = Nanos.millis(8);
+
     /** About what one loop checks within the budget. */
     private static final int FIRST_PER_CHECK_LOOP = 300;
 
@@ -208,8 +212,12 @@ public final class Ingest implements Intake {
 
     private void letIn(Submission submission, int lines, long now) {
         for (int i = 0; i < lines; i++) {
-            batch.add(submission.letInNext(now));
-            replies.expect(batch.getLast());
+            var ticket = submission.letInNext(now);
+            if (!batch.isEmpty() && Math.abs(ticket.arrivedNanos - batch.getFirst().arrivedNanos) > MAX_SPREAD_NANOS) {
+                send();
+            }
+            batch.add(ticket);
+            replies.expect(ticket);
         }
         if (batch.size() >= MAX_TRANSFERS_PER_BATCH) {
             send();
