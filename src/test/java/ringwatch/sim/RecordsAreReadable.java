@@ -116,6 +116,7 @@ final class RecordsAreReadable implements Checker {
             if (answer.orElse(null) instanceof Read.Found<T>(var value)) {
                 then.accept(value);
             } else {
+                require(!(answer.orElse(null) instanceof Read.Missing<T>), "No node denies what is saved", host.id);
                 require(
                         host.wipes > wipesWhileCorrupt.getOrDefault(host.id, host.wipes),
                         "A settled cluster answers",
