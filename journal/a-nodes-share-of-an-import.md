@@ -31,6 +31,7 @@ estimate it would have given 45 to 50 bytes, and it cannot read one row or hash 
 **Sorting.** Over half of the writer went to the memtable, mostly to finding the places of random keys. Ids now gather in a hash table and reference
 facts in a list, and another thread enters them sorted. An account row fell from 1.32 µs on the writer to 0.50, and that thread takes 0.37.
 The price is that a crash may keep a transfer and lose its id. The replay writes both again, and the simulator's store now loses them that way.
+A writer changed to skip the id of a transfer that it already had failed 52 of 100 seeds.
 
 **`multiGet`** did not pay. Look-ups fell from 39 to 36 percent of the writer, and about a fifth of the call went to `malloc`.
 

@@ -120,3 +120,4 @@ comes back. Of the twelve runs of the story in `ReadsTest`, one failed before th
 
 Seed 37 later failed by a fault of the simulator. Its last reads were the first to meet a file that it had corrupted, and it took the node's
 restart for a missing answer. Such a read is now sent again.
+The traces of seeds 520241 and 520250 showed the same. A node is excused only for giving no answer, never for saying that a record is missing.
