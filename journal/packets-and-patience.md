@@ -43,11 +43,50 @@ We first gave a chunk 2 s. The fixed seeds passed, but 51 of 20,000 new ones did
 node thought itself cut off. A 52nd showed that a leader gave up the lead after its writer had stalled for 1 s, which refused transfers during a
 stall that nobody should notice. It now waits 5 s. All 52 are kept as tests.
 
+## Taking the packets out
+
+We went back with a list of guesses about waiting: ticks, gaps and fetches. Reading the feed's code with the import's numbers beside it showed
+something else. A node that heard nothing for 20 ms sent a fetch to the next member, and each fetch waited there for good. After any pause, and
+between the large entries of an import, a node was so sent the same entry by up to five members.
+
+| Change | Why |
+| --- | --- |
+| One member pushes to a node, a few spans ahead. In silence the others are only asked whether they have more | No copies of the traffic, and no entry waits for a request |
+| Two nodes share one connection | With one for each direction, TCP answered each packet with one of its own |
+| BoringSSL for the JDK's TLS | It is cheaper by the record and by the byte |
+| Nodes that only keep the log build no mule filter, and get no client traffic | Every transfer waits for them three times |
+
+With all four, 11 graph nodes and 5 for the log answered 10,000 a second at a median of 30 ms: saved at 8, announced at 16, and a commit in 2.7.
+We did not measure the four apart, and the hosts were quieter than before, so the gain is not all ours. An import on those nodes ran at 480,000 rows a second.
+
+## The slowest machine
+
+At 30,000 a second on the same 11 nodes, one had 0.5 of a core idle and answered questions in 17 ms, while another had 1.6 idle and answered in 5.
+The machines were of one make. Questions stay in their zone, so one slow node slowed a third of all checks, and 5 percent timed out.
+
+We thought of having the leader hand out checks to the shortest queue. But a profile put two thirds of the check threads' time in answering, not
+asking, and who answers needs no agreement. Each node now reports how long its threads keep work waiting, and askers move a share of their
+shards to the least strained copy. Our first version went with a link that allowed bursts of four packets. It spread questions over twice the
+peers, packets rose, and 30,000 a second collapsed on 11 nodes and on 19.
+
+So we changed the settings every 15 s through one run at 22,000 a second, on 19 graph nodes at scale 0.02. Each row is the last 10 s of its turn.
+The run was made once, while new machines were joining the network, and the rows marked * had a stall with refusals in them or just before.
+
+| Gap on a link, ms | Burst | Positions in a run | Strained copies spared | p50 ms | p99 ms | Timeouts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2.5 | 1 | 6 | yes | 62 | 119 | 0.40% |
+| 1.5 | 1 | 6 | yes | 48 | 89 | 0.025% |
+| 1.5 | 1 | 24 | yes * | 47 | 96 | 0.54% |
+| 1.5 | 1 | 64 | yes * | 44 | 75 | 0.27% |
+| 1.5 | 1 | 24 | no * | 48 | 128 | 0.69% |
+| 1.5 | 4 | 24 | yes | 47 | 83 | 0.011% |
+| 2.5 | 1 | 24 | yes | 47 | 84 | 0.015% |
+| 1.5 | 4 | 6 | yes * | 76 | 2,182 | 1.7% |
+
+Giving one node a long run of positions mattered most, since its questions then share packets. Entries 6 ms apart instead of 4 only added 7 ms.
+On five nodes runs of 16 made the simulator's flood time out, and they save nothing there, so they start at nine nodes.
+
 ## Not solved
 
-- Five nodes on two cores still time out a tenth of a paced `submit`, and most of the first request after a start. Idle, the leader alone uses
-  over a quarter of a core.
-- On 34 machines 5,000 a second met the bar, and 15,000 did not. The next things to try are pushing the log to nodes rather than answering their fetches, letting the
-  leader tell them of commits directly, and sending reports and verdicts without waiting for a tick.
-- Every node decodes and hashes every event, about 2 µs each on the writer. That caps an import near 400,000 rows a second at any size.
-  [A node's share of an import](a-nodes-share-of-an-import.md) takes this up.
+- Five nodes on two cores still time out part of a paced `submit`. Idle, the leader alone uses over a quarter of a core.
+- Packets, with the tunnels that carry them, still take about twice the processor time of the checks.
