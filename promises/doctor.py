@@ -7,7 +7,7 @@ from dataclasses import replace
 import safety
 import timing
 from history import History
-from record import Call, Fault, Json, Record
+from record import NOT_SENT, Call, Fault, Json, Record
 
 Lie = Callable[[History], Record]
 
@@ -80,6 +80,17 @@ def _many_timeouts(history: History) -> Record:
     return replace(history.record, calls=calls + history.record.calls)
 
 
+def _timeout_after_restart(history: History) -> Record:
+    now, row = history.record.swept_from, json.dumps({"id": "late", "position": 0, "reasons": ["timeout"]})
+    calls = [
+        Call(0, "/readyz", "", now + 1, now + 1, NOT_SENT, repr(ConnectionRefusedError())),
+        Call(0, "/readyz", "", now + 2, now + 2, 200, "{}"),
+        Call(0, "/v1/transfers", row, now + 3, now + 3, 200, row),
+    ]
+    restart = Fault("made up", "restart", [0], now, now, now + 1, now + 4)
+    return replace(history.record, calls=history.record.calls + calls, faults=[restart], swept_from=now + 4)
+
+
 def _early_end(feed: str) -> Lie:
     return lambda history: _with_call(history, f"/v1/{feed}?limit=1", 200, {"items": [], "next": ""})
 
@@ -118,6 +129,8 @@ LIES: dict[safety.Check, Lie] = {
     timing.timeouts_are_one_in_a_thousand: _many_timeouts,
     timing.alerts_take_five_seconds: _early_end("alerts"),
     timing.failover_is_quick: _silent_fault,
+    timing.a_rolling_restart_times_out_nothing: _timeout_after_restart,
+    timing.a_node_just_ready_times_out_nothing: _timeout_after_restart,
 }
 
 

@@ -1,7 +1,7 @@
 """Sorts a record's calls by what they say. It judges nothing."""
 
 import json
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property, lru_cache
@@ -112,6 +112,14 @@ class History:
         return next((a.sent for a in self.attempts.get(id, []) if a.answer["status"] not in (400, 409)), None)
 
     @cached_property
+    def decided(self) -> list[Attempt]:
+        """The first acknowledgements that came with a decision, in the order in which they ended."""
+        return sorted((a for a in self.acknowledged.values() if a.answer["status"] == 200), key=_end)
+
+    def decided_between(self, start: float, end: float) -> list[Attempt]:
+        return self.decided[bisect_right(self.decided, start, key=_end) : bisect_left(self.decided, end, key=_end)]
+
+    @cached_property
     def positions(self) -> HighWater:
         return HighWater([(a.call.ended, a.answer["position"]) for a in self.writes() if a.acknowledged])
 
@@ -141,6 +149,10 @@ class History:
             )
         elif route and route[0] in self.feeds and call.status == 200:
             self.feeds[route[0]].add(call)
+
+
+def _end(attempt: Attempt) -> float:
+    return attempt.call.ended
 
 
 @lru_cache(maxsize=4096)

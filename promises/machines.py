@@ -10,11 +10,12 @@ import shutil
 import signal
 import subprocess
 import time
+import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from record import Json
+from record import NO_REPLY, Json
 from wire import Target
 
 CORES = len(os.sched_getaffinity(0))
@@ -30,12 +31,12 @@ def shell(command: str) -> None:
 
 
 class Machines:
-    def __init__(self, launcher: Path, folder: Path, count: int, options: list[str]) -> None:
+    def __init__(self, launcher: Path, folder: Path, count: int, options: list[str], gentle: bool) -> None:
         self.nodes = list(range(count))
         self.cluster = folder / "cluster"
         # Nodes that ended by themselves, with their exit status. They are started again, as the systemd unit would.
         self.exits: list[tuple[int, int]] = []
-        self._launcher, self._folder = launcher, folder
+        self._launcher, self._folder, self._gentle = launcher, folder, gentle
         self._running: dict[int, subprocess.Popen[bytes]] = {}
         self._cuts: list[str] = []
         hosts = ",".join(map(_address, self.nodes))
@@ -66,6 +67,11 @@ class Machines:
         for node in nodes:
             self._running.pop(node).wait()
 
+    def stop(self, node: int) -> None:
+        process = self._running.pop(node)
+        process.terminate()
+        self.wait(f"node {node} to end after SIGTERM", 60, lambda: process.poll() is not None)
+
     def signal(self, number: signal.Signals, *nodes: int) -> None:
         for node in nodes:
             self._running[node].send_signal(number)
@@ -92,6 +98,9 @@ class Machines:
 
     def ask(self, node: int, path: str, body: Json | None = None) -> Json:
         """Empty if the node gives no good answer."""
+        return self.call(node, path, body)[1]
+
+    def call(self, node: int, path: str, body: Json | None = None) -> tuple[int, Json]:
         host, port = self._target.addresses[node]
         request = urllib.request.Request(f"https://{host}:{port}{path}", json.dumps(body).encode() if body else None)
         request.add_header("Content-Type", "application/json")
@@ -101,9 +110,11 @@ class Machines:
         )
         try:
             with direct.open(request, timeout=2) as reply:
-                return dict(json.load(reply))
+                return reply.status, dict(json.load(reply))
+        except urllib.error.HTTPError as error:
+            return error.code, {}
         except OSError:
-            return {}
+            return NO_REPLY, {}
 
     def wait(self, what: str, seconds: float, done: Callable[[], object]) -> None:
         deadline = time.monotonic() + seconds
@@ -133,10 +144,9 @@ class Machines:
 
     def _share(self) -> dict[str, str]:
         """Each node takes itself for the only one on its machine, so it is told its share."""
-        cores = CORES // len(self.nodes)
-        flags = f"-Xmx2g -XX:ActiveProcessorCount={min(max(cores, 2), 4)}"
-        # With less than two cores each, the optimising compilers of restarted nodes would take the whole machine.
-        return {"RINGWATCH_NODE_OPTS": flags + (" -XX:TieredStopAtLevel=1" if cores < 2 else "")} | os.environ
+        flags = f"-Xmx2g -XX:ActiveProcessorCount={min(max(CORES // len(self.nodes), 2), 4)}"
+        # On a small machine, the optimising compilers of restarted nodes would take the whole machine.
+        return {"RINGWATCH_NODE_OPTS": flags + (" -XX:TieredStopAtLevel=1" if self._gentle else "")} | os.environ
 
 
 def _address(node: int) -> str:

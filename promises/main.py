@@ -13,13 +13,15 @@ import crush
 import recorder
 import scenarios
 from machines import CORES, Machines
-from suite import Report, Suite
+from suite import Load, Report, Suite
 
 PLANS: dict[str, list[tuple[int, list[str], list[scenarios.Scenario]]]] = {
     "short": [(5, [], scenarios.SHORT)],
     "rebuild": [(7, ["--rebuild-after=PT20S"], scenarios.REBUILD)],
 }
 PLANS["long"] = [(5, [], scenarios.LONG), *PLANS["rebuild"]]
+STRICT_CORES = 8
+RATE, CALM_RATE = 15, 25
 
 
 def parse() -> argparse.Namespace:
@@ -28,12 +30,7 @@ def parse() -> argparse.Namespace:
     add("command", nargs="?", default="short", choices=[*PLANS, "record", "flood", "stall", "check"])
     add("--timed", action="store_true", help="fail on the promises about time too; for dedicated machines")
     add("--seed", type=int, default=1, help="picks the stories and the victims (default: 1)")
-    add(
-        "--rate",
-        type=float,
-        default=min(15, CORES),
-        help="stories a second, of about 7 transfers each (default: one a core, up to 15)",
-    )
+    add("--rate", type=float, help=f"stories a second, of about 7 transfers each (default: {RATE})")
     add("--only", default="", metavar="TEXT", help="play only the faults whose name has this text")
     add("--launcher", type=Path, default=Path(__file__).resolve().parent.parent / "ringwatch")
     add("--record", type=Path, metavar="FOLDER", help="where the record is kept; a new folder, except for check")
@@ -51,12 +48,17 @@ def parse() -> argparse.Namespace:
 def run_plans(options: argparse.Namespace, report: Report) -> None:
     root = (options.record or Path(tempfile.mkdtemp(prefix="ringwatch-promises-"))).resolve()
     print(f"Records and node logs are in {root}", flush=True)
+    gentle = CORES < STRICT_CORES and not options.timed
+    rate = options.rate or (CORES if gentle else RATE)
+    load = Load(options.seed, rate, rate if gentle else max(rate, CALM_RATE), gentle)
+    if gentle:
+        print(f"With under {STRICT_CORES} cores the load is lighter, and faults are held until decisions flow")
     for count, settings, plan in PLANS[options.command]:
         if chosen := [scenario for scenario in plan if options.only in scenario.name]:
             folder = root / f"{count}-nodes"
             folder.mkdir(parents=True)
-            machines = Machines(options.launcher, folder, count, settings)
-            Suite(machines, folder, report, options.seed, options.rate).run(chosen)
+            machines = Machines(options.launcher, folder, count, settings, gentle)
+            Suite(machines, folder, report, load).run(chosen, then_forget=plan is scenarios.REBUILD)
     if not report.failed and not options.record:
         shutil.rmtree(root)
 
@@ -68,11 +70,8 @@ def main() -> int:
     report = Report(options.timed)
     match options.command:
         case "record":
-            asyncio.run(
-                recorder.record(
-                    options.dir, options.record, options.prefix, options.seed, options.rate, options.seconds
-                )
-            )
+            load = options.seed, options.rate or RATE, options.seconds
+            asyncio.run(recorder.record(options.dir, options.record, options.prefix, *load))
         case "flood":
             asyncio.run(crush.flood(options.dir, options.record, options.prefix, options.seconds))
         case "stall":

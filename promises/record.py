@@ -8,8 +8,10 @@ from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
 Json = dict[str, Any]
+Kind = Literal["restart", "tolerated", "outage", "overload"]
 
 FORMAT = 1
+OWES_SERVICE = ("restart", "tolerated")
 NOT_SENT = -1
 NO_REPLY = 0
 
@@ -29,11 +31,12 @@ class Call(NamedTuple):
 class Fault(NamedTuple):
     """Surely in force from `applied` to `lifted`; possibly felt from `begun` to `recovered`.
 
-    A `tolerated` fault leaves the cluster owing full service. In an `outage` it may refuse or wait.
+    A `tolerated` fault leaves the cluster owing full service, and an orderly `restart` may not even cause a timeout.
+    In an `outage` it may refuse or wait.
     """
 
     name: str
-    kind: Literal["tolerated", "outage", "overload"]
+    kind: Kind
     nodes: list[int]
     begun: float
     applied: float

@@ -9,7 +9,7 @@ from bank import answers
 from evidence import is_sound
 from history import HighWater, History, describe, row_of
 from judge import decision_for, micros
-from record import NO_REPLY, NOT_SENT
+from record import NO_REPLY, NOT_SENT, OWES_SERVICE
 
 Check = Callable[[History], Iterator[str]]
 
@@ -201,7 +201,7 @@ def statuses_are_the_documented_ones(history: History) -> Iterator[str]:
 def two_nodes_down_stop_nothing(history: History) -> Iterator[str]:
     decided = [a.call for a in history.acknowledged.values() if "timeout" not in a.answer.get("reasons", ["timeout"])]
     for fault in history.record.faults:
-        if fault.kind == "tolerated" and not any(fault.applied < c.began and c.ended < fault.lifted for c in decided):
+        if fault.kind in OWES_SERVICE and not any(fault.applied < c.began and c.ended < fault.lifted for c in decided):
             yield f"nothing was decided in the {fault.lifted - fault.applied:.1f} s of '{fault.name}'"
 
 

@@ -8,10 +8,11 @@ import time
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import disks
 from machines import Machines
+from record import Kind
 
 MAIN = [sys.executable, str(Path(__file__).with_name("main.py"))]
 CHECKPOINT_SECONDS = 30
@@ -26,8 +27,8 @@ class Scene(NamedTuple):
 
 class Scenario(NamedTuple):
     name: str
-    kind: Literal["tolerated", "outage", "overload"]
-    # `leader`, `follower` and `last` each pick one more node; `all` picks the rest.
+    kind: Kind
+    # `leader`, `follower`, `last` and a number each pick one more node; `all` picks the rest.
     victims: str
     fault: Callable[[Scene], Iterator[None]]
     seconds: float = 3
@@ -46,6 +47,7 @@ def pick(machines: Machines, victims: str, rng: random.Random) -> list[int]:
     leader = [node for node, status in statuses.items() if status.get("leader") == node]
     followers = [node for node, status in statuses.items() if status.get("seated") and node not in leader]
     pools = {"leader": leader, "follower": followers, "last": machines.nodes[-1:]}
+    pools |= {str(node): [node] for node in machines.nodes}
     picked: list[int] = []
     for word in victims.split():
         left = [node for node in pools.get(word, machines.nodes) if node not in picked]
@@ -55,6 +57,12 @@ def pick(machines: Machines, victims: str, rng: random.Random) -> list[int]:
 
 def kill(scene: Scene) -> Iterator[None]:
     scene.machines.kill(*scene.victims)
+    yield
+    scene.machines.start(*scene.victims)
+
+
+def restart(scene: Scene) -> Iterator[None]:
+    scene.machines.stop(*scene.victims)
     yield
     scene.machines.start(*scene.victims)
 
@@ -159,7 +167,7 @@ def _damaged(name: str, harm: Callable[[Path, str], None], *patterns: str) -> Sc
 
 
 def _swapped(name: str, victims: str, disks_after: str) -> Scenario:
-    kind: Literal["outage", "tolerated"] = "outage" if "all" in victims else "tolerated"
+    kind: Kind = "outage" if "all" in victims else "tolerated"
     return Scenario(name, kind, victims, partial(swap_disks, disks_after=disks_after))
 
 
@@ -175,10 +183,11 @@ SHORT = [
     _swapped("kill all; an old disk and an empty one", "leader follower all", "old empty"),
     Scenario("flood", "overload", "", partial(misbehave, how="flood", seconds=3)),
     _damaged("corrupt log, edges and facts", disks.corrupt, disks.LOG, disks.EDGES, disks.FACTS),
+    Scenario("restart the leader", "restart", "leader", restart, 2),
 ]
 
 LONG = [
-    *SHORT[:-2],
+    *SHORT[:-3],
     Scenario("kill a follower", "tolerated", "follower", kill),
     Scenario("kill the leader", "tolerated", "leader", kill),
     Scenario("kill two followers", "tolerated", "follower follower", kill),
@@ -207,6 +216,7 @@ LONG = [
     _damaged("corrupt vote", disks.corrupt, disks.VOTE),
     _damaged("corrupt edges", disks.corrupt, disks.EDGES),
     _damaged("corrupt facts", disks.corrupt, disks.FACTS),
+    *(Scenario(f"a rolling restart: node {node}", "restart", str(node), restart, 2) for node in range(5)),
 ]
 
 # For seven nodes that rebuild after 20 s.

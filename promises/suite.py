@@ -3,10 +3,13 @@
 import random
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 import doctor
 import record
+import retention
 import safety
 import scenarios
 import timing
@@ -16,6 +19,15 @@ from scenarios import MAIN, Scenario, Scene
 
 EXAMPLES_SHOWN = 5
 SERVICE_SECONDS = 60
+
+
+class Load(NamedTuple):
+    """Rates are stories a second. A gentle run, for a small machine, holds each fault until decisions flow."""
+
+    seed: int
+    rate: float
+    calm_rate: float
+    gentle: bool
 
 
 class Report:
@@ -46,40 +58,52 @@ class Report:
         self.add(f"each of the {len(doctor.LIES)} checks fails on a doctored record", missed)
 
 
-def _title(check: safety.Check) -> str:
+def _title(check: Callable[..., object]) -> str:
     return check.__name__.replace("_", " ")
 
 
 class Suite:
     """One cluster and one record for all faults, which shows if a later fault loses what was saved earlier."""
 
-    def __init__(self, machines: Machines, folder: Path, report: Report, seed: int, rate: float) -> None:
-        self._machines, self._folder, self._report, self._seed, self._rate = machines, folder, report, seed, rate
-        self._rng = random.Random(seed)
+    def __init__(self, machines: Machines, folder: Path, report: Report, load: Load) -> None:
+        self._machines, self._folder, self._report, self._load = machines, folder, report, load
+        self._rng = random.Random(load.seed)
         self._excused: set[int] = set()
 
-    def run(self, plan: list[Scenario]) -> None:
+    def run(self, plan: list[Scenario], then_forget: bool) -> None:
         machines, calm, faulty = self._machines, self._folder / "calm", self._folder / "faults"
         machines.start(*machines.nodes)
         machines.wait_until_ready()
-        self._record(calm, "C", "--seconds=6").wait()
+        self._record(calm, "C", self._load.calm_rate, 6).wait()
         self._report.doctor(calm)
         scenarios.back_up(machines)
         machines.wait_until_ready()
         faulty.mkdir()
-        with self._record(faulty, "F", "--seconds=7200") as recorder:
+        with self._record(faulty, "F", self._load.rate, 7200) as recorder:
             try:
                 time.sleep(2)
-                all(self._play(scenario, faulty) for scenario in plan)
+                fit = all(self._play(scenario, faulty) for scenario in plan)
+                time.sleep(3)
             finally:
                 recorder.terminate()
             machines.wait("the last reads", 600, lambda: recorder.poll() is not None)
+        if fit and then_forget:
+            self._forget()
         machines.close()
         self._report.check(faulty)
 
-    def _record(self, folder: Path, prefix: str, *options: str) -> subprocess.Popen[bytes]:
+    def _record(self, folder: Path, prefix: str, rate: float, seconds: int) -> subprocess.Popen[bytes]:
         places = [f"--dir={self._machines.cluster}", f"--record={folder}", f"--prefix={prefix}"]
-        return subprocess.Popen([*MAIN, "record", *places, f"--seed={self._seed}", f"--rate={self._rate}", *options])
+        load = [f"--seed={self._load.seed}", f"--rate={rate}", f"--seconds={seconds}"]
+        return subprocess.Popen([*MAIN, "record", *places, *load])
+
+    def _forget(self) -> None:
+        check = retention.forgets_in_time_and_on_every_node
+        try:
+            broken = list(check(self._machines))
+        except Stuck as stuck:
+            broken = [str(stuck)]
+        self._report.add(f"a retention {_title(check)}", broken)
 
     def _play(self, scenario: Scenario, folder: Path) -> bool:
         """Returns whether the cluster is fit for the next one."""
@@ -92,7 +116,7 @@ class Suite:
             applied = time.time()
             machines.wait("the fault's end", scenario.seconds + 5, lambda: time.time() > applied + scenario.seconds)
             try:
-                if scenario.kind == "tolerated":
+                if self._load.gentle and scenario.kind in record.OWES_SERVICE:
                     self._await_service(victims)
             finally:
                 lifted = time.time()
@@ -115,7 +139,6 @@ class Suite:
         return True
 
     def _await_service(self, victims: list[int]) -> None:
-        """Holds on until new decisions flow, so that a slow machine stretches a fault and does not fail it."""
         witness = next(node for node in self._machines.nodes if node not in victims)
         in_time = 0
 

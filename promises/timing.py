@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from history import Attempt, History
-from record import Call, Fault
+from record import OWES_SERVICE, Call, Fault
 from safety import Check
 
 P99_SECONDS = 0.150
@@ -14,6 +14,7 @@ ALERT_SECONDS = 5.0
 # "About half a second" and "tens of milliseconds", each at its most generous.
 LEADER_GAP_SECONDS = 1.0
 FOLLOWER_GAP_SECONDS = 0.1
+JUST_READY_SECONDS = 15.0
 
 
 def decisions_take_150_ms_at_p99(history: History) -> Iterator[str]:
@@ -37,8 +38,28 @@ def alerts_take_five_seconds(history: History) -> Iterator[str]:
 def failover_is_quick(history: History) -> Iterator[str]:
     for fault in history.record.faults:
         limit = LEADER_GAP_SECONDS if _hits_leader(history, fault) else FOLLOWER_GAP_SECONDS
-        if fault.kind == "tolerated" and (gap := _gap(history, fault)) > limit:
+        if fault.kind in OWES_SERVICE and (gap := _gap(history, fault)) > limit:
             yield f"'{fault.name}' stopped decisions for {gap:.2f} s, over {limit} s"
+
+
+def a_rolling_restart_times_out_nothing(history: History) -> Iterator[str]:
+    for fault in history.record.faults:
+        if fault.kind == "restart":
+            during = [attempt for attempt in history.decided if _overlaps(attempt.call, fault)]
+            if _timeouts(during):
+                yield f"{_timeouts(during)} of {len(during)} timed out in '{fault.name}'"
+
+
+def a_node_just_ready_times_out_nothing(history: History) -> Iterator[str]:
+    """Counts what was first sent once a started node is ready and at most two are not, until the next fault."""
+    faults = history.record.faults
+    for fault, next_fault in zip(faults, [*(f.begun for f in faults[1:]), history.record.swept_from], strict=False):
+        if ready := _ready_after_a_start(history, fault):
+            start = min(sorted(ready)[-3:])
+            end = min(max(ready) + JUST_READY_SECONDS, next_fault)
+            fresh = [a for a in history.decided_between(start, end) if start < _first_sent(history, a)]
+            if _timeouts(fresh):
+                yield f"{_timeouts(fresh)} of {len(fresh)} timed out in the {end - start:.1f} s after '{fault.name}'"
 
 
 CHECKS: list[Check] = [
@@ -46,12 +67,14 @@ CHECKS: list[Check] = [
     timeouts_are_one_in_a_thousand,
     alerts_take_five_seconds,
     failover_is_quick,
+    a_rolling_restart_times_out_nothing,
+    a_node_just_ready_times_out_nothing,
 ]
 
 
 def figures(history: History) -> Iterator[str]:
     """A fault's line covers all of it, from its first moment until every node is ready, on the nodes it spared."""
-    delays, decided = _alert_delays(history).values(), _decided(history)
+    delays, decided = _alert_delays(history).values(), history.decided
     yield f"{'':58} {'decided':>8} {'p99 ms':>7} {'timeouts':>8} {'gap s':>6} {'alert s':>7} {'ready s':>7}"
     for fault in history.record.faults:
         during = [a for a in decided if _overlaps(a.call, fault) and a.call.node not in fault.nodes]
@@ -73,10 +96,6 @@ def _line(name: str, attempts: list[Attempt]) -> str:
     return f"{name:58} {len(attempts):8} {_p99(attempts) * 1000:7.0f} {_timeouts(attempts):8}"
 
 
-def _decided(history: History) -> list[Attempt]:
-    return [attempt for attempt in history.acknowledged.values() if attempt.answer["status"] == 200]
-
-
 def _overlaps(call: Call, fault: Fault) -> bool:
     return fault.begun <= call.ended and call.began <= fault.recovered
 
@@ -84,7 +103,7 @@ def _overlaps(call: Call, fault: Fault) -> bool:
 def _owed_speed(history: History) -> dict[str, list[Attempt]]:
     """Leaves out outages, calls to a stricken node, and a fault's first second, for which the gap has its own limit."""
     groups: dict[str, list[Attempt]] = {"ordinary load": [], "overload": []}
-    for attempt in _decided(history):
+    for attempt in history.decided:
         call = attempt.call
         faults = [fault for fault in history.record.faults if _overlaps(call, fault)]
         if any(fault.kind == "overload" for fault in faults):
@@ -105,8 +124,23 @@ def _timeouts(attempts: list[Attempt]) -> int:
 
 def _gap(history: History, fault: Fault) -> float:
     """The longest time in which no client was given a new decision."""
-    times = sorted(a.call.ended for a in _decided(history) if fault.begun < a.call.ended < fault.recovered)
+    times = [attempt.call.ended for attempt in history.decided_between(fault.begun, fault.recovered)]
     return max(later - earlier for earlier, later in pairwise([fault.begun, *times, fault.recovered]))
+
+
+def _first_sent(history: History, attempt: Attempt) -> float:
+    return min(earlier.call.began for earlier in history.attempts[attempt.sent["id"]])
+
+
+def _ready_after_a_start(history: History, fault: Fault) -> list[float]:
+    """When each node that the fault had left without a port first said that it was ready."""
+    asked = [call for call in history.record.calls if call.path == "/readyz" and call.ended > fault.begun]
+    closed = {c.node: c.ended for c in asked if "ConnectionRefused" in c.reply and c.ended < fault.recovered}
+    ready: dict[int, float] = {}
+    for call in asked:
+        if call.status == 200 and call.node in closed and call.began > closed[call.node]:
+            ready.setdefault(call.node, call.ended)
+    return list(ready.values())
 
 
 def _hits_leader(history: History, fault: Fault) -> bool:
@@ -123,7 +157,7 @@ def _alert_delays(history: History) -> dict[str, tuple[float, float]]:
         shown += [call.ended] * (end - len(shown))
         if start == end:
             denied[start] = max(denied[start], call.began)
-    service = sorted(attempt.call.ended for attempt in _decided(history))
+    service = [attempt.call.ended for attempt in history.decided]
     outages = [f for f in history.record.faults if f.kind == "outage"]
     delays, last_denied = {}, 0.0
     for index, alert in enumerate(feed.items):
