@@ -37,8 +37,8 @@ import tools.jackson.databind.JsonNode;
 class BacktestIT {
     private static final String SEED = "5";
     private static final String SCALE = "0.000002";
-    /** The first thousand's planted ring runs through an exempt hub, and the second's does not. */
-    private static final int LIVE = 2_000;
+    /** The planted rings of the first two thousands run through exempt hubs, and the third's does not. */
+    private static final int LIVE = 3_000;
 
     private static final Meridian MERIDIAN = new Meridian(Long.parseLong(SEED), Double.parseDouble(SCALE));
     private static final Rules TRIED = new Rules(0, TimeUnit.DAYS.toMicros(30), TimeUnit.DAYS.toMicros(7), 3, true);
