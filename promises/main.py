@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import gc
 import random
+import re
 import shutil
 import sys
 import tempfile
@@ -31,7 +32,7 @@ def parse() -> argparse.Namespace:
     add("--timed", action="store_true", help="fail on the promises about time too; for dedicated machines")
     add("--seed", type=int, default=1, help="picks the stories and the victims (default: 1)")
     add("--rate", type=float, help=f"stories a second, of about 7 transfers each (default: {RATE})")
-    add("--only", default="", metavar="TEXT", help="play only the faults whose name has this text")
+    add("--only", type=re.compile, default="", metavar="REGEX", help="play only the faults whose name has a match")
     add("--launcher", type=Path, default=Path(__file__).resolve().parent.parent / "ringwatch")
     add("--record", type=Path, metavar="FOLDER", help="where the record is kept; a new folder, except for check")
     add("--dir", type=Path, help="record, flood, stall: the folder of a running cluster")
@@ -54,7 +55,7 @@ def run_plans(options: argparse.Namespace, report: Report) -> None:
     if gentle:
         print(f"With under {STRICT_CORES} cores the load is lighter, and faults are held until decisions flow")
     for count, settings, plan in PLANS[options.command]:
-        if chosen := [scenario for scenario in plan if options.only in scenario.name]:
+        if chosen := [scenario for scenario in plan if options.only.search(scenario.name)]:
             folder = root / f"{count}-nodes"
             folder.mkdir(parents=True)
             machines = Machines(options.launcher, folder, count, settings, gentle)
