@@ -115,8 +115,8 @@ seen it 5 s after service returned.
 
 Other reads on that node were answered meanwhile, and the stuck one ended a millisecond after a frozen peer woke. Only a question's first
 try left a copy that was known to be away. Later tries went round all copies and waited at each: about 1 s at a dead node, and 2 s at one that
-had lost the question and was answering others. Now every try leaves a copy that is away if another is prompt, and is repeated when its copy
-comes back. Of the twelve runs of the story in `ReadsTest`, one failed before the change.
+had lost the question and was answering others. Now every try leaves a copy that has been silent for 750 ms if another is prompt, or is repeated when that copy
+comes back. At first any silence counted, which on a starved machine could resend every open question many times a second. Of the twelve runs of the story in `ReadsTest`, one failed before the change.
 
 Seed 37 later failed by a fault of the simulator. Its last reads were the first to meet a file that it had corrupted, and it took the node's
 restart for a missing answer. Such a read is now sent again.

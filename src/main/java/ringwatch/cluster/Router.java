@@ -174,7 +174,7 @@ public final class Router {
                 if (now - line(waiting.node, waiting.lane).heardNanos >= shards.quickPatienceNanos()) {
                     shards.doubt(waiting.node);
                 }
-                waiting.mayBeLost |= !shards.isUp(waiting.node);
+                waiting.mayBeLost |= shards.isAway(waiting.node);
                 if (isOverdue(waiting, now) || isMisplaced(waiting)) {
                     send(waiting);
                 }
@@ -190,7 +190,7 @@ public final class Router {
 
     /** Patience is for slow answers, not for a copy that is behind or away, or that was away when the question came. */
     private boolean isMisplaced(Pending waiting) {
-        return shards.hasPrompterCopy(waiting.ask.shard(), waiting.node)
+        return ((waiting.tries == 1 || waiting.mayBeLost) && shards.hasPrompterCopy(waiting.ask.shard(), waiting.node))
                 || (waiting.mayBeLost && shards.isUp(waiting.node));
     }
 

@@ -11,9 +11,12 @@ import ringwatch.cluster.Questions.Replies;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.Placement;
 import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
 
 /** This node's end of all reads across shards: a router and a desk on each loop that reads, and the choice of copy. */
 public final class Shards {
+    private static final long AWAY_NANOS = Nanos.millis(750);
+
     static final int LANES = Question.Lane.values().length;
 
     /** The loops that ask and answer. The front loop only asks. */
@@ -106,6 +109,11 @@ public final class Shards {
     /** Asking again is cheap, so it comes sooner than giving a node up. */
     long quickPatienceNanos() {
         return presence.patienceNanos() / 2;
+    }
+
+    /** Silent for longer than a busy machine is. Asking again after each short silence would only keep it busy. */
+    boolean isAway(int node) {
+        return presence.awayNanos(node) > AWAY_NANOS;
     }
 
     boolean isUp(int node) {
