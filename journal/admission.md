@@ -59,10 +59,10 @@ Timeouts in each second of a flood of ten times the capacity, in the simulator:
 
 | Capacity, and load before | Second design, mean of 12 seeds | Third, mean of 36 | Decided in time in the first second |
 | --- | --- | --- | --- |
-| 2,000, idle | 2,726, 20, 64, 73 | 26, 0, 0, 0 | 108 before, 2,020 now |
-| 4,000, idle | 3,228, 148, 3, 2 | 2, 0, 0, 0 | 335 before, 4,089 now |
-| 2,000, at 40 percent | 2,761, 33, 31, 51 | 805, 0, 0, 0 | 103 before, 1,089 now |
-| 2,000, idle, and only 1.5 times the capacity | 1,449, 142, 26, 40 | 85, 44, 24, 16 | 621 before, 1,971 now |
+| 2,000, idle | 2,726, 20, 64, 73 | 11, 0, 0, 1 | 108 before, 2,047 now |
+| 4,000, idle | 3,228, 148, 3, 2 | 1, 0, 0, 1 | 335 before, 4,092 now |
+| 2,000, at 40 percent | 2,761, 33, 31, 51 | 800, 0, 0, 0 | 103 before, 1,100 now |
+| 2,000, idle, and only 1.5 times the capacity | 1,449, 142, 26, 40 | 19, 3, 2, 8 | 621 before, 2,013 now |
 
 A working cluster still loses much of the first second, to the credit that its traffic had saved up. A queue must now stand for a second, not 300 ms, because the model refused steady load after stalls with 600 and
 800 ms. With 3,000 a second in requests of 100, against a capacity of 5,000, it still refuses a few requests in some two-minute runs, and
@@ -76,6 +76,7 @@ What failed on the way:
 - **Believing that a node with little under way makes no queue.** True, but it sees the others' queue. It learnt 100 ms, took over the
   cluster, and the starved nodes then learnt the same. The log's trips now cap what a crowded node can learn.
 - **A fixed margin of 14 ms over the usual median** let 12 of 36 seeds time out late. A margin of a fifth suits both kinds of machine.
+- **Sharing trust whenever some was unused.** With all nodes flooded, the one with the highest estimate took five times that, and 500 timed out.
 - **A cap of six trips** left the model stuck at 2,000 a second. It is eight. Machines whose unqueued answers take much longer than that, and over
   55 ms, would be refused too hard for as long as they stay crowded.
 

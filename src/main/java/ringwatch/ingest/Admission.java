@@ -58,9 +58,10 @@ final class Admission {
         }
     }
 
-    /** A node may use the trust that the others leave unused, which the checks owed in the ledger show. */
+    /** While the others are quiet a node may use their trust too, which the checks owed in the ledger show. */
     void onLedger(int checkers, int owed) {
-        trustedInCluster = trusted * checkers - owed;
+        boolean othersAreQuiet = owed - (underWay - unsaved) < trusted;
+        trustedInCluster = othersAreQuiet ? trusted * checkers - owed : 0;
     }
 
     /** Whether a request of this age that finds no room should wait for answers to make some. */
