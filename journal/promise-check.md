@@ -51,20 +51,44 @@ No run gave a wrong decision, alert or lookup. The check did find:
 
 ## The runs on eight machines
 
-All three had the same 22 faults, and kept every promise that is not about time. The machines were new for the third.
+All had the same 22 faults, and kept every promise that is not about time. The machines were new for the third, and again for the
+fourth, which added three restarts by SIGTERM and had 8 cores for the clients in place of 4.
 
 | Commit | Transfers | Ordinary p99, ms | Ordinary timeouts | Flood p99, ms | Flood timeouts | Leader's pause, s |
 | --- | ---: | ---: | ---: | ---: | ---: | --- |
 | `19d1a8c` | 172,012 | 168 | 204 of 67,480 | 623 | 25,329 of 75,268 | 0.32 to 0.79 |
 | `b6196dd` | 143,662 | 191 | 1,254 of 65,383 | 736 | 11,913 of 47,628 | 0.30 to 0.73 |
 | `e0868a5` | 272,811 | 164 | 412 of 73,404 | 177 | 610 of 176,011 | 0.30 to 0.71 |
+| `f71d2fb` | 497,136 | 66 | 20 of 87,347 | 205 | 2,315 of 380,331 | 0.15 to 0.75 |
+
+On `e0868a5`, 369 of the 412 came within 13 s of all nodes being ready after a power loss on all, and 431 of the 610 in the flood's
+first second. On `f71d2fb` both had moved. Nothing timed out after the last node was ready, but 3,491 did between the first and the last.
+The flood began without timeouts, and had 2,193 in its last second, when what was let in had grown from 60,000 to 74,000 a second.
+Four faults that spared the leader paused decisions for 0.10 to 0.15 s. The restarts caused no timeout.
+
+## Earlier long runs
+
+| Commit | Machine | Outcome |
+| --- | --- | --- |
+| `e0868a5` | 8 cores to itself | Failed at the 28th of 37 faults, on the lost shard above, which `ee3712e` fixes. `rebuild` was stopped after 19 minutes, before any fault |
+| `f71d2fb` | 32 shared cores, at a load of 120 to 200 | Recovered from all 46 faults, and gave no wrong answer in 135,706 transfers. In two faults every new decision was a timeout, which fails the strict form below. Nine in ten were timing out in the 3 s before each |
 
 ## A second look at the changes to the check
 
-Three changes followed failures, so they were reviewed apart from their author. None was undone.
+Three changes followed failures, so they were reviewed apart from their author.
 
 | Change | As strict? |
 | --- | --- |
 | The load follows the cores, and small machines use the quick compiler | No. The rules are the same, but two cores get 2 stories a second for 15, and readers slow down alike, so fewer races are tried. Under 10 cores no optimised code runs, which would hide [a compiler's bug](a-compiler-bug.md). The calm run fell from 25 stories a second to at most 15 everywhere. Runs on many machines keep their load and compiler |
 | A fault is held until five probes are approved | No. The rule's text stayed, but the suite now waits up to 60 s for what the rule asks. A cluster that times out everything for 50 s with one node down passes, unless `--timed` is given. It is stricter in asking for five approvals, and again after recovery. The earlier version was never committed, so this rests on the account above |
 | On eight machines, the flood's window grew from 14 to 16 s | Yes, in effect. Both groups have the same limits. Judged with the shorter window, the third record moves 320 transfers and no timeout to ordinary load, and both p99s stay. That flood ended 12 s into the window |
+
+The first two were then undone for machines with 8 cores or more, and under `--timed`. There the load is 15 stories a second and 25 in
+the calm run, the optimising compiler is on, and a fault ends by the clock. The price showed in the next run: a large machine that is
+busy with other work can fail the rule that decisions go on.
+
+## When a node counts as just started
+
+The first form of this check began to count when the last node was ready after an outage, and passed on `f71d2fb`. The same record,
+second by second, showed ready nodes timing out most of what they took while the others still warmed up. Service is owed as soon
+as at most two nodes are down, so the check now counts from then. On that record it fails, with 690 of 4,556.
