@@ -38,7 +38,10 @@ final class Sieve implements Edges.Visitor {
 
     Leads leads() {
         siftBatch();
-        return probe.leads(toMule == 0 ? LongArrayList.of() : LongArrayList.of(toMule), found, sure);
+        return probe.leads(
+                toMule == 0 ? LongArrayList.of() : LongArrayList.of(toMule),
+                found,
+                sure ? Ask.Doubt.NONE : Ask.Doubt.FILTER_BEHIND);
     }
 
     private void siftBatch() {
@@ -55,7 +58,8 @@ final class Sieve implements Edges.Visitor {
         // Rather than wait for a hub's neighbours to be read, let the search try each neighbour of this account.
         boolean all = !covered
                 && filter.stages.covers(Stage.MULES, probe.position())
-                && filter.stages.isLagging(Stage.NEIGHBOURS);
+                && filter.stages.isLagging(Stage.NEIGHBOURS)
+                && filter.stages.affordsBlindLeads(refs.size());
         for (int i = 0; i < refs.size(); i++) {
             if (all || filter.nearKeys.mayReach(others.getLong(i), probe.goal())) {
                 found.add(refs.getLong(i));
