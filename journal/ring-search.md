@@ -64,6 +64,43 @@ committed. CPU times were too noisy to compare, so the cost is counted: 4 µs a 
 | No twins in the first round | 0.075 | 8.3 | 1.94 |
 | No backward twin in the first round (kept) | 0.079 | 8.3 | 1.66 |
 
+## Rounds matter more than work
+
+On 32 machines a round took 4 to 7 ms, and a check had about 60 ms. The schedule had been tuned for CPU, so I counted rounds:
+at full size 1.1% of ring checks needed more than eight. Traces of those showed three causes. The budget started at 128 and only
+doubled. A dear side waited while a cheap one went down a leg a round. And a first probe of 32 edges often left a few behind, which
+cost a round of their own.
+
+Seed 9 at full size, one node of 32, the 150,000 checks after the first 30,000, on a quiet machine. The last three rows each change
+one thing in the third.
+
+| Design | Over 8 rounds | Messages, mean | Probes, mean | CPU in ms, mean / p99.9 |
+| --- | --- | --- | --- | --- |
+| A budget that doubles (4ee28ae) | 1.098% | 6.2 | 31 | 0.40 / 29 |
+| A least budget for each round, both sides moving, longer first probes (9bfcc3d) | 0.071% | 5.7 | 32 | 0.45 / 28 |
+| And a sample of all listed legs between busy accounts (9992cda) | 0.053% | 4.9 | 22 | 0.31 / 24 |
+| Probing known busy accounts first (in 9992cda, with `HURRIED_PERCENT = 50`; removed) | 0.094% | 4.9 | 20 | 0.31 / 26 |
+| Least budgets that triple (8e844cf; kept) | 0.014% | 4.9 | 24 | 0.29 / 24 |
+| None, but the 400,000 checks after the first 180,000 | 0.047% | 4.8 | 20 | 0.29 / 21 |
+
+The second row was run as 9992cda with its sample switched off. The sample is the copy of hub-to-hub edges that I had turned down
+above, but filled by the searches, so it needs no loading and no upkeep. With an object for each leg it saved questions and cost CPU
+(0.31 ms against 0.24, at scale 0.4). With arrays, and a bit set in front of the map, it saved both. A full copy was not built.
+
+What I got wrong:
+
+- Most hard rings have eight legs and need the amount to fall by nearly 20% at each, so I expected a best-first order by amount to
+  win. In a working copy at scale 0.4 it took the p99.99 of counted work from 40 ms to over 800. I think it starves the short
+  trails, whose closing is what tightens the bounds.
+- The wider rounds made a dense cluster a fifth dearer than `HostileShapesTest` allows. A late search's plans had grown so large that
+  the sides no longer bounded each other in between. A cap on one plan mended that.
+- Flows were never the trouble. Tracing eight chains at once (e451430) took their p99.9 from 6 rounds to 5, and left the
+  p99.99 at 7.
+- I thought checks in the long lane would time out behind a search between two regions, and tried four times as much work in the
+  quick lane. On one machine at 8,000 a second, timeouts were 0.003% with that and 0.002% without, so it was never committed.
+
+Still missed: the p99.9 of CPU at full size is 24 ms, not 20. In a profile at scale 0.4, 61% was in the edge store's slices.
+
 ## Two unconnected regions: not solved
 
 `RegionsBenchmark` pays from one copy of the graph into another. At 75 million transfers each, 43 of 300 checks were still
@@ -80,8 +117,16 @@ is stated in docs/search.md, with the one remedy that was measured to work: a wi
 ## Colliding keys
 
 A false join is caught by name and leads to a second search on names. The opposite case, two accounts of one ring with one
-key, looks like a repeated account and is missed. Catching it would take a read by name at every repeat that the search
-rejects, for a chance of 2^-64 a pair. The docs state it instead.
+key, looks like a repeated account and is missed. I looked twice for a way to close it that costs the usual check nothing.
+
+| Option | Why not |
+| --- | --- |
+| Read the names at each repeat that the search rejects | Repeats are the usual case: every trail that returns to a hub is one. Worse, the bounds end a search because both sides hold one key, before the edges in question are listed. They would have to do without that, and the prototype that did ran for over 5 s |
+| Give each account a key of its own when it is first written | The payer's shard needs the payee's key, which another shard rules on. That is a read across shards in every write, before the notice |
+| Only detect collisions, at the writer, and search by name where there is one | It needs a record of each key's name, and a read of it for both ends of every transfer on all three copies |
+| Keys of 128 bits | A third more bytes in every edge, and still a chance |
+
+None was built. The docs state the chance, 2^-64 for a pair.
 
 ## Checking the tests
 
