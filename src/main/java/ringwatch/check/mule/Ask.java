@@ -22,10 +22,8 @@ final class Ask {
      *
      * @param beforeRef only transfers with a lower {@link Ref} are wanted
      * @param retries how often the answer was unsure. A retry pays for a step of the work that would make it sure
-     * @param waits how often it was unsure only because the filter was behind, which asking again does not hasten
      */
-    record Probe(Name account, Goal goal, long position, long beforeRef, int retries, int waits)
-            implements Question<Probed> {
+    record Probe(Name account, Goal goal, long position, long beforeRef, int retries) implements Question<Probed> {
         private static final int QUICK_RETRIES = 16;
 
         /** The first lead is nearly always good, so the first answer is short. */
@@ -33,31 +31,25 @@ final class Ask {
 
         private static final int LATER_LEADS = 256;
 
-        /** Up to 77 ms. Thousands of checks may wait, and must leave the filter the time to catch up. */
-        private static final int MAX_DELAY_DOUBLINGS = 8;
-
         static Probe first(Name account, Goal goal, long position) {
-            return new Probe(account, goal, position, Ref.of(position + 1, 0), 0, 0);
+            return new Probe(account, goal, position, Ref.of(position + 1, 0), 0);
         }
 
         int maxLeads() {
-            return beforeRef == Ref.of(position + 1, 0) && retries + waits == 0 ? FIRST_LEADS : LATER_LEADS;
+            return beforeRef == Ref.of(position + 1, 0) && retries == 0 ? FIRST_LEADS : LATER_LEADS;
         }
 
         /** A transfer with a mule itself goes first, because one step is better evidence than two. */
-        Leads leads(LongList toMule, LongList newestFirst, Doubt doubt) {
+        Leads leads(LongList toMule, LongList newestFirst, boolean sure) {
             long rest = newestFirst.size() < maxLeads() ? 0 : newestFirst.getLong(newestFirst.size() - 1);
             var refs = new LongArrayList(toMule);
             refs.addAll(newestFirst);
-            return new Leads(refs.toLongArray(), doubt == Doubt.NONE ? rest : beforeRef, doubt);
+            return new Leads(refs.toLongArray(), sure ? rest : beforeRef);
         }
 
         Probe after(Leads leads) {
-            return switch (leads.doubt()) {
-                case NONE -> new Probe(account, goal, position, leads.beforeRef(), 0, 0);
-                case UNREAD_EDGES -> new Probe(account, goal, position, beforeRef, retries + 1, 0);
-                case FILTER_BEHIND -> new Probe(account, goal, position, beforeRef, retries, waits + 1);
-            };
+            return new Probe(
+                    account, goal, position, leads.beforeRef(), leads.beforeRef() == beforeRef ? retries + 1 : 0);
         }
 
         @Override
@@ -67,7 +59,7 @@ final class Ask {
 
         @Override
         public long delayNanos() {
-            return retries + waits > 0 ? Nanos.micros(300) << Math.min(waits, MAX_DELAY_DOUBLINGS) : 0;
+            return retries > 0 ? Nanos.micros(300) : 0;
         }
     }
 
@@ -81,19 +73,12 @@ final class Ask {
      *
      * @param beforeRef where to go on: 0 if no lead is left, and unmoved if the node is unsure that it knows of all
      */
-    record Leads(long[] refs, long beforeRef, Doubt doubt) {
-        static final Leads NONE = new Leads(new long[0], 0, Doubt.NONE);
+    record Leads(long[] refs, long beforeRef) {
+        static final Leads NONE = new Leads(new long[0], 0);
 
         boolean isNone() {
             return refs.length == 0 && beforeRef == 0;
         }
-    }
-
-    /** Why a node is unsure that it knows of all leads. */
-    enum Doubt {
-        NONE,
-        UNREAD_EDGES,
-        FILTER_BEHIND
     }
 
     record TransferAt(long position, Lane lane) implements Question<Leg> {}

@@ -1,7 +1,6 @@
 package ringwatch.check.mule;
 
 import java.util.function.Supplier;
-import ringwatch.check.mule.Ask.Doubt;
 import ringwatch.check.mule.Ask.Leads;
 import ringwatch.check.mule.Ask.Probe;
 import ringwatch.check.mule.Ask.Probed;
@@ -94,10 +93,10 @@ final class Prober {
         }
         return filters.at(probe.position(), filter -> {
             var sifted = filters.withBusy(busy -> busy.get(key)).siftedBy(filter.nearKeys);
-            boolean covered = filter.stages.covers(Stage.toKnow(probe.goal()), probe.position());
-            var doubt = !sifted.catchUp(2 * steps) ? Doubt.UNREAD_EDGES : covered ? Doubt.NONE : Doubt.FILTER_BEHIND;
+            boolean sure =
+                    sifted.catchUp(2 * steps) && filter.stages.covers(Stage.toKnow(probe.goal()), probe.position());
             var toMule = sifted.leads(Goal.MULE, probe.beforeRef(), 1);
-            return probe.leads(toMule, sifted.leads(probe.goal(), probe.beforeRef(), probe.maxLeads()), doubt);
+            return probe.leads(toMule, sifted.leads(probe.goal(), probe.beforeRef(), probe.maxLeads()), sure);
         });
     }
 

@@ -38,10 +38,7 @@ final class Sieve implements Edges.Visitor {
 
     Leads leads() {
         siftBatch();
-        return probe.leads(
-                toMule == 0 ? LongArrayList.of() : LongArrayList.of(toMule),
-                found,
-                sure ? Ask.Doubt.NONE : Ask.Doubt.FILTER_BEHIND);
+        return probe.leads(toMule == 0 ? LongArrayList.of() : LongArrayList.of(toMule), found, sure);
     }
 
     private void siftBatch() {
@@ -58,8 +55,7 @@ final class Sieve implements Edges.Visitor {
         // Rather than wait for a hub's neighbours to be read, let the search try each neighbour of this account.
         boolean all = !covered
                 && filter.stages.covers(Stage.MULES, probe.position())
-                && filter.stages.isLagging(Stage.NEIGHBOURS)
-                && filter.stages.affordsBlindLeads(refs.size());
+                && filter.stages.isLagging(Stage.NEIGHBOURS);
         for (int i = 0; i < refs.size(); i++) {
             if (all || filter.nearKeys.mayReach(others.getLong(i), probe.goal())) {
                 found.add(refs.getLong(i));

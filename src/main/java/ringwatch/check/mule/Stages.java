@@ -50,9 +50,6 @@ final class Stages {
     /** An ordinary mule takes a stage fewer waves than this. */
     private static final int SHORT_WAVES = 4;
 
-    /** A lead that no filter picked costs about three questions. Many more than this would starve the filter's reads. */
-    private static final int BLIND_LEADS_PER_NOTICE = 32;
-
     private final Object lock;
     private final long floor;
     private final int waveReads;
@@ -60,7 +57,6 @@ final class Stages {
             Stream.of(Stage.values()).map(_ -> new Worker()).toList();
     private Consumer<Consumer<Reads>> background = _ -> {};
     private long announced = -1;
-    private int blindLeads;
     private boolean stopped;
 
     Stages(Object lock, long floor, int waveReads) {
@@ -76,7 +72,6 @@ final class Stages {
     /** All that the events through this position call for has been added. */
     void onAnnounced(long through, Consumer<Consumer<Reads>> background) {
         this.announced = through;
-        blindLeads = Math.max(0, blindLeads - BLIND_LEADS_PER_NOTICE);
         this.background = background;
         startPasses();
     }
@@ -92,13 +87,6 @@ final class Stages {
     /** Whether the stage's pass has met a hub or a bulk of flags, so that waiting for it would take long. */
     boolean isLagging(Stage stage) {
         return workers.get(stage.ordinal()).waves > SHORT_WAVES;
-    }
-
-    /** Whether a search may try so many leads that no filter picked, rather than wait. If so, they are counted. */
-    boolean affordsBlindLeads(int leads) {
-        boolean affords = blindLeads < BLIND_LEADS_PER_NOTICE;
-        blindLeads += affords ? leads : 0;
-        return affords;
     }
 
     long topicsRead() {
