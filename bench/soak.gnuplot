@@ -1,11 +1,11 @@
-# Draws soak.svg from the files that bench/soak leaves in the current folder.
-set terminal svg size 760,560 font "sans-serif,11" background "white"
-set output "soak.svg"
+# Draws soak.png from the files that bench/soak leaves in the current folder.
+set terminal pngcairo size 820,560 font "sans,9"
+set output "soak.png"
 set datafile separator ","
 set datafile columnheaders
 set multiplot layout 3,1
 set lmargin 9
-set rmargin 26
+set rmargin 28
 set key outside right top Left reverse samplen 2
 set grid ytics lc "#dddddd"
 set border 3

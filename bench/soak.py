@@ -1,6 +1,6 @@
 """Loads five nodes steadily under a retention and random faults, and checks that memory, disk and latency stay level.
 
-It writes samples.csv, seconds.csv, faults.csv, the output of bench and audit, and soak.svg (with gnuplot) to the
+It writes samples.csv, seconds.csv, faults.csv, the output of bench and audit, and soak.png (with gnuplot) to the
 given folder. The exit status is 0 if all stays level, no answer was wrong, and the audit passes.
 """
 
