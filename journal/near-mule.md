@@ -57,6 +57,22 @@ in 3,000 going there. With the kept answer the mean was 18 µs with one in 31 go
 - **A remembered exemption outlived its removal.** A late check on a restarted node read "exempt" from before a removal that
   the node had never seen, and a later check trusted it. The same comparison caught this before it was committed.
 
+## Rounds on many machines
+
+With a round of 5 ms, the slowest ordinary checks were those over two identifiers: seven rounds, each waiting for a yes that nearly
+always comes. Asking the next step's questions along with the link took the p99.9 from 7 rounds to 5, with as many questions. The
+answers wait in a map under their question, so the order in which steps are confirmed did not change.
+
+## A crowd under load: not solved
+
+The benchmark had shown that flagging a holder of a wide identifier costs every check 20 questions for a while, and I had read its
+rounds and not its sum. On a real cluster at 8,000 transfers a second that was an overload: alerts came 13 s late, and ingest refused.
+
+I guessed that the checks starved the filter's own reads. So I rationed the leads that no filter picked, and made the other checks wait
+with a growing delay (11c8801). At 2,500 a second on a busy machine, that gave 4.8% timeouts and refusals, where the old way gave 0.04%
+and none. I took it back without having run it at 8,000. Either way the checks need the crowd's accounts, and reading those takes
+seconds. Holding the flag back until the filters have read them would avoid that, and was not built.
+
 ## Still open
 
 A waiting search polls, because `Reads` has no timer. On a local shard the polls are not paced by the network.

@@ -62,6 +62,17 @@ final class FlowCheckTest {
     }
 
     @Test
+    void theChainThatEndsSoonestIsCitedSinceEachLegCostsARound() {
+        for (int leg = 1; leg <= 6; leg++) {
+            bank.pay("A" + leg, "A" + (leg + 1), 100, leg);
+        }
+        bank.pay("ORIGIN", "A7", 100, 1);
+
+        assertThat(bank.flow(bank.pay("A7", "END", 100, 9, "GB")).orElseThrow().accounts())
+                .isEqualTo(names("ORIGIN", "A7", "END"));
+    }
+
+    @Test
     void evidenceStopsAtEightLegs() {
         for (int leg = 1; leg <= 11; leg++) {
             bank.pay("A" + leg, "A" + (leg + 1), 100, leg);
