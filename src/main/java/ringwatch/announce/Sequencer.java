@@ -22,7 +22,12 @@ import ringwatch.loop.Nanos;
 public final class Sequencer {
 
     /** An entry costs the leader about half this in CPU. Closer entries only queue behind each other. */
-    private static final long GAP_NANOS = Nanos.millis(3);
+    private static final long MIN_GAP_NANOS = Nanos.millis(3);
+
+    /** An entry also costs a packet to each node, so a large cluster makes fewer. */
+    private static final long GAP_NANOS_PER_NODE = Nanos.micros(125);
+
+    private static final long MAX_GAP_NANOS = Nanos.millis(4);
 
     /** An entry not seen in the log after this long is taken for lost, which frees its slot. */
     private static final long LOST_NANOS = Nanos.millis(100);
@@ -57,7 +62,8 @@ public final class Sequencer {
         this.self = mesh.self();
         this.wallMicros = wallMicros;
         this.announcer = new Announcer(ledger.placement().copies().size());
-        this.appending = new Coalescer(loop, GAP_NANOS, this::append);
+        long gapNanos = ledger.placement().members().size() * GAP_NANOS_PER_NODE;
+        this.appending = new Coalescer(loop, Math.clamp(gapNanos, MIN_GAP_NANOS, MAX_GAP_NANOS), this::append);
         mesh.listen(Uplink.Message.class, loop, this::onMessage);
     }
 

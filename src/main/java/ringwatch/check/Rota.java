@@ -15,6 +15,9 @@ final class Rota {
     /** With fewer, a node has so few peers that its questions share packets anyway. */
     private static final int MIN_NODES_FOR_RUNS = 9;
 
+    /** The more peers, the more questions it takes to fill a packet to each. */
+    private static final int RUN_PER_NODE = 3;
+
     /** So many neighbouring positions go to one node, so that their questions share packets. */
     private final int runLength;
 
@@ -24,7 +27,7 @@ final class Rota {
 
     Rota(List<Integer> holders, Presence presence) {
         nodes = holders.stream().mapToInt(Integer::intValue).toArray();
-        runLength = nodes.length < MIN_NODES_FOR_RUNS ? 1 : nodes.length;
+        runLength = nodes.length < MIN_NODES_FOR_RUNS ? 1 : RUN_PER_NODE * nodes.length;
         up = new boolean[nodes.length];
         prompt = new boolean[nodes.length];
         for (int i = 0; i < nodes.length; i++) {

@@ -152,7 +152,10 @@ public final class Presence {
         if (peer.unanswered && now - peer.unansweredSinceNanos > patienceNanos) {
             peer.silent = true;
         }
-        boolean urgent = peer.doubted || (!isPrompt(node) && awayNanos(node) < ROUTINE_NANOS);
+        // A node that says it is not ready may say so for minutes, and all the others asking would only slow it.
+        var status = peer.status;
+        boolean isPreparing = !peer.silent && status != null && !status.ready();
+        boolean urgent = peer.doubted || (!isPrompt(node) && !isPreparing && awayNanos(node) < ROUTINE_NANOS);
         if (now - peer.askedNanos >= (urgent ? URGENT_NANOS : ROUTINE_NANOS)) {
             peer.askedNanos = now;
             peer.doubted = false;
