@@ -20,6 +20,12 @@ public final class NodeJvm {
     /** Little on the heap lives long, so without a floor G1 may shrink it and then pause more often. */
     private static final int LEAST_HEAP_DIVISOR = 4;
 
+    /** RocksDB's churn leaves the C heap holding ever more free memory, which is given back this often. */
+    private static final long TRIM_MILLIS = 300_000;
+
+    /** That holds up a node's reads for a tenth of a second. Other copies cover for it, unless they all do it at once. */
+    private static final long TRIM_STAGGER_MILLIS = 3_100;
+
     private NodeJvm() {}
 
     /** Prints the flags for the launcher, given the arguments of {@code node}. */
@@ -61,6 +67,7 @@ public final class NodeJvm {
                 .count();
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         var flags = flags((int) sharing, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
+        flags.add("-XX:TrimNativeHeapInterval=" + (TRIM_MILLIS + id * TRIM_STAGGER_MILLIS));
         var extra = Objects.requireNonNullElse(System.getenv("RINGWATCH_NODE_OPTS"), "");
         Pattern.compile("\\s+").splitAsStream(extra).filter(s -> !s.isEmpty()).forEach(flags::add);
         return flags;
@@ -85,8 +92,7 @@ public final class NodeJvm {
                 "-XX:G1MixedGCCountTarget=64",
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:G1MixedGCLiveThresholdPercent=60",
-                // RocksDB's churn leaves the C heap holding ever more free memory.
-                "-XX:TrimNativeHeapInterval=300000",
+
                 // Deleted edge files are unmapped by asking for a collection, which must not stop the node.
                 "-XX:+ExplicitGCInvokesConcurrent"));
         if (sharing > 1 && sharing >= cores) {
