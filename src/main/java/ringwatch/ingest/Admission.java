@@ -131,7 +131,7 @@ final class Admission {
         paused = false;
     }
 
-    private boolean isCrowded() {
+    boolean isCrowded() {
         return crowdedPeriodsLeft > 0;
     }
 

@@ -200,9 +200,11 @@ public final class Ingest implements Intake {
         if (submission.isPaced()) {
             return pacer.add(submission);
         }
-        // One that has used up its time just to get here would only time out. Refused, it can be sent again.
-        boolean admitted = now - submission.arrivedNanos < CHECK_BUDGET_NANOS
-                && admission.admits(submission.sender, submission.waiting());
+        // One that has used up its time just to get here will time out. In a crowd its check would take another's
+        // place.
+        boolean isSpent = now - submission.arrivedNanos >= CHECK_BUDGET_NANOS;
+        boolean admitted =
+                !(isSpent && admission.isCrowded()) && admission.admits(submission.sender, submission.waiting());
         if (admitted) {
             admission.onLetIn(submission.sender, submission.waiting());
             letIn(submission, submission.waiting(), now);

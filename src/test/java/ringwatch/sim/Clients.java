@@ -63,23 +63,33 @@ final class Clients {
 
     /** {@code then} gets those that need not be sent again. */
     void submitOnce(Host host, List<Transfer> transfers, Consumer<List<Transfer>> then) {
+        submitOnce(host, transfers, 0, then);
+    }
+
+    /** The node has read the request, and then been held up for so long. */
+    void submitOnce(Host host, List<Transfer> transfers, long heldUpNanos, Consumer<List<Transfer>> then) {
         long sentNanos = scheduler.now();
         var bank = "bank" + scheduler.between(1, 2);
         begin(transfers.stream().<Event>map(Event.Live::new).toList(), null);
-        host.call(node -> node.intake().submit(bank, transfers, host.machine().monotonicNanos()), answer -> {
-            var lines = answer.orElseGet(() -> Collections.nCopies(transfers.size(), new Outcome.Unknown()));
-            Checker.require(lines.size() == transfers.size(), "An answer has one line for each transfer", lines);
-            for (int i = 0; i < lines.size(); i++) {
-                var transfer = transfers.get(i);
-                outcomes.computeIfAbsent(transfer.id(), _ -> new ArrayList<>()).add(lines.get(i));
-                checkers.accept(new Seen.Answered(host.id, sentNanos, lines.size(), transfer, lines.get(i)));
-            }
-            busy--;
-            then.accept(IntStream.range(0, lines.size())
-                    .filter(i -> !(lines.get(i) instanceof Outcome.Refused || lines.get(i) instanceof Outcome.Unknown))
-                    .mapToObj(transfers::get)
-                    .toList());
-        });
+        host.call(
+                node -> node.intake().submit(bank, transfers, host.machine().monotonicNanos() - heldUpNanos),
+                answer -> {
+                    var lines = answer.orElseGet(() -> Collections.nCopies(transfers.size(), new Outcome.Unknown()));
+                    Checker.require(
+                            lines.size() == transfers.size(), "An answer has one line for each transfer", lines);
+                    for (int i = 0; i < lines.size(); i++) {
+                        var transfer = transfers.get(i);
+                        outcomes.computeIfAbsent(transfer.id(), _ -> new ArrayList<>())
+                                .add(lines.get(i));
+                        checkers.accept(new Seen.Answered(host.id, sentNanos, lines.size(), transfer, lines.get(i)));
+                    }
+                    busy--;
+                    then.accept(IntStream.range(0, lines.size())
+                            .filter(i -> !(lines.get(i) instanceof Outcome.Refused
+                                    || lines.get(i) instanceof Outcome.Unknown))
+                            .mapToObj(transfers::get)
+                            .toList());
+                });
     }
 
     /** Saves reference data, or with a chunk, imports. */

@@ -3,6 +3,7 @@ package ringwatch.sim;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -59,6 +60,20 @@ class ClientsTest {
 
         assertThat(cluster.decide(node, transfer).decision()).isEqualTo(Decision.APPROVE);
         cluster.healAndCheck();
+    }
+
+    @Test
+    void aRequestThatWaitedOutAPauseTimesOutAloneAndIsNotRefused() {
+        var stale = cluster.world.harmless();
+        var fresh = cluster.world.harmless();
+
+        cluster.clients.submitOnce(node, List.of(stale), Nanos.millis(200), _ -> {});
+        cluster.clients.submitOnce(node, List.of(fresh), _ -> {});
+        cluster.healAndCheck();
+
+        assertThat(cluster.rows())
+                .extracting(Row::id, Row::timedOut)
+                .containsExactly(tuple(stale.id(), true), tuple(fresh.id(), false));
     }
 
     @Test
