@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -66,6 +67,9 @@ class ClientsTest {
     void aRequestThatWaitedOutAPauseTimesOutAloneAndIsNotRefused() {
         var stale = cluster.world.harmless();
         var fresh = cluster.world.harmless();
+        var thaw = cluster.faults.freeze(node);
+        cluster.runFor(Duration.ofMillis(200));
+        thaw.run();
 
         cluster.clients.submitOnce(node, List.of(stale), Nanos.millis(200), _ -> {});
         cluster.clients.submitOnce(node, List.of(fresh), _ -> {});
