@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,12 +94,26 @@ class ManyMachinesTest {
     @CsvSource({"1, 1", "3, 1", "1, 100", "2, 100"})
     void aSteadyLoadIsNeverRefused(int perMilli, int lines) {
         for (int seed = 0; seed < SEEDS; seed++) {
-            var run = new Run(seed, lines);
-            run.offer(0, perMilli, 5_000);
-            run.offer(perMilli, perMilli, 120_000);
-
-            assertThat(run.refused).as("refused with seed %d", seed).isZero();
+            assertThat(refusedOfSteadyLoad(seed, perMilli, lines))
+                    .as("refused with seed %d", seed)
+                    .isZero();
         }
+    }
+
+    /** The aim is none. This is a known limit, held to its size. */
+    @Test
+    void aHeavierLoadInLargeRequestsLosesOneRequestAtMost() {
+        assertThat(IntStream.range(0, SEEDS)
+                        .mapToLong(seed -> refusedOfSteadyLoad(seed, 3, 100))
+                        .sum())
+                .isLessThanOrEqualTo(100);
+    }
+
+    private static long refusedOfSteadyLoad(long seed, int perMilli, int lines) {
+        var run = new Run(seed, lines);
+        run.offer(0, perMilli, 5_000);
+        run.offer(perMilli, perMilli, 120_000);
+        return run.refused;
     }
 
     @ParameterizedTest
@@ -107,7 +123,7 @@ class ManyMachinesTest {
             var run = new Run(seed, 1);
             run.offer(50, 50, 2_000);
             run.offer(50, 50, 10_000);
-            assertThat(run.inTime).as("in time with seed %d", seed).isGreaterThan(30_000);
+            assertThat(run.inTime).as("in time with seed %d", seed).isGreaterThan(37_500);
 
             run.offer(perMilli, perMilli, 3_000);
             run.offer(perMilli, perMilli, 20_000);

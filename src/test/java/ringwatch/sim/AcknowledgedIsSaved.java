@@ -4,9 +4,11 @@ import static ringwatch.sim.Checker.require;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import ringwatch.ingest.Outcome;
 import ringwatch.ingest.Receipt;
+import ringwatch.model.Chunk;
 import ringwatch.model.Event;
 import ringwatch.model.Saved;
 import ringwatch.sink.Read;
@@ -18,6 +20,8 @@ final class AcknowledgedIsSaved implements Checker {
     private final Witness witness;
     /** By position. */
     private final Map<Long, Long> acknowledgedNanos = new HashMap<>();
+    /** A chunk that is sent again is not saved again, so it is judged as of its first sending. */
+    private final Map<Chunk, Long> firstSentNanos = new HashMap<>();
 
     AcknowledgedIsSaved(Scheduler scheduler, Witness witness) {
         this.scheduler = scheduler;
@@ -27,6 +31,7 @@ final class AcknowledgedIsSaved implements Checker {
     @Override
     public void on(Seen seen) {
         switch (seen) {
+            case Seen.Sent(var _, var chunk) when chunk != null -> firstSentNanos.putIfAbsent(chunk, scheduler.now());
             case Seen.Answered answered -> check(answered);
             case Seen.Receipted receipted -> check(receipted);
             case Seen.LookedUp lookUp -> check(lookUp);
@@ -44,10 +49,10 @@ final class AcknowledgedIsSaved implements Checker {
             case Outcome.Undecided(long position) -> checkSavedAt(position, answered);
             case Outcome.Conflict(boolean withHistory) ->
                 require(
-                        witness.usesOf(sent.id())
+                        witness.usesSince(answered.sentNanos(), sent.id())
                                 .filter(first -> first.isLive() != withHistory)
                                 .anyMatch(first -> withHistory || !sent.repeats(first.transfer())),
-                        "A conflict is with another transfer that was saved first",
+                        "A conflict is with another transfer that was saved first, and still kept",
                         answered);
             case Outcome.Refused _, Outcome.Unknown _ -> {}
         }
@@ -61,6 +66,10 @@ final class AcknowledgedIsSaved implements Checker {
                 "An acknowledged transfer is saved, as the first with its id",
                 answered,
                 first);
+        require(
+                position > witness.cutoffBefore(answered.sentNanos()).records(),
+                "A transfer is not taken for one that was already forgotten",
+                answered);
         acknowledgedNanos.putIfAbsent(position, scheduler.now());
     }
 
@@ -78,25 +87,29 @@ final class AcknowledgedIsSaved implements Checker {
                         "Acknowledged rows are saved at the positions given",
                         receipted);
             case Receipt.Loaded(var conflicts) ->
-                IntStream.range(0, events.size()).forEach(i -> checkLoaded(events.get(i), conflicts.contains(i)));
+                IntStream.range(0, events.size())
+                        .forEach(i -> checkLoaded(
+                                events.get(i),
+                                conflicts.contains(i),
+                                Objects.requireNonNull(firstSentNanos.get(receipted.chunk()))));
             case Receipt.Refused _, Receipt.NoRoom _, Receipt.Unknown _ -> {}
         }
     }
 
-    private void checkLoaded(Event event, boolean inConflict) {
+    private void checkLoaded(Event event, boolean inConflict, long sentNanos) {
         require(
                 witness.saved.stream().anyMatch(saved -> saved.event().equals(event)),
                 "An imported row is saved",
                 event);
         if (event instanceof Event.History(var transfer)) {
+            var uses = witness.usesSince(sentNanos, transfer.id()).toList();
+            require(!uses.isEmpty(), "An imported row is not taken for one that was already forgotten", event);
             require(
                     !inConflict
-                            || witness.usesOf(transfer.id())
-                                    .anyMatch(first -> !first.payment().equals(event)),
+                            || uses.stream().anyMatch(first -> !first.payment().equals(event)),
                     "A row in conflict is not the first with its id",
                     event);
-            acknowledgedNanos.putIfAbsent(
-                    witness.usesOf(transfer.id()).findFirst().orElseThrow().position(), scheduler.now());
+            acknowledgedNanos.putIfAbsent(uses.getFirst().position(), scheduler.now());
         }
     }
 

@@ -26,12 +26,17 @@ record CalmIsPrompt(Scheduler scheduler, Witness witness, Health health) impleme
         }
     }
 
-    /** A resend gets the first one's row, which may be a timeout from rougher times, or is told to try again if that has just been forgotten. */
+    /**
+     * A resend gets the first one's row, which may be a timeout from rougher times. It is told to try again only if
+     * the first was forgotten while the resend was under way.
+     */
     private boolean isDecided(Seen.Answered answered) {
         return switch (answered.outcome()) {
             case Outcome.Decided(var row) -> !row.timedOut() || savedAtNanos(row) < health.calmSince();
             case Outcome.Conflict _ -> true;
-            case Outcome.Unknown _ -> witness.usesOf(answered.transfer().id()).anyMatch(witness::isForgotten);
+            case Outcome.Unknown _ ->
+                witness.usesSince(answered.sentNanos(), answered.transfer().id())
+                        .anyMatch(witness::isForgotten);
             case Outcome.Undecided _, Outcome.Refused _ -> false;
         };
     }

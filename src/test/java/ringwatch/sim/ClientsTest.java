@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -68,7 +67,7 @@ class ClientsTest {
         var stale = cluster.world.harmless();
         var fresh = cluster.world.harmless();
         var thaw = cluster.faults.freeze(node);
-        cluster.runFor(Duration.ofMillis(200));
+        cluster.runFor(ofMillis(200));
         thaw.run();
 
         cluster.clients.submitOnce(node, List.of(stale), Nanos.millis(200), _ -> {});
@@ -78,6 +77,28 @@ class ClientsTest {
         assertThat(cluster.rows())
                 .extracting(Row::id, Row::timedOut)
                 .containsExactly(tuple(stale.id(), true), tuple(fresh.id(), false));
+        assertThat(Stream.of(stale, fresh).flatMap(sent -> cluster.clients.outcomes(sent.id()).stream()))
+                .containsExactlyElementsOf(
+                        cluster.rows().stream().map(Outcome.Decided::new).toList());
+    }
+
+    @Test
+    void inACrowdARequestThatHasUsedUpItsTimeIsRefused() {
+        cluster.limitCapacity(2000);
+        cluster.flood(20_000, ofSeconds(3));
+        cluster.runFor(ofSeconds(2));
+        var stale = Stream.generate(cluster.world::harmless).limit(200).toList();
+
+        for (var transfer : stale) {
+            cluster.clients.submitOnce(node, List.of(transfer), Nanos.millis(200), _ -> {});
+            cluster.runFor(ofMillis(2));
+        }
+
+        cluster.runFor(ofSeconds(1));
+        cluster.healAndCheck();
+        assertThat(stale.stream().flatMap(sent -> cluster.clients.outcomes(sent.id()).stream()))
+                .hasSameSizeAs(stale)
+                .allMatch(Outcome.Refused.class::isInstance);
     }
 
     @Test

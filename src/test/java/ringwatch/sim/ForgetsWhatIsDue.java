@@ -3,13 +3,9 @@ package ringwatch.sim;
 import static ringwatch.sim.Checker.require;
 
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import ringwatch.graph.FactKey;
 import ringwatch.graph.Table;
 import ringwatch.loop.Nanos;
-import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Retention;
 import ringwatch.model.Saved;
@@ -25,7 +21,6 @@ final class ForgetsWhatIsDue implements Checker {
     private final Witness witness;
     private final List<Host> hosts;
     private final int shards;
-    private final TreeMap<Long, Cutoff> cutoffSinceNanos = new TreeMap<>(Map.of(-1L, Cutoff.NONE));
     private final Health health;
     private Retention retention = Retention.KEEP_ALL;
 
@@ -42,8 +37,7 @@ final class ForgetsWhatIsDue implements Checker {
     public void on(Seen seen) {
         if (seen instanceof Seen.LookedUp(int node, long sentNanos, var _, Read.Found<Results.Stored>(var stored))
                 && health.upSince(node) <= sentNanos) {
-            var cutoff = Objects.requireNonNull(cutoffSinceNanos.lowerEntry(sentNanos))
-                    .getValue();
+            var cutoff = witness.cutoffBefore(sentNanos);
             require(stored.position() > cutoff.records(), "A forgotten transfer is not found", seen, cutoff);
         }
     }
@@ -76,7 +70,6 @@ final class ForgetsWhatIsDue implements Checker {
             requireOldEnough(witness.cutoff.edges(), next.edges(), retention.edgesMicros());
             requireOldEnough(witness.cutoff.records(), next.records(), retention.recordsMicros());
             require(next.records() <= next.edges(), "A leg has its record", next);
-            cutoffSinceNanos.put(scheduler.now(), next);
         }
     }
 

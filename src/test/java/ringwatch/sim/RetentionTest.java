@@ -60,7 +60,7 @@ class RetentionTest {
             cluster.clients.save(cluster.leader(), null, List.of(new Event.Acted(release)));
             cluster.runFor(ofSeconds(3));
         }
-        assertThat(cluster.witness.usesOf(transfer.id())).hasSize(4);
+        assertThat(cluster.witness.usesSince(0, transfer.id())).hasSize(4);
         cluster.healAndCheck();
     }
 

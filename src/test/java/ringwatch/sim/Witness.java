@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -75,6 +76,7 @@ final class Witness {
 
     private final Scheduler scheduler;
     private final Ledger ledger;
+    private final TreeMap<Long, Cutoff> cutoffSinceNanos = new TreeMap<>(Map.of(-1L, Cutoff.NONE));
     private long announcedThrough;
 
     Witness(Scheduler scheduler, ClusterConfig config) {
@@ -118,10 +120,14 @@ final class Witness {
                 .filter(first -> first.transfer().id().equals(id));
     }
 
-    /** More than one only if it was forgotten and used again. */
-    Stream<First> usesOf(Name id) {
-        return byPosition.values().stream()
+    /** The uses of an id that a request sent then can have met: those forgotten earlier are left out. */
+    Stream<First> usesSince(long nanos, Name id) {
+        return byPosition.tailMap(cutoffBefore(nanos).records() + 1).values().stream()
                 .filter(first -> first.transfer().id().equals(id));
+    }
+
+    Cutoff cutoffBefore(long nanos) {
+        return Objects.requireNonNull(cutoffSinceNanos.lowerEntry(nanos)).getValue();
     }
 
     boolean isForgotten(First first) {
@@ -149,7 +155,10 @@ final class Witness {
         scheduler.trace("saved", event);
         saved.add(event);
         onSaved.accept(event);
-        cutoff = event.event() instanceof Event.Forgot(var next) ? next : cutoff;
+        if (event.event() instanceof Event.Forgot(var next)) {
+            cutoff = next;
+            cutoffSinceNanos.put(scheduler.now(), next);
+        }
         if (!(event.event() instanceof Event.Payment payment)) {
             oracle.add(event);
         } else if (first(payment.transfer().id())
