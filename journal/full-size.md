@@ -36,7 +36,7 @@ copy it from a peer, and that is not built.
 
 ## Warming takes ten million checks
 
-The first run after the start timed out 5 percent at 20,000 a second, and the next collapsed at 25,000. Twenty minutes later 25,000 timed out
+The first run after the start timed out 5 percent at 20,000 a second, and the next, at 25,000, did no better. Twenty minutes later 25,000 timed out
 0.03 percent. Each node learns the legs between hubs by itself, and questions fell from about 25 a check to 14. We had thought of warming as a
 matter of compilers.
 
@@ -62,8 +62,8 @@ The ten-minute run had its worst second at 240 s and its next but one at 540 s. 
 turn above. The JVM was told to trim the C heap every five minutes, which holds up RocksDB's allocations, and all nodes had started in the same second.
 Each now has its own period.
 
-That run also refused 2 requests of 9 million, each alone and each beside a pause of one node. By our reading they had waited out their deadline
-on the node, which refused such requests. A pause is no overload, so they now get their row, as a timeout. Neither change has run at full size.
+That run also refused 2 requests of 9 million, each alone. By our reading they had waited out their deadline in a pause
+of their node, which refused such requests. A pause is no overload, so they now get their row, as a timeout. Neither change has run at full size.
 
 ## What is left
 
