@@ -38,6 +38,11 @@ On a shared machine at a load of 150, four in five transfers timed out, and ever
 
 No run gave a wrong decision, alert or lookup. The check did find:
 
+- Two bugs in the fifth run on eight machines, whose figures are in [the manual](../docs/promise-check.md#eight-machines). Nodes 2 and
+  3 were cut off while 2 led. Node 2 was ready 0.2 s after the heal, and node 3 only 24 s later, just after the next election. Its
+  writer kept up all the while, but its status named leader 2 in the term in which the others named 1. The cut of 4 and 5 fell into
+  that time, and notices stopped, since eight shards lived on 3, 4 and 5. That showed the second bug: five ready nodes ended the feed
+  of decisions at the last announced row, though later rows had been returned. The four earlier runs had the same faults and met neither.
 - A lost shard, on `e0868a5`. Node 2 came back with an old disk, fetched its shards, and said that it was ready 0.2 s after shard 55
   arrived. About 1.5 s later the next fault killed all nodes and emptied the disks of 0 and 1, the shard's other holders. Node 2
   returned without the last three shards that it had fetched. It got two from nodes 3 and 4, but no node had 55, and six minutes
@@ -51,7 +56,7 @@ No run gave a wrong decision, alert or lookup. The check did find:
 
 ## The runs on eight machines
 
-All had the same 22 faults, and kept every promise that is not about time. The machines were new for the third, and again for the
+These four had the same 22 faults, and kept every promise that is not about time. The machines were new for the third, and again for the
 fourth, which added three restarts by SIGTERM and had 8 cores for the clients in place of 4.
 
 | Commit | Transfers | Ordinary p99, ms | Ordinary timeouts | Flood p99, ms | Flood timeouts | Leader's pause, s |
@@ -71,6 +76,7 @@ Four faults that spared the leader paused decisions for 0.10 to 0.15 s. The rest
 | Commit | Machine | Outcome |
 | --- | --- | --- |
 | `e0868a5` | 8 cores to itself | Failed at the 28th of 37 faults, on the lost shard above, which `ee3712e` fixes. `rebuild` was stopped after 19 minutes, before any fault |
+| `5f53e02` | 32 shared cores, at a load of 25 to 60 | Passed all 41 faults in the gentler form, with 404,377 transfers on five nodes. Ordinary load had a p99 of 194 ms, and 1.1 percent timed out |
 | `f71d2fb` | 32 shared cores, at a load of 120 to 200 | Recovered from all 46 faults, and gave no wrong answer in 135,706 transfers. In two faults every new decision was a timeout, which fails the strict form below. Nine in ten were timing out in the 3 s before each |
 
 ## A second look at the changes to the check
