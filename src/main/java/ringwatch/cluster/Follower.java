@@ -104,7 +104,7 @@ public final class Follower {
 
     private void readOwnSeat() {
         var state = log.state();
-        leadership.hear(state.term(), state.leader());
+        leadership.hear(mesh.self(), state.term(), state.leader());
         if (state.counts()
                 && !isBackedUp()
                 && log.read(through, FeedServer.SPAN_BYTES) instanceof ReplicatedLog.Entries span
@@ -114,7 +114,7 @@ public final class Follower {
     }
 
     private void onFetched(int from, FeedServer.Fetched fetched) {
-        leadership.hear(fetched.term(), fetched.leader());
+        leadership.hear(from, fetched.term(), fetched.leader());
         if (fetched.after() > through) {
             return; // The span before it was lost, or it answers a request from before this node last started.
         }

@@ -179,7 +179,7 @@ public final class Presence {
         }
         peer.unanswered = false;
         peer.silent = false;
-        leadership.hear(status.term(), status.leader());
+        leadership.hear(status.id(), status.term(), status.leader());
     }
 
     private Peer peer(int node) {

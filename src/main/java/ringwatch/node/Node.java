@@ -85,7 +85,7 @@ public final class Node implements Service {
     private final Loop front;
     private final Ledger ledger;
     private final Mesh mesh;
-    private final Leadership leadership = new Leadership();
+    private final Leadership leadership;
     private final Presence presence;
     private final Shards shards;
     private final Outbox outbox;
@@ -122,6 +122,7 @@ public final class Node implements Service {
     public Node(ClusterConfig config, int id, Machine machine, UnaryOperator<Check> fitting) {
         this.id = id;
         this.machine = machine;
+        leadership = new Leadership(id);
         firstAdmin = new Grant(config.adminTokenHash(), "admin", Grant.Role.ADMIN);
         storage = new Storage(config, id, machine);
         front = machine.loop("front");

@@ -141,7 +141,7 @@ class FollowerTest {
         var ledger =
                 new Ledger(LedgerState.first(config).restoredInto(config, new Grant("", "admin", Grant.Role.ADMIN)));
         var mesh = meshOf(SELF);
-        var leadership = new Leadership();
+        var leadership = new Leadership(mesh.self());
         var log = new NoSeat();
         var presence = new Presence(loop, mesh, ledger, leadership);
         var _ = new FeedServer(loop, mesh, log);
