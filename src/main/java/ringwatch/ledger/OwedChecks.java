@@ -61,6 +61,12 @@ public final class OwedChecks {
         return owed.values().stream().map(Debt::subject).takeWhile(subject -> subject.position() <= position);
     }
 
+    /** Whether a transfer above a position has timed out. Its row has no place in the feed until it is announced. */
+    public boolean hasTimeoutAbove(long position) {
+        return owed.values().stream()
+                .anyMatch(debt -> debt.timeout() != null && debt.subject().position() > position);
+    }
+
     public Collection<BatchId> undecidedBatches() {
         return Collections.unmodifiableSet(undecided.keySet());
     }

@@ -26,14 +26,14 @@ final class Feeds {
     /** An alert can name some kilobytes, so their page is gathered in steps, between which it is weighed. */
     private static final int ALERTS_PER_STEP = 1024;
 
-    /** How many items a feed has had, and how many of them are forgotten. */
-    private record Extent(long length, long forgotten) {
+    /** How many items a feed has had, how many of them are forgotten, and whether others exist that have no number yet. */
+    private record Extent(long length, long forgotten, boolean hasUnnumbered) {
         static Extent ofRows(Moment moment) {
-            return new Extent(moment.rows(), moment.cutoff().rows());
+            return new Extent(moment.rows(), moment.cutoff().rows(), moment.rowsAwaitNotice());
         }
 
         static Extent ofAlerts(Moment moment) {
-            return new Extent(moment.alerts(), moment.cutoff().alerts());
+            return new Extent(moment.alerts(), moment.cutoff().alerts(), false);
         }
     }
 
@@ -105,6 +105,8 @@ final class Feeds {
                 done.accept(new Read.Missing<>());
             } else if (after > 0 && after < extent.forgotten) {
                 done.accept(new Read.Found<>(new Page<>(List.of(), extent.forgotten, true)));
+            } else if (extent.hasUnnumbered && Math.max(after, extent.forgotten) == extent.length) {
+                done.accept(new Read.Unavailable<>("Newer rows wait for every shard to catch up"));
             } else {
                 gatherer.run(moment, reads, Math.max(after, extent.forgotten), done);
             }

@@ -29,7 +29,8 @@ public final class Inquiries {
     private static final long PATIENCE_NANOS = Nanos.seconds(8);
 
     /** How far the ledger had come at a query's barrier. */
-    public record Moment(long lastPosition, long announcedThrough, long rows, long alerts, Cutoff cutoff) {}
+    public record Moment(
+            long lastPosition, long announcedThrough, long rows, boolean rowsAwaitNotice, long alerts, Cutoff cutoff) {}
 
     /** A query that reads the shards. It runs on the query loop. */
     public interface OfShards<T> {
@@ -65,6 +66,7 @@ public final class Inquiries {
                     ledger.lastPosition(),
                     ledger.announcedThrough(),
                     ledger.owed().rows(),
+                    ledger.owed().hasTimeoutAbove(ledger.announcedThrough()),
                     ledger.owed().alerts(),
                     ledger.policy().cutoff());
             router.run(job.asOf(ledger.index()), reads -> query.run(moment, reads, done));

@@ -20,6 +20,7 @@ import ringwatch.model.Name;
 import ringwatch.model.Reason;
 import ringwatch.model.Row;
 import ringwatch.sink.Read;
+import ringwatch.sink.Results;
 
 /** Writers and checkers crash and stall. Besides what each story asserts, every checker watches it. */
 class WriterFaultsTest {
@@ -61,6 +62,21 @@ class WriterFaultsTest {
 
         cluster.healAndCheck();
         assertThat(cluster.hosts).allMatch(host -> host.wipes == 0);
+    }
+
+    @Test
+    void theFeedDoesNotSayThatNothingIsNewerWhileATimeoutWaitsForItsNotice() {
+        cluster.hosts.forEach(host -> faults.stall(host, "write", Nanos.seconds(2)));
+        cluster.clients.submit(cluster.leader(), List.of(cluster.world.harmless()));
+        cluster.runFor(ofMillis(300));
+        var answers = new ArrayList<Read<Results.Page<Row>>>();
+
+        cluster.leader().call(node -> node.results().decisions(0, 10), answer -> answers.add(answer.orElseThrow()));
+        cluster.runFor(ofMillis(300));
+
+        assertThat(answers).singleElement().isInstanceOf(Read.Unavailable.class);
+        cluster.healAndCheck();
+        assertThat(cluster.rows()).singleElement().matches(Row::timedOut);
     }
 
     @Test
