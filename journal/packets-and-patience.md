@@ -15,6 +15,7 @@ each stage's share. These are single runs on noisy hosts, which at times stole o
 | 3,000 a second, just after a start | 14 to 24 | 42 to 52 | 78 to 89 | 8 | 4 to 6 | 8 to 12 |
 | 15,000 a second | 19 to 29 | 50 to 61 | 94 to 109 | 10 | 5 to 7 | 11 to 16 |
 
+At the client, 5,000 a second passed with a p50 of 67 ms and a p99 of 108, 15,000 missed, and 30,000 collapsed.
 We had budgeted 15 ms for the three commits. They and their delivery take about 70. A commit is 8 to 10 ms, but around each lie a tick on
 the way to the leader, the gap between entries, the notice of the commit to a follower, and that follower's answer to a waiting fetch.
 The notice waits longest, since it needs some copy of every shard. The search, where we expected the trouble, is an eighth of the median.

@@ -98,3 +98,12 @@ busy with other work can fail the rule that decisions go on.
 The first form of this check began to count when the last node was ready after an outage, and passed on `f71d2fb`. The same record,
 second by second, showed ready nodes timing out most of what they took while the others still warmed up. Service is owed as soon
 as at most two nodes are down, so the check now counts from then. On that record it fails, with 690 of 4,556.
+
+## Two bugs from the fifth run
+
+**A wrong leader for a whole term.** After a heal, a member named the old leader under the new term, and so sent its batches there for 24 s. A node
+kept the first name that it heard for a term, because a term has one leader. By our reading Ratis can raise a member's term before it forgets the old
+leader; we did not stage that. The simulator's log never does it. Now a node's own claim to lead overrules what others say of that term.
+
+**An empty page that was not the end.** A transfer that times out before its notice has a row at once, and a number in the feed only when the notice
+shows that it is no resend. While a shard was stalled, its sender had the row and the feed said that nothing was newer. The feed's end is now 503 then.
