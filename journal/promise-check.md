@@ -78,6 +78,7 @@ Four faults that spared the leader paused decisions for 0.10 to 0.15 s. The rest
 | `e0868a5` | 8 cores to itself | Failed at the 28th of 37 faults, on the lost shard above, which `ee3712e` fixes. `rebuild` was stopped after 19 minutes, before any fault |
 | `5f53e02` | 32 shared cores, at a load of 25 to 60 | Passed all 41 faults in the gentler form, with 404,377 transfers on five nodes. Ordinary load had a p99 of 194 ms, and 1.1 percent timed out |
 | `f71d2fb` | 32 shared cores, at a load of 120 to 200 | Recovered from all 46 faults, and gave no wrong answer in 135,706 transfers. In two faults every new decision was a timeout, which fails the strict form below. Nine in ten were timing out in the 3 s before each |
+| `640313c` | 32 shared cores, at a load of up to 160 | Passed all 46 faults, with 603,547 transfers, and met neither bug of the fifth run on eight machines. On five nodes ordinary load had a p99 of 271 ms, and 8.9 percent timed out. The rolling restart had no timeout |
 
 ## A second look at the changes to the check
 
