@@ -41,6 +41,38 @@ ZGC on warm nodes over ten minutes is untested, and G1's pauses may be what spoi
 A 400 MiB young generation with early promotion still paused for up to 50 ms. Pinning each node to six cores refused by 4,000,
 though the host was at its busiest then.
 
+## Where this tuning ended
+
+Single runs at `f5ea8d3`, on seed 11 at scale 0.05, which loaded in 559 s.
+
+| Request | Rate a second | Seconds | p50 ms | p99 ms | Timeouts | Refusals | Slowest alert, s | Result |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| JSON, cold nodes | 4,800 | 20 | 20 | 117 | 0.000% | 534 | 1.2 | miss |
+| JSON | 8,000 | 20 | 23 | 37 | 0.000% | 0 | 0.2 | pass |
+| JSON | 12,000 | 20 | 24 | 41 | 0.000% | 0 | 0.2 | pass |
+| JSON | 16,000 | 20 | 26 | 44 | 0.001% | 0 | 0.3 | pass |
+| JSON | **20,000** | 20 | 32 | 64 | 0.021% | 0 | 0.3 | pass |
+| JSON | 25,000 | under 20 | 4,305 | 13,017 | 0.020% | 768,953 | 16.7 | gave up |
+| JSON | 10,000 | 40 | 23 | 38 | 0.000% | 0 | 0.2 | pass |
+| NDJSON of 100 | **20,000** | 20 | 44 | 80 | 0.000% | 0 | 0.2 | pass |
+| NDJSON of 100 | 30,000 | 20 | 140 | 6,918 | 1.038% | 5,076 | 11.6 | miss |
+| JSON | 20,000 | 120 | 29 | 1,051 | 0.255% | 45,097 | 3.3 | miss |
+| JSON | 15,000 | 120 | 25 | 58 | 0.049% | 575 | 1.2 | miss |
+
+The five nodes used 19 cores in the passing run at 20,000 JSON requests a second:
+
+| Threads | Cores |
+| --- | ---: |
+| Checks and their questions | 6.3 |
+| Writers | 3.2 |
+| The replicated log | 2.5 |
+| HTTP | 2.4 |
+| Messages between nodes | 1.6 |
+| The ledger and ingest | 1.2 |
+| RocksDB's flushes and compactions | 0.9 |
+
+The busiest thread was a writer, at 65% of a core. An import is limited by the writers, which then run at over 90%.
+
 ## What is left
 
 - **A cold node is slow.** After 24 s of load the compilers of five nodes still took three to four cores. That spoiled most of
