@@ -1,0 +1,229 @@
+package ringwatch.node;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import ringwatch.announce.HandOver;
+import ringwatch.announce.Reporter;
+import ringwatch.announce.Resizer;
+import ringwatch.announce.Sequencer;
+import ringwatch.announce.Steward;
+import ringwatch.backtest.Backtester;
+import ringwatch.casework.Casework;
+import ringwatch.casework.Pulse;
+import ringwatch.casework.Readers;
+import ringwatch.check.Check;
+import ringwatch.check.Dispatcher;
+import ringwatch.check.mule.MuleCheck;
+import ringwatch.check.trail.FlowCheck;
+import ringwatch.check.trail.RingCheck;
+import ringwatch.cluster.FeedServer;
+import ringwatch.cluster.Follower;
+import ringwatch.cluster.Intermission;
+import ringwatch.cluster.Leadership;
+import ringwatch.cluster.Mesh;
+import ringwatch.cluster.NodeStatus;
+import ringwatch.cluster.Outbox;
+import ringwatch.cluster.Presence;
+import ringwatch.cluster.Questions;
+import ringwatch.cluster.Shards;
+import ringwatch.cluster.Uplink;
+import ringwatch.config.ClusterConfig;
+import ringwatch.ingest.Headroom;
+import ringwatch.ingest.Ingest;
+import ringwatch.ingest.Intake;
+import ringwatch.ledger.Ledger;
+import ringwatch.loop.Loop;
+import ringwatch.metrics.Failures;
+import ringwatch.metrics.Gauges;
+import ringwatch.metrics.Traffic;
+import ringwatch.retention.Holds;
+import ringwatch.retention.Kept;
+import ringwatch.sink.AccountLookup;
+import ringwatch.sink.AlertSink;
+import ringwatch.sink.Inquiries;
+import ringwatch.sink.Queries;
+import ringwatch.sink.RowSink;
+import ringwatch.sink.TransferLookup;
+import ringwatch.write.Checkpointer;
+import ringwatch.write.GraphWriter;
+import ringwatch.write.Rebuilder;
+import ringwatch.write.ShardPages;
+
+/** The parts of one node, wired together. */
+final class Parts {
+    final int id;
+    final Machine machine;
+    final Storage storage;
+    final Loop front;
+    final Ledger ledger;
+    final Mesh mesh;
+    final Leadership leadership;
+    final Presence presence;
+    final Shards shards;
+    final Outbox outbox;
+    final Reporter reporter;
+    final List<Check> checks;
+    final GraphWriter writer;
+    final Checkpointer checkpointer;
+    final Sequencer sequencer;
+    final HandOver handOver;
+    final Steward steward;
+    final Dispatcher dispatcher;
+    final Ingest ingest;
+    final Queries queries;
+    final Casework casework;
+    final Pulse pulse = new Pulse();
+    final Backtester backtester;
+    final Follower follower;
+    final FeedServer feedServer;
+    final PrometheusRegistry metrics = new PrometheusRegistry();
+    final Traffic traffic;
+    final Gauges gauges;
+    final Intake intake;
+    final Controls controls;
+    final Readiness readiness;
+
+    Parts(ClusterConfig config, int id, Machine machine, UnaryOperator<Check> fitting, Follower.Listener feed) {
+        this.id = id;
+        this.machine = machine;
+        leadership = new Leadership(id);
+        storage = new Storage(config, id, machine);
+        front = machine.loop("front");
+        ledger = new Ledger(storage.restoredFrom.ledger());
+        mesh = new Mesh(id, machine.transport());
+        presence = new Presence(front, mesh, ledger, leadership);
+
+        var stores = storage.stores;
+        var keys = stores.keys();
+        var kept = new Kept(stores.facts(), stores.cutoffs());
+        var accounts = new AccountLookup(keys, kept.of(stores.edges()), kept);
+        var readers = new Readers(keys, kept.of(stores.edges()), kept);
+        boolean onlyKeepsLog = config.members().stream().anyMatch(member -> member.id() == id && !member.holdsGraph());
+        var allChecks = Stream.of(
+                        new RingCheck(keys, stores.edges(), kept),
+                        new MuleCheck(keys, stores.edges(), kept),
+                        new FlowCheck(keys, stores.edges(), kept))
+                .map(fitting)
+                .toList();
+        checks = onlyKeepsLog ? List.of() : allChecks;
+        var quickLoops = IntStream.range(0, machine.checkLoops())
+                .mapToObj(i -> machine.loop("check-" + i))
+                .toList();
+        var readLoops = new Shards.Loops(front, quickLoops, machine.loop("slow"), machine.loop("query"));
+        var questions = questions(stores, kept, allChecks, accounts, readers);
+        shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
+
+        var uplink = new Uplink(front, mesh, leadership, config.members().size());
+        outbox = new Outbox(front, uplink, machine.incarnation());
+        reporter = new Reporter(front, ledger, uplink);
+        dispatcher = new Dispatcher(front, id, ledger, uplink, presence, shards.quick(), checks);
+        sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros, machine.entriesUnderWay());
+        var intermission = new Intermission(front, mesh, ledger);
+        follower = new Follower(
+                machine.loop("follow"),
+                mesh,
+                machine.log(),
+                ledger,
+                presence,
+                leadership,
+                machine.maxBacklogBytes(),
+                feed);
+        handOver = new HandOver(front, id, machine.log(), sequencer, presence, intermission, follower::isBackedUp);
+        steward = new Steward(front, ledger, presence, sequencer, config.rebuildAfter());
+
+        var writeLoops = new Rebuilder.Loops(storage.writeLoop, storage.upkeepLoop, shards.query());
+        var writerEvents = new WriterEvents(reporter, checks, shards.slow(), stores.cutoffs(), this::onHoldingsChanged);
+        writer = new GraphWriter(id, stores, storage.copies, writeLoops, writerEvents);
+        checkpointer = new Checkpointer(
+                storage.restoredFrom,
+                stores,
+                machine.disk(),
+                writeLoops,
+                storage.queue,
+                writer,
+                machine.checkpointEvery());
+
+        var lookup = new TransferLookup(keys, ledger, shards.front());
+        ingest = new Ingest(
+                front,
+                ledger,
+                outbox,
+                new Headroom(
+                        id,
+                        ledger,
+                        presence,
+                        outbox,
+                        intermission,
+                        machine.maxBacklogBytes(),
+                        machine::isHeapNearlyFull),
+                lookup,
+                machine.checkLoops());
+        var inquiries = new Inquiries(front, ledger, outbox, shards.query());
+        queries = new Queries(keys, inquiries, lookup, accounts);
+        casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
+        backtester = new Backtester(keys, stores.edges(), kept, inquiries, shards.query());
+        backtester.serve(questions);
+        traffic = new Traffic(metrics, front, outbox);
+        gauges = new Gauges(metrics, id, ledger, presence, storage.room::outlook);
+        Failures.show(metrics, shards.mishaps());
+        intake = traffic.watch(ingest);
+        var holds = new Holds(front, mesh, ledger, checkpointer.eraser());
+        controls = new NodeControls(config, inquiries, machine.log(), presence, steward, new Resizer(uplink), holds);
+        readiness = new Readiness(id, machine, ledger, outbox, writer, checkpointer, checks);
+
+        var serveLoop = machine.loop("serve");
+        storage.watchDisk(serveLoop);
+        feedServer = new FeedServer(serveLoop, mesh, machine.log());
+        mesh.listen(Follower.LedgerWanted.class, front, (from, _) -> mesh.send(from, ledger.state()));
+        updateStatus();
+    }
+
+    /** On the front loop. */
+    void updateStatus() {
+        presence.hear(ownStatus());
+    }
+
+    private void onHoldingsChanged() {
+        checkpointer.onHoldingsChanged();
+    }
+
+    private static Questions questions(
+            GraphWriter.Stores stores, Kept kept, List<Check> checks, AccountLookup accounts, Readers readers) {
+        var questions = new Questions();
+        checks.forEach(check -> check.serve(questions));
+        accounts.serve(questions);
+        new RowSink(kept).serve(questions);
+        new AlertSink(kept).serve(questions);
+        new ShardPages(stores).serve(questions);
+        readers.serve(questions);
+        return questions;
+    }
+
+    private NodeStatus ownStatus() {
+        var log = machine.log().state();
+        var leader = leadership.current();
+        // Read first: the shards that follow are then no older than this index.
+        long writtenIndex = storage.copies.writtenIndex();
+        long writerLagNanos = storage.queue.lagNanos();
+        var durable = checkpointer.durable();
+        return new NodeStatus(
+                id,
+                readiness.problem(),
+                Math.max(0, leader.term()),
+                leader.node(),
+                log.seated(),
+                storage.stores.edges().size(),
+                ledger.announcedThrough(),
+                writtenIndex,
+                writerLagNanos,
+                shards.strainNanos(writerLagNanos),
+                durable.index(),
+                storage.copies.whole().stream().toArray(),
+                durable.shards(),
+                storage.room.freeDiskBytes(),
+                storage.room.shortage());
+    }
+}

@@ -1,0 +1,140 @@
+package ringwatch.node;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import ringwatch.cluster.Follower;
+import ringwatch.ledger.Change;
+import ringwatch.ledger.Envelope;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.LedgerState;
+import ringwatch.loop.Nanos;
+import ringwatch.write.Scrubber;
+
+/**
+ * Drives a node's parts: it applies each committed entry to the ledger, passes what it meant to the parts that care, and
+ * gives them their ticks. Owned by the front loop.
+ */
+final class Relay implements Follower.Listener {
+    private static final long TICK_NANOS = Nanos.millis(10);
+
+    private final Parts parts;
+    private final Machine machine;
+    private final Ledger ledger;
+    private boolean begun;
+    private boolean caughtUp;
+
+    /** The wiring is given this relay, as the listener to the log. */
+    Relay(Function<Follower.Listener, Parts> wiring) {
+        parts = wiring.apply(this);
+        machine = parts.machine;
+        ledger = parts.ledger;
+    }
+
+    Parts parts() {
+        return parts;
+    }
+
+    /** From any thread. */
+    void start() {
+        machine.transport().meet(ledger.placement().members());
+        parts.mesh.open();
+        machine.log().onChange(() -> {
+            parts.follower.onLogChanged();
+            parts.feedServer.onLogChanged();
+            parts.sequencer.wake();
+        });
+        parts.front.execute(() -> {
+            if (ledger.index() > 0) {
+                begin(parts.storage.restoredFrom.whole());
+            }
+            parts.follower.start();
+            parts.steward.start();
+            new Scrubber(parts.storage.upkeepLoop, parts.storage.stores).start();
+            parts.front.every(TICK_NANOS, this::tick);
+        });
+    }
+
+    @Override
+    public void onLedgerCopy(LedgerState state) {
+        parts.front.execute(() -> {
+            ledger.load(state);
+            machine.transport().meet(state.placement().members());
+            begin(new BitSet());
+        });
+    }
+
+    @Override
+    public void onEntries(List<Envelope.Opened> entries) {
+        parts.front.execute(() -> entries.forEach(this::apply));
+    }
+
+    /** An empty node begins only when it knows whether it starts from the log's first entry or from a copy of the ledger. */
+    private void begin(BitSet wholeShards) {
+        begun = true;
+        var state = ledger.state();
+        parts.storage.queue.add(() -> parts.writer.begin(state, wholeShards));
+        parts.outbox.barrier(() -> {
+            caughtUp = true;
+            // How far earlier starts erased is not stored, but it was no further than any node may now.
+            parts.storage.stores.cutoffs().onErased(ledger.state().erasable().since());
+            parts.storage.queue.add(parts.writer::open);
+            machine.log().seat(ledger.placement().seatedMembers());
+            parts.readiness.warmTheLog();
+        });
+    }
+
+    private void apply(Envelope.Opened entry) {
+        if (!begun) {
+            begin(parts.storage.restoredFrom.whole());
+        }
+        var changes = ledger.apply(entry);
+        parts.storage.queue.add(() -> {
+            parts.writer.write(entry.index(), changes);
+            parts.follower.release(entry);
+        });
+        parts.sequencer.onApplied(entry);
+        parts.handOver.onApplied();
+        parts.steward.onApplied(entry);
+        parts.dispatcher.onApplied(entry);
+        if (caughtUp) {
+            parts.traffic.onChanges(changes);
+        }
+        changes.forEach(this::pass);
+        parts.pulse.onApplied(entry.wallMicros(), changes);
+    }
+
+    private void pass(Change change) {
+        switch (change) {
+            case Change.Accepted accepted -> parts.outbox.onAccepted(accepted);
+            case Change.Announced notice -> {
+                parts.dispatcher.onAnnounced(notice);
+                parts.ingest.onAnnounced(notice);
+            }
+            case Change.Decided decided -> parts.ingest.onDecided(decided.row());
+            case Change.Alerted _ -> {}
+            case Change.Placed placed -> {
+                machine.transport().meet(placed.placement().members());
+                if (caughtUp) {
+                    machine.log().seat(placed.placement().seatedMembers());
+                }
+            }
+            case Change.Trimmed(long throughIndex) -> machine.log().trim(throughIndex);
+        }
+    }
+
+    private void tick() {
+        parts.updateStatus();
+        parts.presence.tick();
+        parts.gauges.tick(parts.front.nowNanos());
+        parts.sequencer.wake();
+        parts.handOver.tick();
+        parts.ingest.tick();
+        if (begun) {
+            parts.outbox.tick();
+            parts.reporter.tick();
+            parts.dispatcher.tick();
+            parts.checkpointer.tick(ledger);
+        }
+    }
+}
