@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import ringwatch.config.Tokens;
 import ringwatch.model.Grant;
 import ringwatch.node.Service;
 import ringwatch.sink.Read;

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.cluster.Outbox;
+import ringwatch.config.Tokens;
 import ringwatch.input.BadInput;
 import ringwatch.input.Names;
 import ringwatch.model.Event;

@@ -28,14 +28,12 @@ final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         var folder = dir.folder();
-        var config = folder.config();
         var self = folder.member(id);
         var claim = new NodeClaim(folder, id);
         var dataFolder = data == null ? claim.data() : data.toAbsolutePath().normalize();
         try (var _ = claim.take(dataFolder)) {
             var tls = folder.credentials(id);
-            new NodeProcess(config, folder.added(), self, dataFolder, tls)
-                    .run(folder.foundingMarker(id), () -> Rehearsal.run(self, tls, dataFolder.resolve("warm-up")));
+            new NodeProcess(folder, id, dataFolder).run(() -> Rehearsal.run(self, tls, dataFolder.resolve("warm-up")));
         }
         return 0;
     }

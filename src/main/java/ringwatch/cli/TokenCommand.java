@@ -1,5 +1,7 @@
 package ringwatch.cli;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -12,11 +14,14 @@ import ringwatch.client.Call;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import ringwatch.command.DirOption;
+import ringwatch.command.Survey;
 import ringwatch.model.Grant;
 import tools.jackson.databind.json.JsonMapper;
 
-@Command(name = "token", description = "Creates, lists and revokes tokens.")
+@Command(name = "token", description = "Creates, lists and revokes tokens, and replaces the admin token.")
 final class TokenCommand extends Printing {
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
     @Command(name = "create", description = "Prints a new token. It cannot be shown again.")
     void create(
             @Mixin DirOption dir,
@@ -48,6 +53,18 @@ final class TokenCommand extends Printing {
             @Mixin DirOption dir, @Parameters(paramLabel = "ID", description = "As `token list` shows.") String id) {
         call(dir, client -> client.call(Call.delete("/v1/tokens/" + Call.encode(id))));
         out().println("Revoked " + id);
+    }
+
+    @Command(name = "rotate", description = "Replaces DIR/admin.token. The old one stops working.")
+    void rotate(@Mixin DirOption dir) throws IOException, InterruptedException {
+        var folder = dir.folder();
+        folder.replaceAdminToken();
+        out().println("The new admin token is in " + folder.tokenFile());
+        var survey = new Survey(folder);
+        if (!LocalNodes.await(() -> survey.unanswering(PATIENCE).isEmpty(), PATIENCE)) {
+            err().println("Nodes " + survey.unanswering(PATIENCE) + " have not taken it yet. A node on another machine"
+                    + " honours the old token until you copy cluster.json there. `status` shows which have taken it");
+        }
     }
 
     private static Reply call(DirOption dir, Function<RingwatchClient, CompletableFuture<Reply>> call) {

@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import ringwatch.config.ClusterFolder;
+import ringwatch.files.Folders;
 
 /**
  * Tells which process on this machine runs a node, and with which data folder.
@@ -44,7 +45,7 @@ public final class NodeClaim {
 
     /** Claims the node for this process, until the channel is closed or the process ends. */
     public FileChannel take(Path data) throws IOException {
-        Files.createDirectories(pidFile.resolveSibling(""));
+        var run = Folders.create(pidFile.resolveSibling(""));
         var file = FileChannel.open(pidFile, CREATE, WRITE);
         if (file.tryLock(EXCLUSIVE_BYTE, 1, false) == null) {
             file.close();
@@ -55,6 +56,7 @@ public final class NodeClaim {
             if (!data.equals(defaultData)) {
                 Files.createSymbolicLink(dataLink, data);
             }
+            Folders.force(run);
         }
         file.truncate(0).write(ByteBuffer.wrap((ProcessHandle.current().pid() + "\n").getBytes(UTF_8)));
         var _ = file.lock(PUBLISHED_BYTE, 1, false);

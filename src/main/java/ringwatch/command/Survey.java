@@ -48,11 +48,7 @@ public final class Survey {
 
     public List<NodeReport> take(Duration patience) {
         var members = folder.members();
-        var asked = members.stream()
-                .map(member -> CompletableFuture.supplyAsync(() -> ask(member, patience), THREAD_EACH)
-                        .completeOnTimeout(silence("no answer"), patience.toMillis(), MILLISECONDS))
-                .toList();
-        var answers = asked.stream().map(CompletableFuture::join).toList();
+        var answers = askAll(members, patience);
         long term = answers.stream()
                 .mapToLong(answer -> answer.path("term").asLong(0))
                 .max()
@@ -60,6 +56,24 @@ public final class Survey {
         return IntStream.range(0, members.size())
                 .mapToObj(i -> report(members.get(i), answers.get(i), term))
                 .toList();
+    }
+
+    /** The nodes that do not answer this folder's admin token. */
+    public List<Integer> unanswering(Duration patience) {
+        var members = folder.members();
+        var answers = askAll(members, patience);
+        return IntStream.range(0, members.size())
+                .filter(i -> !answers.get(i).has("pid"))
+                .mapToObj(i -> members.get(i).id())
+                .toList();
+    }
+
+    private List<JsonNode> askAll(List<Member> members, Duration patience) {
+        var asked = members.stream()
+                .map(member -> CompletableFuture.supplyAsync(() -> ask(member, patience), THREAD_EACH)
+                        .completeOnTimeout(silence("no answer"), patience.toMillis(), MILLISECONDS))
+                .toList();
+        return asked.stream().map(CompletableFuture::join).toList();
     }
 
     private NodeReport report(Member member, JsonNode answer, long newestTerm) {

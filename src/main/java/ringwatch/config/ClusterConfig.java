@@ -15,6 +15,7 @@ import ringwatch.model.Member;
  * @param keySeed seeds the hash of names; a secret
  * @param zone for times that are written without one
  * @param members the nodes at creation. The first five hold the log's seats. Later changes are in the log
+ * @param adminTokenHash of the token in the cluster's folder. It alone can be replaced later
  * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
  * @param restoredFrom the id of the backup that the cluster was made from, if any
  */
@@ -51,5 +52,9 @@ public record ClusterConfig(
     public ClusterConfig knowing(List<Member> added) {
         var all = Stream.concat(members.stream(), added.stream()).toList();
         return new ClusterConfig(id, keySeed, shards, currency, zone, all, adminTokenHash, rebuildAfter, restoredFrom);
+    }
+
+    public ClusterConfig withAdminTokenHash(String hash) {
+        return new ClusterConfig(id, keySeed, shards, currency, zone, members, hash, rebuildAfter, restoredFrom);
     }
 }

@@ -8,25 +8,22 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import ringwatch.model.Digests;
+import ringwatch.files.Folders;
 import ringwatch.model.Member;
 
 /** Knows where everything lies in the folder that {@code --dir} names. Secrets are readable only by their owner. */
 public final class ClusterFolder {
     private static final String SECRET = "rw-------";
     private static final String PUBLIC = "rw-r--r--";
-    private static final int TOKEN_BYTES = 32;
 
     private final Path dir;
     private volatile ConfigFile.@Nullable Settings settings;
@@ -55,9 +52,7 @@ public final class ClusterFolder {
         if (exists() || Files.exists(dir.resolve("data"))) {
             throw new IllegalArgumentException(dir + " already holds a cluster, or its data. Choose a new folder");
         }
-        var secret = new byte[TOKEN_BYTES];
-        new SecureRandom().nextBytes(secret);
-        var token = HexFormat.of().formatHex(secret);
+        var token = Tokens.create();
         var config = new ClusterConfig(
                 UUID.randomUUID(),
                 keySeed,
@@ -65,11 +60,11 @@ public final class ClusterFolder {
                 blueprint.currency(),
                 blueprint.zone(),
                 blueprint.members(),
-                HexFormat.of().formatHex(Digests.sha256().digest(token.getBytes(UTF_8))),
+                Tokens.hash(token),
                 blueprint.rebuildAfter(),
                 restoredFrom);
         try {
-            write(tokenFile(), (token + "\n").getBytes(UTF_8), SECRET);
+            writeToken(token);
             if (blueprint.tls()) {
                 issueCertificates(config);
             }
@@ -136,6 +131,19 @@ public final class ClusterFolder {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Puts a new admin token in the place of the old. After a crash between the two files, do it again. */
+    public void replaceAdminToken() throws IOException {
+        var old = settings();
+        var token = Tokens.create();
+        writeToken(token);
+        complete(old.cluster().withAdminTokenHash(Tokens.hash(token)), old.tls());
+        settings = null;
+    }
+
+    private void writeToken(String token) throws IOException {
+        write(tokenFile(), (token + "\n").getBytes(UTF_8), SECRET);
     }
 
     /** Empty for a cluster without TLS, which listens on loopback only. */
@@ -221,14 +229,12 @@ public final class ClusterFolder {
     }
 
     private static void write(Path file, byte[] content, String permissions) throws IOException {
-        var folder = Files.createDirectories(file.resolveSibling(""));
+        var folder = Folders.create(file.resolveSibling(""));
         var draft = file.resolveSibling(file.getFileName() + ".new");
         Files.deleteIfExists(draft);
         Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
         Files.write(draft, content, WRITE, SYNC);
         Files.move(draft, file, ATOMIC_MOVE);
-        try (var entries = FileChannel.open(folder)) {
-            entries.force(true);
-        }
+        Folders.force(folder);
     }
 }

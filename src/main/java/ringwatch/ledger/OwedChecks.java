@@ -34,6 +34,7 @@ public final class OwedChecks {
     private long liveTransfers;
     private long rows;
     private long alerts;
+    private long highestTimeout;
 
     private static final class Undecided {
         final LongArrayList positions = new LongArrayList(4);
@@ -61,10 +62,12 @@ public final class OwedChecks {
         return owed.values().stream().map(Debt::subject).takeWhile(subject -> subject.position() <= position);
     }
 
-    /** Whether a transfer above a position has timed out. Its row has no place in the feed until it is announced. */
-    public boolean hasTimeoutAbove(long position) {
-        return owed.values().stream()
-                .anyMatch(debt -> debt.timeout() != null && debt.subject().position() > position);
+    /**
+     * Whether a transfer that is not announced yet has timed out. Its row has no place in the feed until it is. No debt
+     * is settled before its notice, so the highest timeout tells.
+     */
+    public boolean hasTimeoutAbove(long announcedThrough) {
+        return highestTimeout > announcedThrough;
     }
 
     public Collection<BatchId> undecidedBatches() {
@@ -89,7 +92,7 @@ public final class OwedChecks {
     }
 
     void add(Debt debt) {
-        owed.put(debt.subject().position(), debt);
+        put(debt);
         if (debt.canTimeOut()) {
             var batch = undecided.computeIfAbsent(debt.batch(), _ -> new Undecided());
             batch.positions.add(debt.subject().position());
@@ -142,7 +145,7 @@ public final class OwedChecks {
             var debt = owed.get(position);
             if (debt != null) {
                 var row = row(debt.subject(), TIMEOUT, wallMicros);
-                owed.put(position, new Debt(debt.subject(), id, row));
+                put(new Debt(debt.subject(), id, row));
                 if (position <= announcedThrough) {
                     changes.add(new Change.Decided(++rows, row));
                 }
@@ -152,6 +155,14 @@ public final class OwedChecks {
 
     LedgerState.Decisions state() {
         return new LedgerState.Decisions(liveTransfers, rows, alerts, List.copyOf(owed.values()));
+    }
+
+    private void put(Debt debt) {
+        long position = debt.subject().position();
+        owed.put(position, debt);
+        if (debt.timeout() != null) {
+            highestTimeout = Math.max(highestTimeout, position);
+        }
     }
 
     private @Nullable Debt settle(long position) {

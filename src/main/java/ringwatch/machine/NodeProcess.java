@@ -2,6 +2,7 @@ package ringwatch.machine;
 
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,7 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.api.ApiServer;
 import ringwatch.config.ClusterConfig;
+import ringwatch.config.ClusterFolder;
 import ringwatch.config.Credentials;
+import ringwatch.files.Folders;
 import ringwatch.graph.Damaged;
 import ringwatch.graph.disk.GraphFolder;
 import ringwatch.log.ReplicatedLog;
@@ -38,12 +41,14 @@ import ringwatch.write.Checkpoint;
 public final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final long WATCH_NANOS = Nanos.millis(50);
+    private static final long SETTINGS_NANOS = Nanos.seconds(1);
 
     /** Requests that are on their way at a stop get this long to be let in, which spares them a refusal. */
     private static final long LAST_REQUESTS_MILLIS = 100;
 
     private static final long STOP_MILLIS = 4000;
 
+    private final ClusterFolder folder;
     private final ClusterConfig config;
     private final List<Member> added;
     private final Member self;
@@ -51,21 +56,21 @@ public final class NodeProcess {
     private final Optional<Credentials> tls;
     private volatile Runnable windDown = () -> {};
 
-    /** {@code added} are the members that came after the cluster was created, as far as they are known. */
-    public NodeProcess(ClusterConfig config, List<Member> added, Member self, Path data, Optional<Credentials> tls) {
-        this.added = added;
-        this.config = config;
-        this.self = self;
+    public NodeProcess(ClusterFolder folder, int id, Path data) {
+        this.folder = folder;
         this.data = data;
-        this.tls = tls;
+        config = folder.config();
+        added = folder.added();
+        self = folder.member(id);
+        tls = folder.credentials(id);
     }
 
     /** Never returns. The node is not ready until {@code warmUp}, which runs beside its start, has ended. */
-    public void run(Path foundingMarker, Runnable warmUp) throws IOException {
+    public void run(Runnable warmUp) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> windDown.run(), "stop"));
         try (var lock = FileChannel.open(
-                Files.createDirectories(data).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                Folders.create(data).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
                 throw new IOException("Another node is using " + data);
             }
@@ -80,7 +85,7 @@ public final class NodeProcess {
                     self.id(),
                     data.resolve("log").toAbsolutePath(),
                     tls,
-                    Founding.marker(foundingMarker),
+                    Founding.marker(folder.foundingMarker(self.id())),
                     NodeProcess::halt);
             ReplicatedLog log = config.restoredFrom() == null ? ratis : new RestoredLog(ratis);
             var graph = data.resolve(GraphFolder.NAME);
@@ -106,6 +111,8 @@ public final class NodeProcess {
         };
         try (var machine = newMachine.apply(onFailure)) {
             var node = new Node(config, self.id(), machine);
+            followAdminToken(node);
+            machine.loop("settings").every(SETTINGS_NANOS, () -> followAdminToken(node));
             JvmMetrics.builder().register(node.metrics());
             try (var api = ApiServer.start(config, self, tls, node, node.metrics())) {
                 node.introduce(added);
@@ -118,6 +125,17 @@ public final class NodeProcess {
             return damaged;
         } finally {
             windDown = () -> {};
+        }
+    }
+
+    private void followAdminToken(Node node) {
+        try {
+            var now = new ClusterFolder(folder.dir()).config();
+            if (now.id().equals(config.id())) {
+                node.setAdminTokenHash(now.adminTokenHash());
+            }
+        } catch (IllegalArgumentException | UncheckedIOException e) {
+            LOG.debug("The settings are unreadable, as they are while someone copies them here", e);
         }
     }
 

@@ -20,7 +20,6 @@ import ringwatch.sink.Results;
 
 /** One node, as its process and its API see it. {@link Parts} wires it together, and {@link Relay} drives it. */
 public final class Node implements Service {
-    private final Grant firstAdmin;
     private final Relay relay;
     private final Parts parts;
 
@@ -31,7 +30,6 @@ public final class Node implements Service {
 
     /** Runs each check through {@code fitting}, by which a test can put a fault into it. */
     public Node(ClusterConfig config, int id, Machine machine, UnaryOperator<Check> fitting) {
-        firstAdmin = new Grant(config.adminTokenHash(), "admin", Grant.Role.ADMIN);
         relay = new Relay(feed -> new Parts(config, id, machine, fitting, feed));
         parts = relay.parts();
     }
@@ -40,6 +38,11 @@ public final class Node implements Service {
     public void introduce(List<Member> added) {
         parts.machine.transport().meet(added);
         parts.presence.introduce(added);
+    }
+
+    /** From any thread. Replaces the admin token that the cluster's settings named. */
+    public void setAdminTokenHash(String hash) {
+        parts.keyring.setAdminTokenHash(hash);
     }
 
     public void start() {
@@ -118,11 +121,6 @@ public final class Node implements Service {
 
     @Override
     public Read<Grant> grant(String tokenHash) {
-        if (tokenHash.equals(firstAdmin.tokenHash())) {
-            return new Read.Found<>(firstAdmin);
-        }
-        return parts.outbox.isInTouch()
-                ? Read.of(parts.ledger.grant(tokenHash))
-                : new Read.Unavailable<>(Readiness.OUT_OF_TOUCH);
+        return parts.keyring.grant(tokenHash);
     }
 }

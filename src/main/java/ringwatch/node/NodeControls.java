@@ -22,6 +22,7 @@ import ringwatch.sink.Read;
 /** Passes an operator's wishes to the parts of a node. */
 final class NodeControls implements Controls {
     private final ClusterConfig config;
+    private final Keyring keyring;
     private final Inquiries inquiries;
     private final ReplicatedLog log;
     private final Presence presence;
@@ -31,6 +32,7 @@ final class NodeControls implements Controls {
 
     NodeControls(
             ClusterConfig config,
+            Keyring keyring,
             Inquiries inquiries,
             ReplicatedLog log,
             Presence presence,
@@ -43,13 +45,15 @@ final class NodeControls implements Controls {
         this.presence = presence;
         this.steward = steward;
         this.config = config;
+        this.keyring = keyring;
         this.inquiries = inquiries;
     }
 
     @Override
     public CompletableFuture<Read<Snapshot>> snapshot() {
         holds.renew();
-        return inquiries.ofLedger(ledger -> Snapshot.of(config, ledger.state()));
+        return inquiries.ofLedger(
+                ledger -> Snapshot.of(config.withAdminTokenHash(keyring.adminTokenHash()), ledger.state()));
     }
 
     @Override

@@ -64,6 +64,7 @@ final class Parts {
     final Presence presence;
     final Shards shards;
     final Outbox outbox;
+    final Keyring keyring;
     final Reporter reporter;
     final List<Check> checks;
     final GraphWriter writer;
@@ -118,6 +119,7 @@ final class Parts {
 
         var uplink = new Uplink(front, mesh, leadership, config.members().size());
         outbox = new Outbox(front, uplink, machine.incarnation());
+        keyring = new Keyring(ledger, outbox, config.adminTokenHash());
         reporter = new Reporter(front, ledger, uplink);
         dispatcher = new Dispatcher(front, id, ledger, uplink, presence, shards.quick(), checks);
         sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros, machine.entriesUnderWay());
@@ -171,7 +173,8 @@ final class Parts {
         Failures.show(metrics, shards.mishaps());
         intake = traffic.watch(ingest);
         var holds = new Holds(front, mesh, ledger, checkpointer.eraser());
-        controls = new NodeControls(config, inquiries, machine.log(), presence, steward, new Resizer(uplink), holds);
+        controls = new NodeControls(
+                config, keyring, inquiries, machine.log(), presence, steward, new Resizer(uplink), holds);
         readiness = new Readiness(id, machine, ledger, outbox, writer, checkpointer, checks);
 
         var serveLoop = machine.loop("serve");

@@ -15,6 +15,7 @@ import ringwatch.audit.Totals;
 import ringwatch.backtest.Backtests;
 import ringwatch.casework.Casework;
 import ringwatch.cluster.NodeStatus;
+import ringwatch.config.Tokens;
 import ringwatch.graph.AccountView;
 import ringwatch.ingest.Intake;
 import ringwatch.ingest.Outcome;

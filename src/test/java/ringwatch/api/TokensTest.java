@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import ringwatch.cluster.Outbox;
+import ringwatch.config.Tokens;
 import ringwatch.ingest.Receipt;
 import ringwatch.model.Event;
 import ringwatch.model.Grant;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -16,9 +17,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.backup.Backup;
 import ringwatch.client.ClientSettings;
 import ringwatch.command.NodeReport;
 import ringwatch.command.Survey;
+import ringwatch.config.Tokens;
 import tools.jackson.databind.JsonNode;
 
 /** The commands, as a user runs them, on one cluster. Each test has ids of its own. */
@@ -188,6 +191,32 @@ class CommandsIT {
         cluster.run("token revoke", listed.substring(0, listed.indexOf(' '))).succeeded();
 
         assertThat(ada.page("alerts", null, 1).join().status()).isEqualTo(401);
+    }
+
+    @Test
+    void aRotatedAdminTokenStopsOnEveryNodeAndStaysOutOfBackups() throws Exception {
+        var old = ClientSettings.of(cluster.folder());
+
+        assertThat(cluster.run("token rotate").succeeded().err()).isEmpty();
+
+        for (var url : cluster.folder().urls()) {
+            var before = cluster.client(old.withNodes(List.of(url)));
+            assertThat(before.get("/v1/status").join().status()).isEqualTo(401);
+        }
+        assertThat(get("/v1/me").path("role").asString()).isEqualTo("admin");
+        cluster.run("backup", files.resolve("backup")).succeeded();
+        assertThat(Backup.open(files.resolve("backup")).snapshot().adminTokenHash())
+                .isEqualTo(Tokens.hash(cluster.folder().adminToken()));
+    }
+
+    @Test
+    void aKilledNodeLeavesNoCopyOfRocksDbBehind() throws Exception {
+        var maps = Files.readAllLines(Path.of("/proc/" + cluster.pid(0) + "/maps"));
+
+        assertThat(maps)
+                .filteredOn(line -> line.contains("librocksdbjni"))
+                .isNotEmpty()
+                .allMatch(line -> line.endsWith("(deleted)"));
     }
 
     private static long edges() {

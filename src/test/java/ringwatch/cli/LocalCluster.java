@@ -59,6 +59,7 @@ public final class LocalCluster implements AutoCloseable {
     private final List<RingwatchClient> clients = new CopyOnWriteArrayList<>();
     private final Thread atExit = new Thread(this::killAll);
     private RingwatchClient admin;
+    private String adminToken;
 
     /** Reserves ports and starts nothing, for tests that create the cluster themselves. */
     public LocalCluster(Path scratch, int nodes) throws IOException {
@@ -108,7 +109,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** All nodes, as the admin. Closed with the cluster. */
     public synchronized RingwatchClient client() {
-        if (admin == null) {
+        if (admin == null || !folder.adminToken().equals(adminToken)) {
+            adminToken = folder.adminToken();
             admin = client(ClientSettings.of(folder));
         }
         return admin;

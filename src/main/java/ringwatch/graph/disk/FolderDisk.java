@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import ringwatch.files.Folders;
 import ringwatch.graph.Damaged;
 import ringwatch.graph.Disk;
 
@@ -43,10 +44,7 @@ public final class FolderDisk implements Disk {
     /** Creates the folder if need be. */
     public FolderDisk(Path folder) {
         this.folder = folder.toAbsolutePath();
-        step(() -> {
-            Files.createDirectories(this.folder);
-            forceFolder(this.folder.resolve(".."));
-        });
+        step(() -> Folders.create(this.folder));
     }
 
     @Override
@@ -73,7 +71,7 @@ public final class FolderDisk implements Disk {
                 step(() -> {
                     channel.force(true);
                     close(name);
-                    forceFolder(folder);
+                    Folders.force(folder);
                 });
             }
         };
@@ -115,7 +113,7 @@ public final class FolderDisk implements Disk {
         file.finish();
         step(() -> {
             Files.move(folder.resolve(draft), folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-            forceFolder(folder);
+            Folders.force(folder);
         });
     }
 
@@ -159,12 +157,6 @@ public final class FolderDisk implements Disk {
         var channel = unfinished.remove(name);
         if (channel != null) {
             channel.close();
-        }
-    }
-
-    private static void forceFolder(Path path) throws IOException {
-        try (var channel = FileChannel.open(path, READ)) {
-            channel.force(true);
         }
     }
 

@@ -42,7 +42,7 @@ final class RocksSettings implements AutoCloseable {
     private final Cache cache;
 
     RocksSettings(long memoryBytes) {
-        RocksDB.loadLibrary();
+        RocksLibrary.load();
         // Compactions take whole cores for seconds, and can wait where checks cannot.
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         this.memoryBytes = memoryBytes;

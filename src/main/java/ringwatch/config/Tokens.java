@@ -1,4 +1,4 @@
-package ringwatch.api;
+package ringwatch.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
