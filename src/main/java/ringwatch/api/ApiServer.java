@@ -40,6 +40,12 @@ public final class ApiServer implements AutoCloseable {
     /** Enough for a few connections to carry peak traffic through a stall of the cluster. */
     private static final int STREAMS_PER_CONNECTION = 4096;
 
+    /** The longest identifier takes over 6,000 characters in an address, where Vert.x would stop at 4,096. */
+    private static final int REQUEST_LINE_CHARS = 8192;
+
+    /** HTTP/2's own 64 KiB for each round trip would hold a distant bank to a few thousand transfers a second. */
+    private static final int WINDOW_BYTES = 1 << 20;
+
     private final Vertx vertx = Vertx.vertx(new VertxOptions()
             .setPreferNativeTransport(true)
             .setEventLoopPoolSize(EVENT_LOOPS)
@@ -151,10 +157,15 @@ public final class ApiServer implements AutoCloseable {
                 .setAcceptBacklog(ACCEPT_BACKLOG)
                 .setIdleTimeout(Math.toIntExact(limits.idle().toMillis()))
                 .setIdleTimeoutUnit(TimeUnit.MILLISECONDS)
+                .setMaxInitialLineLength(REQUEST_LINE_CHARS)
+                .setHttp2ConnectionWindowSize(WINDOW_BYTES)
                 .setMaxChunkSize(Body.SMALL_BYTES)
                 .setPerFrameWebSocketCompressionSupported(false)
                 .setPerMessageWebSocketCompressionSupported(false);
-        options.getInitialSettings().setMaxConcurrentStreams(STREAMS_PER_CONNECTION);
+        options.getInitialSettings()
+                .setMaxConcurrentStreams(STREAMS_PER_CONNECTION)
+                .setInitialWindowSize(WINDOW_BYTES)
+                .setMaxHeaderListSize(2L * REQUEST_LINE_CHARS);
         tls.ifPresent(credentials -> options.setSsl(true)
                 .setSslEngineOptions(new OpenSSLEngineOptions())
                 .setUseAlpn(true)

@@ -41,6 +41,9 @@ final class CaseCsv {
     /** A spreadsheet takes such a cell for a formula, also where it splits cells at semicolons, tabs or line ends. */
     private static final Pattern FORMULA = Pattern.compile("(^|[;\\t\\r\\n])(?=[\\s\\p{Z}\"]*[=+\\-@＝＋－＠])");
 
+    /** A spreadsheet takes such a cell for a number, and shows only a short whole one as it was written. */
+    private static final Pattern ALTERED_NUMBER = Pattern.compile("(?![1-9]\\d{0,10}$)\\d[\\d.,]*([eE][+-]?\\d+)?");
+
     private final CaseFile file;
     private final Currency currency;
     private final List<Map<String, String>> rows = new ArrayList<>();
@@ -76,6 +79,11 @@ final class CaseCsv {
         return FORMULA.matcher(cell).replaceAll("$1'");
     }
 
+    static String asName(Object name) {
+        var text = name.toString();
+        return ALTERED_NUMBER.matcher(text).matches() ? "'" + text : text;
+    }
+
     private void addExhibit(CaseFile.Exhibit exhibit) {
         var alert = exhibit.alert();
         var row = addTransfer("alert", alert, exhibit.subject());
@@ -86,17 +94,16 @@ final class CaseCsv {
         exhibit.subject()
                 .history()
                 .entries()
-                .forEach(entry ->
-                        addAction(entry).put("transfer", alert.transfer().toString()));
+                .forEach(entry -> addAction(entry).put("transfer", asName(alert.transfer())));
     }
 
     private Map<String, String> addTransfer(String record, Alert alert, TransferFile leg) {
         var transfer = leg.transfer();
         var row = add(record);
         row.put("alert", alert.id());
-        row.put("transfer", transfer.id().toString());
-        row.put("payer", transfer.payer().toString());
-        row.put("payee", transfer.payee().toString());
+        row.put("transfer", asName(transfer.id()));
+        row.put("payer", asName(transfer.payer()));
+        row.put("payee", asName(transfer.payee()));
         row.put("amount", Amounts.format(transfer.amountMinor(), currency));
         row.put("currency", currency.getCurrencyCode());
         row.put("time", Times.format(transfer.timeMicros()));

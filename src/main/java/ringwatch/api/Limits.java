@@ -1,5 +1,7 @@
 package ringwatch.api;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
@@ -12,7 +14,12 @@ import java.time.Duration;
 record Limits(long memoryBytes, int connections, Duration patience, Duration idle) {
     static final Limits DEFAULT = new Limits(
             Math.clamp(Runtime.getRuntime().maxMemory() / 4, 128L << 20, 512L << 20),
-            20_000,
+            (int) Math.min(20_000, maxOpenFiles() / 2),
             Duration.ofSeconds(30),
             Duration.ofMinutes(5));
+
+    /** Connections must leave some for the stores and the log, or the node would stop. */
+    private static long maxOpenFiles() {
+        return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
+    }
 }

@@ -42,7 +42,7 @@ final class TimeCells {
             int second = number(parts, "b");
             if (first > MONTHS != second > MONTHS) {
                 order.shows(first > MONTHS ? DateOrder.DMY : DateOrder.MDY);
-            } else if (first != second) {
+            } else {
                 order.isNeeded();
             }
         }

@@ -16,6 +16,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
@@ -29,6 +30,7 @@ import ringwatch.command.Failure;
 final class KafkaTarget implements Target {
     static final Duration PATIENCE = Duration.ofSeconds(30);
 
+    private static final short COPIES = 3;
     private static final Pattern PREFIX = Pattern.compile("[A-Za-z0-9._-]{1,200}");
 
     /** Only closed segments are compacted, and each start reads the whole topic. */
@@ -98,26 +100,32 @@ final class KafkaTarget implements Target {
         return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
     }
 
-    /** With the brokers' default partitions and copies. Topics made beforehand need no right to create any. */
+    /** With the brokers' default partitions. Topics made beforehand need no right to create any. */
     private void createMissingTopics() {
-        var topics = new ArrayList<>(
-                List.of(new NewTopic(bookmarkTopic(), Optional.of(1), Optional.empty()).configs(BOOKMARK_TOPIC)));
-        for (var feed : Feed.values()) {
-            topics.add(new NewTopic(topic(feed), Optional.empty(), Optional.empty()));
-        }
         try (var admin = Admin.create(settings)) {
-            var present = admin.listTopics()
-                    .names()
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join();
+            int brokers = await(admin.describeCluster().nodes()).size();
+            var topics = new ArrayList<>(List.of(newTopic(bookmarkTopic(), Optional.of(1), BOOKMARK_TOPIC, brokers)));
+            for (var feed : Feed.values()) {
+                topics.add(newTopic(topic(feed), Optional.empty(), Map.of(), brokers));
+            }
+            var present = await(admin.listTopics().names());
             topics.removeIf(topic -> present.contains(topic.name()));
-            admin.createTopics(topics)
-                    .all()
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join();
+            await(admin.createTopics(topics).all());
         }
+    }
+
+    /** Kafka's own default is one copy. A lost disk could then take results and leave their bookmark. */
+    static NewTopic newTopic(String name, Optional<Integer> partitions, Map<String, String> configs, int brokers) {
+        if (brokers < COPIES) {
+            return new NewTopic(name, partitions, Optional.empty()).configs(configs);
+        }
+        var durable = new HashMap<>(configs);
+        durable.put("min.insync.replicas", Integer.toString(COPIES - 1));
+        return new NewTopic(name, partitions, Optional.of(COPIES)).configs(durable);
+    }
+
+    private static <T> T await(KafkaFuture<T> future) {
+        return future.toCompletionStage().toCompletableFuture().join();
     }
 
     static RuntimeException explain(RuntimeException e) {

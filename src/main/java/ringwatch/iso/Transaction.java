@@ -1,7 +1,10 @@
 package ringwatch.iso;
 
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import ringwatch.input.BadInput;
 import ringwatch.input.Fields;
@@ -10,6 +13,9 @@ import ringwatch.input.Fields;
 public final class Transaction implements Fields {
     private static final Set<String> COUNTRIES = Locale.getISOCountries(Locale.IsoCountryCode.PART1_ALPHA2);
     private static final int MIN_BIC_CHARS = 8;
+    private static final String END_OF_DAY = "T24:00:00";
+    private static final int DATE_CHARS = 10;
+    private static final Pattern ZONE_ALONE = Pattern.compile("(\\.0+)?([Z+-].*)?");
 
     private final Parts header;
     private final Parts parts;
@@ -29,7 +35,7 @@ public final class Transaction implements Fields {
             case "payee" -> account(name, "Cdtr", Part.PAYEE_IBAN, Part.PAYEE_OTHER, Part.PAYEE_BIC, Part.PAYEE_MEMBER);
             case "amount" -> required(parts.get(Part.AMOUNT), name, "IntrBkSttlmAmt");
             case "currency" -> required(parts.get(Part.CURRENCY), name, "the attribute Ccy of IntrBkSttlmAmt");
-            case "time" -> either(parts.get(Part.ACCEPTED), header.get(Part.CREATED));
+            case "time" -> asRfc3339(either(parts.get(Part.ACCEPTED), header.get(Part.CREATED)));
             case "payee_country" -> payeeCountry();
             default -> null;
         };
@@ -77,6 +83,20 @@ public final class Transaction implements Fields {
         var system = parts.get(Part.PAYEE_CLEARING_SYSTEM);
         var ofSystem = system != null && system.length() > 2 ? system.substring(0, 2) : "";
         return either(parts.get(Part.PAYEE_AGENT_COUNTRY), COUNTRIES.contains(ofSystem) ? ofSystem : null);
+    }
+
+    /** ISO 20022 also writes midnight as the 24th hour of the day that ends. What is no time is left for the parser. */
+    private static @Nullable String asRfc3339(@Nullable String time) {
+        if (time == null || !time.startsWith(END_OF_DAY, DATE_CHARS)) {
+            return time;
+        }
+        var rest = time.substring(DATE_CHARS + END_OF_DAY.length());
+        try {
+            var nextDay = LocalDate.parse(time.substring(0, DATE_CHARS)).plusDays(1);
+            return ZONE_ALONE.matcher(rest).matches() ? nextDay + "T00:00:00" + rest : time;
+        } catch (DateTimeParseException _) {
+            return time;
+        }
     }
 
     private static @Nullable String either(@Nullable String first, @Nullable String second) {

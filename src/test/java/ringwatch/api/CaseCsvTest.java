@@ -12,4 +12,11 @@ class CaseCsvTest {
                         .map(CaseCsv::asText))
                 .containsExactly("'=A1", "' +1", "'-1", "'@x", "a;'=A1", "a\n'=A1", "a=b", "12.50");
     }
+
+    @Test
+    void noNameIsRoundedOrShortenedAsANumber() {
+        assertThat(Stream.of("4111111111111111111", "007", "12E5", "1.50", "4711", "T1", "")
+                        .map(CaseCsv::asName))
+                .containsExactly("'4111111111111111111", "'007", "'12E5", "'1.50", "4711", "T1", "");
+    }
 }

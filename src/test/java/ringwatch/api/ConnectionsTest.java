@@ -87,6 +87,18 @@ class ConnectionsTest {
         }
     }
 
+    /** Each of its 512 characters takes twelve in an address. */
+    @Test
+    void takesTheLongestIdentifierInAnAddressInBothVersions() {
+        var path = "/healthz?q=address:" + Call.encode("\uD840\uDC00".repeat(512));
+        try (var served = new Served();
+                var overHttp2 = new RingwatchClient(new ClientSettings(
+                        List.of(served.admin.node()), served.admin.token(), Optional.empty(), 1, Duration.ZERO))) {
+            assertThat(served.admin.get(path).status()).isEqualTo(200);
+            assertThat(overHttp2.get(path).join().status()).isEqualTo(200);
+        }
+    }
+
     /** Whether a connection fills and empties between two of its events depends on the size of the replies. */
     @Test
     void sendsEveryReplyOfABurstThatOverfillsTheConnection(@TempDir Path dir) {

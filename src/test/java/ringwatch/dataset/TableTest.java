@@ -105,6 +105,15 @@ class TableTest {
     }
 
     @Test
+    void aFileInOrderOfTimeThatStartsOnNewYearsDayShowsItsDateOrderLater() throws IOException {
+        var firstDay = HEADER + "T1,A,B,5,01/01/2026 10:00\n".repeat(1500);
+
+        assertThat(read(firstDay + "T2,A,B,5,02/01/2026 10:00\nT3,A,B,5,13/01/2026 10:00"))
+                .element(1500)
+                .isEqualTo("T2 A>B 500 2026-01-02T10:00:00.000000Z");
+    }
+
+    @Test
     void mapsOtherHeadersAndSaysWhichIsMissing() throws IOException {
         var text = "id,fromId,payer,amount,time\n" + ROW;
         var mapping = Map.of("payer", "FromID", "payee", "payer");

@@ -62,6 +62,14 @@ class Pacs008ReaderTest {
     }
 
     @Test
+    void theEndOfADayIsTheStartOfTheNext() {
+        var atMidnight = MESSAGE.replace("2027-01-05T10:00:00Z", "2026-12-31T24:00:00.000+01:00");
+        assertThat(Times.format(read(atMidnight).getFirst().timeMicros())).isEqualTo("2026-12-31T23:00:00.000000Z");
+        assertRefused(MESSAGE.replace("T10:00:00Z", "T24:00:00.001Z"), "time: ");
+        assertRefused(MESSAGE.replace("01-05T10:00:00Z", "02-30T24:00:00Z"), "time: ");
+    }
+
+    @Test
     void whatIsMissingOrDoubtfulIsNamed() {
         assertRefused(MESSAGE.replace("DbtrAcct", "DbtrAgtAcct"), "payer: missing, expected DbtrAcct");
         assertRefused(MESSAGE.replace("CdtrAgt", "InstdAgt"), "payee: missing, expected CdtrAgt");
