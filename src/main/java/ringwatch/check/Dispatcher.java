@@ -40,6 +40,9 @@ public final class Dispatcher {
     /** The second in line starts after this long even if the owner is up, and the third after twice this. */
     private static final long STUCK_NANOS = Nanos.seconds(1);
 
+    /** More that old are a stall's {@link Arrears}, which their owners are working through. */
+    private static final int MAX_STUCK = 256;
+
     /** A sweep puts off the next by this much for each check that it looked at, so a backlog cannot eat the loop. */
     private static final long REST_NANOS_PER_CHECK = Nanos.micros(2);
 
@@ -56,6 +59,7 @@ public final class Dispatcher {
     private final List<Check> checks;
     private final int self;
     private final RecentPast announced = new RecentPast();
+    private final Arrears arrears;
 
     /** The checks that were started here, until the ledger no longer owes them. */
     private final Long2ObjectLinkedOpenHashMap<Job> started = new Long2ObjectLinkedOpenHashMap<>();
@@ -85,6 +89,7 @@ public final class Dispatcher {
         this.routers = routers;
         this.checks = checks;
         this.nextSweepNanos = loop.nowNanos();
+        this.arrears = new Arrears(loop.nowNanos());
         uplink.addSource(this::offer);
     }
 
@@ -110,6 +115,7 @@ public final class Dispatcher {
         long now = loop.nowNanos();
         announced.note(now, ledger.announcedThrough());
         offerAgain(now);
+        begin(arrears.nextLot(now, ledger.lastPosition()));
         if (now - nextSweepNanos >= 0) {
             started.long2ObjectEntrySet().removeIf(check -> isSettled(check.getLongKey(), check.getValue()));
             int looked = presence.isUp(self) ? takeOver(now) : 0;
@@ -131,7 +137,10 @@ public final class Dispatcher {
             return 0;
         }
         var rota = new Rota(ledger.placement().holders(), presence);
-        long[] mineThrough = {Long.MAX_VALUE, announced.at(now - STUCK_NANOS), announced.at(now - 2 * STUCK_NANOS)};
+        boolean isBacklog =
+                overdue.size() > MAX_STUCK && overdue.get(MAX_STUCK).position() <= announced.at(now - STUCK_NANOS);
+        long secondFrom = now - (isBacklog ? Arrears.DUE_NANOS : 0) - STUCK_NANOS;
+        long[] mineThrough = {Long.MAX_VALUE, announced.at(secondFrom), announced.at(secondFrom - STUCK_NANOS)};
         var mine = new ArrayList<Subject>();
         for (var subject : overdue) {
             var line = rota.line(subject.position());
@@ -148,14 +157,30 @@ public final class Dispatcher {
     }
 
     private void start(List<Subject> subjects) {
+        var inTime = new ArrayList<Subject>(subjects.size());
+        for (var subject : subjects) {
+            long position = subject.position();
+            started.put(position, Job.expendable(ledger.index(), Mishaps.Work.CHECK, () -> onFailed(position)));
+            if (ledger.owed().timeoutRow(position).isPresent()) {
+                arrears.add(subject, loop.nowNanos());
+            } else {
+                inTime.add(subject);
+            }
+        }
+        begin(inTime);
+    }
+
+    /** Another node may have settled some while they waited. */
+    private void begin(List<Subject> due) {
+        var subjects = due.stream()
+                .filter(subject -> started.containsKey(subject.position()))
+                .toList();
         int perRouter = Math.ceilDiv(subjects.size(), routers.size());
         for (int from = 0; from < subjects.size(); from += perRouter) {
             var share = subjects.subList(from, Math.min(subjects.size(), from + perRouter));
-            var jobs = new ArrayList<Job>(share.size());
-            for (var subject : share) {
-                jobs.add(Job.expendable(ledger.index(), Mishaps.Work.CHECK, () -> onFailed(subject.position())));
-                started.put(subject.position(), jobs.getLast());
-            }
+            var jobs = share.stream()
+                    .map(subject -> started.get(subject.position()))
+                    .toList();
             nextRouter = (nextRouter + 1) % routers.size();
             var router = routers.get(nextRouter);
             router.loop().execute(() -> {

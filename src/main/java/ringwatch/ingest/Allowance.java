@@ -12,8 +12,8 @@ final class Allowance {
     private static final double STALLED_PACE = 0.7;
     private static final double FADE_MILLIS = 500;
 
-    /** A stall of 300 ms, on top of answers that take 100. */
-    private static final double STALL_MILLIS = 400;
+    /** The loss of a leader at its slowest. */
+    private static final double STALL_MILLIS = 1000;
 
     /** Traffic is lumpier when there is little of it. */
     private static final double SLACK = 400;

@@ -17,6 +17,9 @@ public final class Headroom {
     /** Alerts are due within five seconds. Work that is this old is a warning that they may not be. */
     private static final long OVERDUE_NANOS = Nanos.seconds(1);
 
+    /** A stall's checks are spread over up to two seconds, so only older ones show that checks have backed up. */
+    private static final long BACKED_UP_NANOS = Nanos.millis(2500);
+
     /** A few searches that run very long must not stop the banks. */
     private static final int MAX_OVERDUE_CHECKS = 256;
 
@@ -95,12 +98,10 @@ public final class Headroom {
                 presence.statuses().anyMatch(status -> status.ready() && status.writerLagNanos() > allowedLagNanos);
         heapRoomNanos = isHeapNearlyFull.getAsBoolean() ? heapRoomNanos : nowNanos;
         // A heap is often nearly full just before a collection, so it counts only if it stays so.
-        refusal = nowNanos - heapRoomNanos > OVERDUE_NANOS
-                ? "Memory is nearly full"
-                : findRefusal(saved.at(nowNanos - OVERDUE_NANOS));
+        refusal = nowNanos - heapRoomNanos > OVERDUE_NANOS ? "Memory is nearly full" : findRefusal(nowNanos);
     }
 
-    private @Nullable String findRefusal(long overdueThrough) {
+    private @Nullable String findRefusal(long nowNanos) {
         var own = presence.lastStatus(self).orElseThrow();
         if (!own.ready()) {
             return own.problem();
@@ -112,10 +113,10 @@ public final class Headroom {
                     .findFirst()
                     .map(NodeStatus::shortage)
                     .orElse(null);
-        } else if (ledger.announcedThrough() < overdueThrough) {
+        } else if (ledger.announcedThrough() < saved.at(nowNanos - OVERDUE_NANOS)) {
             return "Every copy of some shard is behind";
         } else if (ledger.owed()
-                .through(overdueThrough)
+                .through(saved.at(nowNanos - BACKED_UP_NANOS))
                 .skip(MAX_OVERDUE_CHECKS)
                 .findAny()
                 .isPresent()) {

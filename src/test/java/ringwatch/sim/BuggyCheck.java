@@ -9,13 +9,14 @@ import ringwatch.check.Check;
 import ringwatch.cluster.Answers;
 import ringwatch.cluster.Question;
 import ringwatch.cluster.Reads;
+import ringwatch.model.Cutoff;
 import ringwatch.model.Evidence;
 import ringwatch.model.Name;
 import ringwatch.model.Saved;
 import ringwatch.model.Subject;
 
-/** A real check, which throws on one transfer for as long as a bug is planted. */
-record BuggyCheck(Check real, Supplier<@Nullable Bug> planted) implements Check {
+/** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} spends the time that it takes. */
+record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil) implements Check {
     enum Place {
         AT_THE_START,
         AFTER_AN_ANSWER,
@@ -41,6 +42,7 @@ record BuggyCheck(Check real, Supplier<@Nullable Bug> planted) implements Check 
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+        toil.run();
         var bug = planted.get();
         if (bug == null || !bug.transfer.equals(subject.transfer().id())) {
             real.judge(subject, reads, done);
@@ -57,6 +59,11 @@ record BuggyCheck(Check real, Supplier<@Nullable Bug> planted) implements Check 
     @Override
     public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         real.onAnnounced(through, events, background);
+    }
+
+    @Override
+    public void onForgot(Cutoff cutoff, Consumer<Consumer<Reads>> background) {
+        real.onForgot(cutoff, background);
     }
 
     @Override

@@ -39,6 +39,9 @@ final class Host {
 
     BuggyCheck.@Nullable Bug bug;
 
+    /** What it costs to begin one of a transfer's three checks. */
+    long checkNanos;
+
     /** Whether it has ever had a bug. Otherwise no check or read may end in an exception. */
     boolean mayFail;
 
@@ -82,7 +85,11 @@ final class Host {
             machine = new SimulatedMachine(scheduler, this);
             logMember.onStarted();
             machine.io.deliver(() -> {
-                var node = new Node(config, id, machine, check -> new BuggyCheck(check, () -> bug));
+                var node = new Node(
+                        config,
+                        id,
+                        machine,
+                        check -> new BuggyCheck(check, () -> bug, () -> machine.spend(checkNanos)));
                 node.introduce(shape.added());
                 node.start();
                 service = node;

@@ -1,0 +1,38 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.ingest.Outcome;
+import ringwatch.loop.Nanos;
+
+/** A busy cluster stands still for a moment. That costs the transfers of that moment, and few after it. */
+class StallTest {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aStallRefusesNobodyAndItsBacklogDoesNotProlongIt(long seed) {
+        var cluster = SimulatedCluster.withSeed(seed);
+        // That is a capacity of over 2,000 a second.
+        cluster.hosts.forEach(host -> host.checkNanos = Nanos.micros(700));
+        var sent = cluster.flood(1000, ofSeconds(6));
+        cluster.runFor(ofSeconds(2));
+
+        cluster.hosts.forEach(
+                host -> cluster.faults.stall(host, "write", ofMillis(600).toNanos()));
+        cluster.runFor(ofSeconds(5));
+
+        var outcomes = sent.stream()
+                .map(transfer -> cluster.clients.outcomes(transfer.id()).getFirst())
+                .toList();
+        assertThat(outcomes).allMatch(Outcome.Decided.class::isInstance);
+        var late = outcomes.stream()
+                .map(outcome -> ((Outcome.Decided) outcome).row().timedOut())
+                .toList();
+        assertThat(late.subList(2000, 2400)).containsOnly(true);
+        assertThat(late.subList(3000, late.size())).containsOnly(false);
+        cluster.healAndCheck();
+    }
+}
