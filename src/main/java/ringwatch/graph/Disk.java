@@ -3,6 +3,7 @@ package ringwatch.graph;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** A folder of files that are written once. A failed write or sync throws, and so stops the node. */
 public interface Disk {
@@ -15,6 +16,11 @@ public interface Disk {
     }
 
     NewFile create(String name);
+
+    /** Runs work that writes files. For as long as {@code hasTime} holds, it may be made to rest between blocks. */
+    default void unhurried(BooleanSupplier hasTime, Runnable work) {
+        work.run();
+    }
 
     /** A finished file's bytes. They stay readable after it is deleted, for as long as the segment is reachable. */
     MemorySegment map(String name);

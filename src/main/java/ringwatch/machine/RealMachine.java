@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class RealMachine implements Machine, AutoCloseable {
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
 
     private static final long TOUCH_NANOS = Nanos.seconds(20);
+    private static final long CHECKPOINT_SPREAD_MILLIS = 5_000;
 
     private final long incarnation = new SecureRandom().nextLong();
     private final List<ThreadLoop> loops = new ArrayList<>();
@@ -119,14 +121,19 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     @Override
     public boolean isHeapNearlyFull() {
-        var heap = Runtime.getRuntime();
-        return heap.totalMemory() - heap.freeMemory() > heap.maxMemory() / 20 * 19;
+        return Heap.isNearlyFull();
     }
 
     /** Each entry costs every member some CPU. Without a core to spare, more of them would only queue. */
     @Override
     public int entriesUnderWay() {
         return CORES == 1 ? 1 : Machine.super.entriesUnderWay();
+    }
+
+    /** Nodes that start together would otherwise do their heaviest work in the same second for ever. */
+    @Override
+    public Duration checkpointEvery() {
+        return Machine.super.checkpointEvery().plusMillis(incarnation % CHECKPOINT_SPREAD_MILLIS);
     }
 
     @Override

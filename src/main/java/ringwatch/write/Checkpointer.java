@@ -18,6 +18,9 @@ public final class Checkpointer {
     /** If sealing cannot keep up, the writer waits for it rather than run out of memory. */
     private static final long MAX_RECENT_BYTES = 3 * RECENT_BYTES_TO_SEAL;
 
+    /** Live traffic stays below this between two checkpoints, and an import passes it in a second or two. */
+    private static final long RECENT_BYTES_TO_HURRY = RECENT_BYTES_TO_SEAL / 2;
+
     private static final long SOON_NANOS = Nanos.seconds(2);
 
     /** What the last checkpoint holds. */
@@ -35,6 +38,12 @@ public final class Checkpointer {
     private volatile Durable durable;
     private volatile boolean busy;
     private volatile boolean wantedSoon;
+    private volatile boolean fetching;
+    private volatile boolean wantedNow;
+
+    /** Somebody waits for the checkpoint that is under way. */
+    private volatile boolean awaited;
+
     private long startedNanos;
 
     public Checkpointer(
@@ -52,7 +61,7 @@ public final class Checkpointer {
         this.queue = queue;
         this.holdings = writer.holdings();
         this.everyNanos = every.toNanos();
-        this.merging = new Coalescer(loops.upkeep(), 0, this::merge);
+        this.merging = new Coalescer(loops.upkeep(), 0, () -> unhurried(this::merge));
         this.eraser =
                 new Eraser(loops.upkeep(), stores.keys().shards(), stores.edges(), stores.facts(), stores.cutoffs());
         this.durable = new Durable(last.ledger().index(), new int[0]);
@@ -72,6 +81,7 @@ public final class Checkpointer {
     public void onHoldingsChanged() {
         eraser.onHoldingsChanged();
         wantedSoon = holdings.durable().length < holdings.whole().cardinality();
+        fetching = !holdings.isAllWhole();
         durable = new Durable(durable.index, holdings.durable());
     }
 
@@ -82,17 +92,20 @@ public final class Checkpointer {
 
     /** On the front loop: the next checkpoint is due now. */
     public void hurry() {
-        startedNanos = loops.write().nowNanos() - everyNanos;
+        wantedNow = true;
     }
 
     /** On the front loop, between entries. */
     public void tick(Ledger ledger) {
         long since = loops.write().nowNanos() - startedNanos;
-        boolean isDue = since >= everyNanos
+        boolean isDue = wantedNow
+                || since >= everyNanos
                 || (wantedSoon && since >= SOON_NANOS)
                 || stores.edges().recentBytes() >= RECENT_BYTES_TO_SEAL;
         if (isDue && !busy) {
             busy = true;
+            awaited = wantedNow || wantedSoon;
+            wantedNow = false;
             wantedSoon = false;
             startedNanos += since;
             var state = ledger.state();
@@ -104,21 +117,33 @@ public final class Checkpointer {
         var sealing = stores.edges().freeze();
         int[] whole = holdings.onFreeze();
         queue.waitWhile(() -> stores.edges().recentBytes() >= MAX_RECENT_BYTES);
-        loops.upkeep().execute(() -> {
-            var checkpoint = new Checkpoint(cluster, state, sealing.get(), whole);
-            stores.facts().flush();
-            checkpoint.writeTo(disk);
-            stores.edges().onCheckpointed();
-            eraser.onCheckpointed(state.erasable());
-            loops.write().execute(() -> onDurable(state.index()));
-            merging.request();
-        });
+        loops.upkeep().execute(() -> unhurried(() -> store(new Checkpoint(cluster, state, sealing.get(), whole))));
+    }
+
+    private void store(Checkpoint checkpoint) {
+        stores.facts().flush();
+        checkpoint.writeTo(disk);
+        stores.edges().onCheckpointed();
+        eraser.onCheckpointed(checkpoint.ledger().erasable());
+        loops.write().execute(() -> onDurable(checkpoint.ledger().index()));
+        merging.request();
+    }
+
+    /** Sealing and merging would take a whole core from the checks. They may, once somebody waits for them. */
+    private void unhurried(Runnable work) {
+        disk.unhurried(this::hasTime, work);
+    }
+
+    private boolean hasTime() {
+        return !(wantedNow || wantedSoon || awaited || fetching)
+                && stores.edges().recentBytes() < RECENT_BYTES_TO_HURRY;
     }
 
     private void onDurable(long index) {
         holdings.onCheckpointed();
         durable = new Durable(index, holdings.durable());
         queue.waitWhile(() -> false);
+        awaited = false;
         busy = false;
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import ringwatch.files.Folders;
 import ringwatch.graph.Damaged;
 import ringwatch.graph.Disk;
@@ -26,6 +27,7 @@ public final class FolderDisk implements Disk {
     /** A long file is forced as it grows, or its last sync would hold up the log's syncs on the same device. */
     private static final int FORCE_EVERY_BYTES = 8 << 20;
 
+    private static final long TOUCH_BYTES = 64 << 20;
     private static final String DRAFT_SUFFIX = ".draft";
 
     private interface Io<T> {
@@ -64,6 +66,7 @@ public final class FolderDisk implements Disk {
                     unforced = 0;
                     step(() -> channel.force(false));
                 }
+                Pace.breathe();
             }
 
             @Override
@@ -75,6 +78,11 @@ public final class FolderDisk implements Disk {
                 });
             }
         };
+    }
+
+    @Override
+    public void unhurried(BooleanSupplier hasTime, Runnable work) {
+        Pace.keep(hasTime, work);
     }
 
     @Override
@@ -96,7 +104,7 @@ public final class FolderDisk implements Disk {
      * to read an edge, and megabytes around it.
      */
     public void keepInMemory() {
-        mapped.values().forEach(MemorySegment::load);
+        Pace.keep(() -> true, () -> mapped.values().forEach(FolderDisk::touch));
     }
 
     @Override
@@ -151,6 +159,13 @@ public final class FolderDisk implements Disk {
     @Override
     public long freeBytes() {
         return io(() -> Files.getFileStore(folder).getUsableSpace());
+    }
+
+    private static void touch(MemorySegment file) {
+        for (long at = 0; at < file.byteSize(); at += TOUCH_BYTES) {
+            file.asSlice(at, Math.min(TOUCH_BYTES, file.byteSize() - at)).load();
+            Pace.breathe();
+        }
     }
 
     private void close(String name) throws IOException {

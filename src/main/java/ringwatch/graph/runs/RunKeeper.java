@@ -101,19 +101,27 @@ final class RunKeeper {
         return most > 0 || eraseFromOneRun(states);
     }
 
+    /** The oldest edges go first, so that every shard has its turn even if the cutoff moves on meanwhile. */
     private boolean eraseFromOneRun(List<Shard> states) {
+        int chosen = 0;
+        int index = -1;
+        long oldest = minRef;
         for (int shard = 0; shard < states.size(); shard++) {
-            var runs = new ArrayList<>(List.of(states.get(shard).runs()));
-            for (int i = 0; i < runs.size(); i++) {
-                if (runs.get(i).bounds().minRef() < minRef) {
-                    var old = runs.remove(i);
-                    runs.addAll(i, files.write(shard, List.of(old), minRef, Shard.MAX_REF));
-                    setRuns(shard, states.get(shard).epoch(), runs);
-                    return true;
+            var runs = states.get(shard).runs();
+            for (int i = 0; i < runs.length; i++) {
+                if (runs[i].bounds().minRef() < oldest) {
+                    oldest = runs[i].bounds().minRef();
+                    chosen = shard;
+                    index = i;
                 }
             }
         }
-        return false;
+        if (index >= 0) {
+            var runs = new ArrayList<>(List.of(states.get(chosen).runs()));
+            runs.addAll(index, files.write(chosen, List.of(runs.remove(index)), minRef, Shard.MAX_REF));
+            setRuns(chosen, states.get(chosen).epoch(), runs);
+        }
+        return index >= 0;
     }
 
     EdgeStore.Loader load(int shard) {
