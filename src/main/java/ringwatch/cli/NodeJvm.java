@@ -20,11 +20,12 @@ public final class NodeJvm {
     /** Little on the heap lives long, so without a floor G1 may shrink it and then pause more often. */
     private static final int LEAST_HEAP_DIVISOR = 4;
 
-    /** RocksDB's churn leaves the C heap holding ever more free memory, which is given back this often. */
-    private static final long TRIM_MILLIS = 300_000;
-
-    /** That holds up a node's reads for a tenth of a second. Other copies cover for it, unless they all do it at once. */
-    private static final long TRIM_STAGGER_MILLIS = 3_100;
+    /**
+     * A node that has its machine to itself takes its heap at the start, and keeps it. Growing later would wait for the
+     * kernel to clear huge pages out of a full page cache. Unlike -Xms, this gives way to an operator's smaller -Xmx.
+     */
+    private static final List<String> WHOLE_HEAP = List.of(
+            "-XX:InitialRAMPercentage=" + 100 / HEAP_SHARE_DIVISOR, "-XX:MaxHeapFreeRatio=100", "-XX:+AlwaysPreTouch");
 
     private NodeJvm() {}
 
@@ -67,7 +68,6 @@ public final class NodeJvm {
                 .count();
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         var flags = flags((int) sharing, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
-        flags.add("-XX:TrimNativeHeapInterval=" + (TRIM_MILLIS + id * TRIM_STAGGER_MILLIS));
         var extra = Objects.requireNonNullElse(System.getenv("RINGWATCH_NODE_OPTS"), "");
         Pattern.compile("\\s+").splitAsStream(extra).filter(s -> !s.isEmpty()).forEach(flags::add);
         return flags;
@@ -79,7 +79,6 @@ public final class NodeJvm {
                 "-Dringwatch.log.level=INFO",
                 "-Dringwatch.memory.bytes=" + ((memoryMib / sharing) << 20),
                 "-Xmx" + heapMib + "m",
-                "-Xms" + heapMib / LEAST_HEAP_DIVISOR + "m",
                 "-XX:+UseTransparentHugePages",
                 "-XX:ActiveProcessorCount=" + Math.ceilDiv(cores, sharing),
                 "-XX:+ExitOnOutOfMemoryError",
@@ -95,6 +94,7 @@ public final class NodeJvm {
 
                 // Deleted edge files are unmapped by asking for a collection, which must not stop the node.
                 "-XX:+ExplicitGCInvokesConcurrent"));
+        flags.addAll(sharing == 1 ? WHOLE_HEAP : List.of("-Xms" + heapMib / LEAST_HEAP_DIVISOR + "m"));
         if (sharing > 1 && sharing >= cores) {
             // So many optimising compilers would take the cores for minutes.
             flags.add("-XX:TieredStopAtLevel=1");
