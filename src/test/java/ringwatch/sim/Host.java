@@ -28,6 +28,7 @@ final class Host {
 
     final int id;
     final Shape shape;
+    final ClusterConfig config;
     final SimulatedNetwork network;
     final Drive drive = new Drive();
     final LogMember logMember;
@@ -58,7 +59,6 @@ final class Host {
     int wipesInARow;
 
     private final Scheduler scheduler;
-    private final ClusterConfig config;
 
     /** How to break the connection of each call that is not answered yet. */
     private final Set<Runnable> openCalls = new LinkedHashSet<>();

@@ -50,7 +50,7 @@ final class RefusedIsNotSaved implements Checker {
         events.forEach(event -> allowed.merge(event, times, Integer::sum));
     }
 
-    private static Event asSent(Event event) {
+    static Event asSent(Event event) {
         return event instanceof Event.Live(var transfer) && transfer.stamped()
                 ? new Event.Live(transfer.stampedAt(0))
                 : event;

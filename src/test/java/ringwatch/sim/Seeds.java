@@ -51,7 +51,10 @@ final class Seeds {
     }
 
     private static long run(long seed, Function<Scheduler, Shape> shape, Consumer<Mischief> story) {
-        var cluster = new SimulatedCluster(seed, shape);
+        return play(seed, new SimulatedCluster(seed, shape), story);
+    }
+
+    static long play(long seed, SimulatedCluster cluster, Consumer<Mischief> story) {
         try {
             story.accept(new Mischief(cluster));
             cluster.healAndCheck();

@@ -6,6 +6,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.config.ClusterConfig;
 import ringwatch.model.Member;
 
@@ -29,6 +30,10 @@ record Shape(int nodes, int logOnly, int shards, Duration checkpointEvery, Durat
         return new Shape(nodes + count, logOnly, shards, checkpointEvery, rebuildAfter, count);
     }
 
+    Shape withShards(int count) {
+        return new Shape(nodes, logOnly, count, checkpointEvery, rebuildAfter, latecomers);
+    }
+
     List<Member> members() {
         return IntStream.range(0, nodes)
                 .mapToObj(id -> new Member(id, "simulated", 10 * id, id >= logOnly))
@@ -50,6 +55,14 @@ record Shape(int nodes, int logOnly, int shards, Duration checkpointEvery, Durat
     }
 
     ClusterConfig config(long keySeed) {
+        return config(keySeed, null);
+    }
+
+    ClusterConfig restoredConfig(long keySeed) {
+        return config(keySeed, new UUID(0, 1));
+    }
+
+    private ClusterConfig config(long keySeed, @Nullable UUID restoredFrom) {
         var members = members().subList(0, nodes - latecomers);
         return new ClusterConfig(
                 new UUID(0, 0),
@@ -59,6 +72,7 @@ record Shape(int nodes, int logOnly, int shards, Duration checkpointEvery, Durat
                 ZoneOffset.UTC,
                 members,
                 "",
-                rebuildAfter);
+                rebuildAfter,
+                restoredFrom);
     }
 }

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.ingest.Outcome;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Alert;
@@ -44,10 +45,16 @@ final class SimulatedCluster {
     private final List<FeedReader<Alert>> alertReaders = new ArrayList<>();
 
     SimulatedCluster(long seed, Function<Scheduler, Shape> make) {
+        this(seed, make, null);
+    }
+
+    private SimulatedCluster(long seed, Function<Scheduler, Shape> make, @Nullable SimulatedBackup backup) {
         scheduler = new Scheduler(seed);
         var shape = make.apply(scheduler);
         scheduler.trace("shape", shape);
-        var config = shape.config(seed);
+        var config = backup == null
+                ? shape.config(seed)
+                : shape.restoredConfig(backup.snapshot().keySeed());
         network = new SimulatedNetwork(scheduler, shape.nodes());
         witness = new Witness(scheduler, config);
         log = new SimulatedLog(scheduler, network, witness::onCommitted);
@@ -56,7 +63,7 @@ final class SimulatedCluster {
                 .toList();
         health = new Health(scheduler, hosts, network, log);
         faults = new Faults(scheduler, hosts, network, log, health);
-        world = new World(scheduler);
+        world = new World(scheduler, backup == null ? "" : "new-");
         clients = new Clients(scheduler, hosts, this::onSeen);
         workload = new Workload(scheduler, world, clients, hosts);
         checkers = List.of(
@@ -73,7 +80,21 @@ final class SimulatedCluster {
                 new ForgetsWhatIsDue(scheduler, witness, health, hosts, config.shards()),
                 new CopiesAgree(witness, hosts, new Keys(config.keySeed(), config.shards())),
                 new RecordsAreReadable(scheduler, witness, hosts));
+        if (backup != null) {
+            backup.restoreOnto(hosts, config);
+            witness.inherit(backup.pastConfig(), backup.past(), config);
+            witness.saved.forEach(
+                    saved -> onSeen(new Seen.Sent(List.of(RefusedIsNotSaved.asSent(saved.event())), null)));
+        }
         start();
+    }
+
+    /** Of a random size. Its checkers hold it to all that the backup's source had saved, decided and raised. */
+    static SimulatedCluster restoredFrom(SimulatedBackup backup, long seed) {
+        return new SimulatedCluster(
+                seed,
+                scheduler -> Shape.draw(scheduler).withShards(backup.snapshot().shards()),
+                backup);
     }
 
     /** Five nodes, ready and calm. */
@@ -188,9 +209,13 @@ final class SimulatedCluster {
 
     /** As far as one reader has come. */
     List<Alert> alertsFor(Transfer transfer) {
-        return alertReaders.getLast().items.stream()
+        return alerts().stream()
                 .filter(alert -> alert.transfer().equals(transfer.id()))
                 .toList();
+    }
+
+    List<Alert> alerts() {
+        return alertReaders.getLast().items;
     }
 
     List<Row> rows() {

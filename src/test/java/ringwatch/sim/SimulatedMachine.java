@@ -9,6 +9,7 @@ import ringwatch.graph.Damaged;
 import ringwatch.graph.Disk;
 import ringwatch.graph.FactStore;
 import ringwatch.log.ReplicatedLog;
+import ringwatch.log.RestoredLog;
 import ringwatch.loop.Loop;
 import ringwatch.model.Member;
 import ringwatch.node.Machine;
@@ -75,7 +76,7 @@ final class SimulatedMachine implements Machine, Transport {
 
     @Override
     public ReplicatedLog log() {
-        return host.logMember;
+        return host.config.restoredFrom() == null ? host.logMember : new RestoredLog(host.logMember);
     }
 
     @Override

@@ -18,9 +18,11 @@ import ringwatch.ledger.Ledger;
 import ringwatch.ledger.LedgerState;
 import ringwatch.ledger.Placement;
 import ringwatch.log.ReplicatedLog;
+import ringwatch.log.RestoredLog;
 import ringwatch.model.Alert;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
+import ringwatch.model.Grant;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
 import ringwatch.model.Row;
@@ -78,14 +80,25 @@ final class Witness {
     private final Ledger ledger;
     private final TreeMap<Long, Cutoff> cutoffSinceNanos = new TreeMap<>(Map.of(-1L, Cutoff.NONE));
     private long announcedThrough;
+    private long indexShift;
 
     Witness(Scheduler scheduler, ClusterConfig config) {
         this.scheduler = scheduler;
         this.ledger = new Ledger(LedgerState.first(config));
     }
 
+    /** Goes through the log of another cluster, from whose backup this one is restored. */
+    void inherit(ClusterConfig pastConfig, List<ReplicatedLog.Entry> past, ClusterConfig config) {
+        ledger.load(LedgerState.first(pastConfig));
+        past.forEach(this::onCommitted);
+        ledger.load(ledger.state().restoredInto(config, new Grant("", "admin", Grant.Role.ADMIN)));
+        trimmedThrough = 0;
+        indexShift = RestoredLog.BACKUP_INDEX;
+    }
+
     void onCommitted(ReplicatedLog.Entry entry) {
-        for (var change : ledger.apply(Envelope.open(entry))) {
+        var asNodesSeeIt = new ReplicatedLog.Entry(entry.index() + indexShift, entry.term(), entry.bytes());
+        for (var change : ledger.apply(Envelope.open(asNodesSeeIt))) {
             switch (change) {
                 case Change.Accepted accepted -> accepted.events().forEach(this::onSaved);
                 case Change.Announced notice -> {

@@ -77,7 +77,7 @@ final class Workload {
                 ? several(8, world::reference)
                 : history.stream().<Event>map(Event.History::new).toList();
         sent.add(history.getFirst());
-        imports.add(new Import(new Chunk("file" + imports.size() % 2, imports.size()), events));
+        imports.add(new Import(new Chunk(world.file(imports.size() % 2), imports.size()), events));
         clients.save(anyHost(), imports.getLast().chunk, events);
     }
 

@@ -25,11 +25,14 @@ final class World {
     }
 
     private final Scheduler scheduler;
+    private final String era;
     private final int accounts;
     private int transfers;
     private int strangers;
 
-    World(Scheduler scheduler) {
+    /** The ids of transfers and files start with {@code era}, so that a restored cluster's are new. */
+    World(Scheduler scheduler, String era) {
+        this.era = era;
         this.scheduler = scheduler;
         this.accounts = (int) scheduler.between(6, 40);
     }
@@ -67,6 +70,10 @@ final class World {
             amount = scheduler.between(Math.ceilDiv(amount * 4, 5), amount);
         }
         return new Ring(ring);
+    }
+
+    String file(int number) {
+        return era + "file" + number;
     }
 
     Event reference() {
@@ -114,6 +121,6 @@ final class World {
     }
 
     private Name nextId() {
-        return Name.of("T" + ++transfers);
+        return Name.of(era + "T" + ++transfers);
     }
 }

@@ -1,0 +1,71 @@
+package ringwatch.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import ringwatch.backup.Horizon;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Event;
+
+class RestoringTest {
+    /** Nodes erase nothing for this long after a backup's last page. */
+    private static final Duration ERASING_HELD = Duration.ofSeconds(30);
+
+    /** A longer search sets {@code -DfirstSeed} and {@code -Dseeds}. */
+    @Test
+    void aBackupTakenInAStormBecomesAClusterOfAnySizeThatKeepsEveryPromiseInTheNext() {
+        assertThat(Seeds.failuresAmong(Long.getLong("firstSeed", 0), Long.getLong("seeds", 12), RestoringTest::run))
+                .isEmpty();
+    }
+
+    private static void run(long seed) {
+        var old = new SimulatedCluster(seed, Shape::draw);
+        var backup = new SimulatedBackup(old);
+        old.scheduler.after(old.scheduler.between(Nanos.millis(500), Nanos.seconds(3)), backup::start);
+        Seeds.play(seed, old, mischief -> {
+            storm(seed, mischief);
+            old.faults.healAll();
+            old.runUntil("the backup is done", backup::isDone);
+            old.runFor(forgets(seed) ? ERASING_HELD : Duration.ZERO);
+        });
+
+        var restored = SimulatedCluster.restoredFrom(backup, ~seed);
+        Seeds.play(seed, restored, mischief -> {
+            sendAgain(old, restored);
+            storm(seed, mischief);
+        });
+
+        var horizon = Horizon.of(backup.snapshot().ledger());
+        assertThat(restored.rows().subList(0, (int) horizon.rows()))
+                .as("the rows of seed %d", seed)
+                .isEqualTo(old.rows().subList(0, (int) horizon.rows()));
+        assertThat(restored.alerts().subList(0, (int) horizon.alerts()))
+                .as("the alerts of seed %d", seed)
+                .isEqualTo(old.alerts().subList(0, (int) horizon.alerts()));
+    }
+
+    private static boolean forgets(long seed) {
+        return seed % 3 == 0;
+    }
+
+    private static void storm(long seed, Mischief mischief) {
+        if (forgets(seed)) {
+            mischief.changeRetentionDuring(Mischief::play);
+        } else {
+            mischief.play();
+        }
+    }
+
+    /** The banks send again what they sent before the backup and since. */
+    private static void sendAgain(SimulatedCluster old, SimulatedCluster restored) {
+        for (var first : old.witness.firsts.values()) {
+            if (RefusedIsNotSaved.asSent(first.payment()) instanceof Event.Live(var transfer)) {
+                restored.scheduler.after(
+                        restored.scheduler.between(0, Nanos.millis(400)),
+                        () -> restored.clients.submit(restored.scheduler.pick(restored.hosts), List.of(transfer)));
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package ringwatch.sim;
+
+import static ringwatch.sim.Checker.require;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import ringwatch.backup.Cursor;
+import ringwatch.backup.Horizon;
+import ringwatch.backup.Part;
+import ringwatch.backup.Restore;
+import ringwatch.backup.Snapshot;
+import ringwatch.config.ClusterConfig;
+import ringwatch.graph.FactKey;
+import ringwatch.log.ReplicatedLog;
+import ringwatch.loop.Nanos;
+import ringwatch.node.Controls;
+import ringwatch.sink.Read;
+
+/** Takes a backup as the command does: page by page, each through any node until one gives it. */
+final class SimulatedBackup {
+    private static final long RETRY_NANOS = Nanos.millis(20);
+
+    private final SimulatedCluster source;
+    private final List<List<Part>> shards = new ArrayList<>();
+    private @Nullable Snapshot snapshot;
+
+    SimulatedBackup(SimulatedCluster source) {
+        this.source = source;
+    }
+
+    void start() {
+        long savedBefore = source.witness.saved.size();
+        shards.clear();
+        fetch(Controls::snapshot, taken -> {
+            require(taken.ledger().lastPosition() >= savedBefore, "A backup has all that was saved before it began");
+            snapshot = taken;
+            copyNextShard(taken, new ArrayList<>());
+        });
+    }
+
+    boolean isDone() {
+        return snapshot != null && shards.size() == snapshot.shards();
+    }
+
+    Snapshot snapshot() {
+        return Objects.requireNonNull(snapshot);
+    }
+
+    ClusterConfig pastConfig() {
+        return source.leader().config;
+    }
+
+    /** The source's log, as far as the backup goes. */
+    List<ReplicatedLog.Entry> past() {
+        return source.log
+                .read(0, snapshot().ledger().index(), Integer.MAX_VALUE)
+                .entries();
+    }
+
+    void restoreOnto(List<Host> hosts, ClusterConfig config) {
+        var restore =
+                new Restore(snapshot(), (shard, inOrder) -> shards.get(shard).forEach(inOrder), config);
+        try {
+            for (var host : hosts) {
+                restore.layOut(host.id, host.drive.disk, host.drive.facts);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void copyNextShard(Snapshot of, List<Part> parts) {
+        if (!isDone()) {
+            copy(of, new Cursor(Horizon.of(of.ledger()), shards.size(), null, FactKey.NONE), parts);
+        }
+    }
+
+    private void copy(Snapshot of, Cursor cursor, List<Part> parts) {
+        fetch(controls -> controls.part(cursor), part -> {
+            parts.add(part);
+            if (part.erasedSince() > of.ledger().erasable().since()) {
+                start();
+            } else if (part.next() != null) {
+                copy(of, part.next(), parts);
+            } else {
+                shards.add(parts);
+                copyNextShard(of, new ArrayList<>());
+            }
+        });
+    }
+
+    private <T> void fetch(Function<Controls, CompletableFuture<Read<T>>> call, Consumer<T> then) {
+        source.scheduler.pick(source.hosts).call(node -> call.apply(node.controls()), answer -> {
+            if (answer.orElse(null) instanceof Read.Found<T>(var value)) {
+                then.accept(value);
+            } else {
+                source.scheduler.after(RETRY_NANOS, () -> fetch(call, then));
+            }
+        });
+    }
+}
