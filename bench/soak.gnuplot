@@ -15,7 +15,7 @@ set xrange [0:STATS_max / 60]
 minute(second) = second / 60.0
 
 set yrange [0:*]
-set ylabel "Disk, all nodes (MB)"
+set ylabel "Disk, node 0 (MB)"
 plot "samples.csv" using (minute($1)):"disk_mb" with lines title "all files", \
     "" using (minute($1)):"facts_mb" with lines title "facts", \
     "" using (minute($1)):"edges_mb" with lines title "edges"

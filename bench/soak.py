@@ -1,163 +1,203 @@
 """Loads five nodes steadily under a retention and random faults, and checks that memory, disk and latency stay level.
 
-It writes samples.csv, seconds.csv, faults.csv, the output of bench and audit, and soak.png (with gnuplot) to the
-given folder. The exit status is 0 if all stays level, no answer was wrong, and the audit passes.
+With no --dir it makes a cluster on this machine. For several machines, give each a copy of one folder from `ringwatch
+init`, and run this on each with its own --nodes and all else the same. The faults follow from the seed, and each
+machine strikes its own nodes. The one with node 0 also runs the client, writes the report and gives the exit status.
 """
 
 import argparse
 import contextlib
-import csv
 import json
 import os
 import random
 import re
 import shutil
 import signal
-import statistics
+import ssl
 import subprocess
 import sys
 import tempfile
 import threading
 import time
 import urllib.request
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import NamedTuple
 
-ROOT = Path(__file__).resolve().parent.parent
-SCALE = "0.001"
-SAMPLE_SECONDS = 10
+import soak_report
+
+RINGWATCH = str(Path(__file__).resolve().parent.parent / "ringwatch")
+NODES = range(5)
 # It is frozen but never restarted, so that a leak has the whole run to show.
 ELDER = 0
-# The last third of the run may exceed the middle third by this much.
-LEVEL = 1.15
-LEVEL_LATENCY = 1.5
-FAULTS = ["kill one", "kill two", "kill the leader", "stop gently", "freeze", "empty a disk", "back up", "audit"]
+FAULTS = ["kill one", "kill two", "kill the leader", "stop gently", "freeze", "empty a disk", *soak_report.CHORES]
+LOADING_SECONDS = 150
+WARM_UP_SECONDS = 90
+RECOVERY_SECONDS = 60
+AUDIT_SECONDS = 240
+SAMPLE_SECONDS = 10
 
 
-class Cluster:
-    def __init__(self, work: Path) -> None:
-        self.work = work
-        self.dir = work / "cluster"
+class Fault(NamedTuple):
+    second: int
+    kind: str
+    victims: list[int]
+    down_seconds: float
+    frozen_seconds: float
+
+
+def timetable(options: argparse.Namespace) -> Iterator[Fault]:
+    dice = random.Random(options.seed)
+    deck: list[str] = []
+    second = WARM_UP_SECONDS + options.calm
+    while second + RECOVERY_SECONDS < WARM_UP_SECONDS + 60 * options.minutes:
+        deck = deck or dice.sample(FAULTS, len(FAULTS))
+        kind = deck.pop()
+        among = [node for node in NODES if node != ELDER or kind == "freeze"]
+        victims = dice.sample(among, 2 if kind == "kill two" else 1)
+        yield Fault(second, kind, victims, dice.uniform(6, 30), dice.uniform(1, 8))
+        second += RECOVERY_SECONDS + round(dice.uniform(0.5, 1.5) * options.calm)
+
+
+class Machine:
+    """Runs this machine's nodes as its children. Seconds count from the start of the load."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.tls = ssl.create_default_context(cafile=options.dir / "authority.pem")
+        status = subprocess.run(self.line("status", "--json"), capture_output=True, check=False)
+        self.urls = [str(node["url"]) for node in json.loads(status.stdout)["nodes"]]
+        self.processes = {node: self.start(node) for node in options.nodes}
 
     def line(self, command: str, *arguments: object) -> list[str]:
-        return [str(ROOT / "ringwatch"), command, "--dir", str(self.dir), *map(str, arguments)]
+        return [RINGWATCH, command, "--dir", str(self.options.dir), *map(str, arguments)]
 
     def run(self, command: str, *arguments: object) -> None:
         subprocess.run(self.line(command, *arguments), check=True, stdout=sys.stderr)
 
-    def nodes(self) -> list[dict[str, Any]]:
-        status = subprocess.run(self.line("status", "--json"), capture_output=True, check=False)
-        return list(json.loads(status.stdout)["nodes"])
+    def start(self, node: int) -> subprocess.Popen[bytes]:
+        with (self.options.out / f"node-{node}.log").open("a") as log:
+            return subprocess.Popen(self.line("node", "--id", node), stdout=log, stderr=log)
 
-    def strike(self, fault: str, dice: random.Random) -> None:
-        nodes = self.nodes()
-        victims = dice.sample([node for node in nodes if node["id"] != ELDER], 2)
-        leaders = [node for node in nodes if node["log"] == "leader"]
-        if fault == "back up":
-            self.run("backup", self.work / "backup")
-            shutil.rmtree(self.work / "backup")
-        elif fault == "audit":
+    def stop(self) -> None:
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+
+    def data(self, node: int) -> Path:
+        return Path(self.options.dir, "data", f"node-{node}")
+
+    def now(self) -> float:
+        return time.time() - float(self.options.start_at)
+
+    def sleep_until(self, second: float) -> None:
+        time.sleep(max(0, second - self.now()))
+
+    def get(self, node: int, path: str) -> str | None:
+        try:
+            with urllib.request.urlopen(self.urls[node] + path, timeout=10, context=self.tls) as reply:
+                return str(reply.read().decode())
+        except OSError:
+            return None
+
+    def await_ready(self) -> None:
+        deadline = self.now() + 600
+        while any(self.get(node, "/readyz") is None for node in NODES):
+            if self.now() > deadline:
+                sys.exit("The nodes were not ready in ten minutes")
+            time.sleep(0.5)
+
+    def strike(self, fault: Fault) -> None:
+        victims = [node for node in fault.victims if node in self.processes]
+        if fault.kind == "kill the leader":
+            # All machines look before any strikes, or one might see the next leader.
+            self.sleep_until(fault.second - 1)
+            victims = [n for n in self.processes if "\nringwatch_log_leader 1" in (self.get(n, "/metrics") or "")]
+        self.sleep_until(fault.second)
+        if fault.kind == "freeze" or ELDER in victims:
+            self.signal(victims, signal.SIGSTOP)
+            time.sleep(fault.frozen_seconds)
+            self.signal(victims, signal.SIGCONT)
+            return
+        self.signal(victims, signal.SIGTERM if fault.kind == "stop gently" else signal.SIGKILL)
+        time.sleep(fault.down_seconds)
+        for node in victims:
+            self.processes[node].wait()
+            if fault.kind == "empty a disk":
+                shutil.rmtree(self.data(node))
+            self.processes[node] = self.start(node)
+
+    def signal(self, nodes: list[int], number: int) -> None:
+        for node in nodes:
+            self.processes[node].send_signal(number)
+
+    def do_chore(self, chore: Fault) -> None:
+        self.sleep_until(chore.second)
+        if chore.kind == "audit":
             self.run("audit", "--sample", 5000)
-        elif fault == "freeze" or (fault == "kill the leader" and leaders[0]["id"] == ELDER):
-            pid = (dice.choice(nodes) if fault == "freeze" else leaders[0])["pid"]
-            os.kill(pid, signal.SIGSTOP)
-            try:
-                time.sleep(dice.uniform(1, 8))
-            finally:
-                os.kill(pid, signal.SIGCONT)
         else:
-            victims = {"kill two": victims, "kill the leader": leaders}.get(fault, [dice.choice(victims)])
-            for node in victims:
-                os.kill(node["pid"], signal.SIGTERM if fault == "stop gently" else signal.SIGKILL)
-            time.sleep(dice.uniform(6, 30))
-            if fault == "empty a disk":
-                shutil.rmtree(victims[0]["data"])
-        self.run("up")
+            with tempfile.TemporaryDirectory(dir=self.options.dir) as backup:
+                self.run("backup", backup)
 
 
-def megabytes(files: list[Path]) -> float:
+def megabytes(folder: Path) -> float:
     total = 0
-    for file in files:
-        with contextlib.suppress(FileNotFoundError):
-            total += file.stat().st_size
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                total += Path(parent, name).stat().st_size
     return round(total / 1e6, 1)
 
 
-def sample(cluster: Cluster, elder: dict[str, Any]) -> dict[str, float]:
-    files = [Path(folder, name) for folder, _, names in os.walk(cluster.dir / "data") for name in names]
-    with urllib.request.urlopen(elder["url"] + "/metrics", timeout=20) as reply:
-        metrics = reply.read().decode()
-    heap = re.findall(r'^jvm_memory_pool_used_bytes\{pool="G1 Old Gen"} (\S+)', metrics, re.MULTILINE)
-    resident = re.findall(r"RssAnon:\s+(\d+)", Path(f"/proc/{elder['pid']}/status").read_text())
-    return {
-        "disk_mb": megabytes(files),
-        "edges_mb": megabytes([file for file in files if file.parent.name == "edges"]),
-        "facts_mb": megabytes([file for file in files if file.parent.name == "facts"]),
-        "resident_mb": round(int(resident[0]) * 1024 / 1e6),
-        "old_heap_mb": round(float(heap[0]) / 1e6),
-    }
-
-
-def watch(cluster: Cluster, bench: subprocess.Popen[bytes], began: float, out: Path) -> None:
-    elder = cluster.nodes()[ELDER]
-    with out.open("w", buffering=1) as file:
-        print("second", *sample(cluster, elder), sep=",", file=file)
+def watch_elder(machine: Machine, bench: subprocess.Popen[bytes]) -> None:
+    data, status = machine.data(ELDER), Path(f"/proc/{machine.processes[ELDER].pid}/status")
+    with (machine.options.out / "samples.csv").open("w", buffering=1) as file:
+        print("second,disk_mb,edges_mb,facts_mb,resident_mb,old_heap_mb", file=file)
+        machine.sleep_until(0)
         while bench.poll() is None:
-            figures = sample(cluster, elder)
-            print(round(time.monotonic() - began), *figures.values(), sep=",", file=file)
+            sizes = map(megabytes, (data, data / "graph" / "edges", data / "graph" / "facts"))
+            resident = 1024 * int(re.findall(r"RssAnon:\s+(\d+)", status.read_text())[0])
+            metrics = machine.get(ELDER, "/metrics") or ""
+            for heap in re.findall(r'\njvm_memory_pool_used_bytes\{pool="G1 Old Gen"} (\S+)', metrics):
+                row = round(machine.now()), *sizes, round(resident / 1e6), round(float(heap) / 1e6)
+                print(*row, sep=",", file=file)
             time.sleep(SAMPLE_SECONDS)
 
 
-def soak(cluster: Cluster, options: argparse.Namespace) -> bool:
-    """Returns whether the audit passed."""
-    out, seconds, dice = options.out, 60 * options.minutes, random.Random(options.seed)
-    workload = ["--seed", options.seed, "--scale", SCALE]
-    cluster.run("up", "--base-port", options.base_port)
-    cluster.run("generate", *workload)
-    cluster.run("retention", "--edges", f"PT{seconds // 12}S", "--records", f"PT{seconds // 6}S", "--confirm")
-    load = ["--rate", options.rate, "--seconds", seconds, "--csv", out / "seconds.csv"]
+def follow(machine: Machine) -> bool:
+    for fault in timetable(machine.options):
+        if fault.kind not in soak_report.CHORES:
+            machine.strike(fault)
+    machine.sleep_until(WARM_UP_SECONDS + 60 * machine.options.minutes + AUDIT_SECONDS)
+    return True
+
+
+def lead(machine: Machine) -> bool:
+    options = machine.options
+    out, seconds = options.out, 60 * options.minutes
+    workload = ["--seed", options.seed, "--scale", "0.001"]
+    machine.await_ready()
+    machine.run("generate", *workload)
+    machine.run("retention", "--edges", f"PT{seconds // 12}S", "--records", f"PT{seconds // 6}S", "--confirm")
+    timing = ["--start-at", options.start_at, "--warm-up", WARM_UP_SECONDS, "--seconds", seconds]
+    line = machine.line("bench", *workload, *timing, "--rate", options.rate, "--csv", out / "seconds.csv")
     with (out / "bench.txt").open("w") as report, (out / "faults.csv").open("w", buffering=1) as faults:
-        bench = subprocess.Popen(cluster.line("bench", *workload, *load), stdout=report, stderr=subprocess.STDOUT)
+        bench = subprocess.Popen(line, stdout=report, stderr=report)
         try:
-            began = time.monotonic()
-            watcher = threading.Thread(target=watch, args=(cluster, bench, began, out / "samples.csv"), daemon=True)
-            watcher.start()
-            print("second,fault", file=faults)
-            time.sleep(options.calm)
-            deck: list[str] = []
-            while time.monotonic() - began < seconds - 30 and bench.poll() is None:
-                deck = deck or dice.sample(FAULTS, len(FAULTS))
-                fault = deck.pop()
-                print(round(time.monotonic() - began), fault, sep=",", file=faults)
-                cluster.strike(fault, dice)
-                time.sleep(dice.uniform(0.5, 1.5) * options.calm)
-            bench.wait(timeout=600)
-            watcher.join()
+            threading.Thread(target=watch_elder, args=(machine, bench), daemon=True).start()
+            print("second,fault,over", file=faults)
+            for fault in timetable(options):
+                if bench.poll() is None:
+                    (machine.do_chore if fault.kind in soak_report.CHORES else machine.strike)(fault)
+                    machine.await_ready()
+                    print(fault.second, fault.kind, round(machine.now()), sep=",", file=faults)
+            bench.wait()
         finally:
             bench.kill()
     with (out / "audit.txt").open("w") as report:
-        return subprocess.run(cluster.line("audit"), stdout=report, stderr=report, check=False).returncode == 0
-
-
-def is_level(file: Path, column: str, seconds: int, allowed: float) -> bool:
-    """Compares medians, which a fault does not move."""
-    with file.open() as lines:
-        rows = [(3 * int(row["second"]) // seconds, float(row[column])) for row in csv.DictReader(lines)]
-    middle, last = (statistics.median(value for third, value in rows if third == which) for which in (1, 2))
-    level = last <= allowed * middle
-    print(f"{column:12} middle third {middle:7.1f}, last third {last:7.1f}: {'level' if level else 'RISING'}")
-    return level
-
-
-def judge(out: Path, seconds: int, audited: bool) -> bool:
-    sizes = ["disk_mb", "edges_mb", "facts_mb", "resident_mb"]
-    level = [is_level(out / "samples.csv", column, seconds, LEVEL) for column in sizes]
-    level += [is_level(out / "seconds.csv", column, seconds, LEVEL_LATENCY) for column in ("p50_ms", "p99_ms")]
-    result = (out / "bench.txt").read_text().splitlines()[-1]
-    print(result, "The audit " + ("passed" if audited else "FAILED"), sep="\n")
-    if shutil.which("gnuplot"):
-        subprocess.run(["gnuplot", ROOT / "bench" / "soak.gnuplot"], cwd=out, check=True)
-    return all(level) and " wrong=0 " in result and audited
+        audited = subprocess.run(machine.line("audit"), stdout=report, stderr=report, check=False).returncode == 0
+    print("The audit", "passed" if audited else "FAILED")
+    return soak_report.judge(out) and audited
 
 
 def main() -> int:
@@ -165,21 +205,26 @@ def main() -> int:
     parser.add_argument("out", type=Path, help="the folder for the results")
     parser.add_argument("--minutes", type=int, default=60, help="edges are kept a twelfth of this, records a sixth")
     parser.add_argument("--rate", type=int, default=1500, help="transfers a second")
-    parser.add_argument("--calm", type=int, default=90, help="mean seconds from a recovery to the next fault")
+    parser.add_argument("--calm", type=int, default=90, help="mean seconds between faults, besides a minute to recover")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--base-port", type=int, default=7400)
+    parser.add_argument("--base-port", default="7400", help="of a cluster that this makes")
+    parser.add_argument("--dir", type=Path, help="the folder of a new cluster of five nodes")
+    parser.add_argument("--nodes", type=int, nargs="+", default=NODES, help="those to run here")
+    soon = int(time.time()) + LOADING_SECONDS
+    parser.add_argument("--start-at", type=int, default=soon, help=f"the load's Unix time; {LOADING_SECONDS} s ahead")
     options = parser.parse_args()
     options.out.mkdir(parents=True, exist_ok=True)
     os.environ.setdefault("RINGWATCH_NODE_OPTS", "-Xms1g -Xmx1g")
     with tempfile.TemporaryDirectory(prefix="ringwatch-soak.", dir=os.environ.get("TMPDIR", "/var/tmp")) as work:
-        cluster = Cluster(Path(work))
+        if options.dir is None:
+            options.dir = Path(work, "cluster")
+            hosts = ["--hosts", ",".join("127.0.0.1" for _ in NODES), "--base-port", options.base_port]
+            subprocess.run([RINGWATCH, "init", "--dir", options.dir, *hosts], check=True, stdout=sys.stderr)
+        machine = Machine(options)
         try:
-            audited = soak(cluster, options)
+            return 0 if (lead if ELDER in options.nodes else follow)(machine) else 1
         finally:
-            subprocess.run(cluster.line("down"), check=False, stdout=sys.stderr)
-            for log in cluster.dir.rglob("node-*.log*"):
-                shutil.copy(log, options.out)
-    return 0 if judge(options.out, 60 * options.minutes, audited) else 1
+            machine.stop()
 
 
 if __name__ == "__main__":
