@@ -62,7 +62,7 @@ final class Neighbours {
         answers.serve(NamesOf.class, Names.class, (_, ask) -> switch (ask.tie) {
             case ACCOUNTS -> reference.accountsOf(ask.owner, ask.from, ask.position);
             case IDENTIFIERS -> reference.identifiersOf(ask.owner, ask.from, Span.at(ask.position));
-            default -> reference.holdersOf(ask.owner, ask.from, Span.at(ask.position));
+            default -> reference.holdersOf(ask.owner, ask.from, Span.at(ask.position), ReferenceData.PAGE_NAMES);
         });
     }
 

@@ -16,6 +16,7 @@ import ringwatch.casework.Pulse;
 import ringwatch.casework.Readers;
 import ringwatch.check.Check;
 import ringwatch.check.Dispatcher;
+import ringwatch.check.mule.FilterFiles;
 import ringwatch.check.mule.MuleCheck;
 import ringwatch.check.trail.FlowCheck;
 import ringwatch.check.trail.RingCheck;
@@ -103,10 +104,13 @@ final class Parts {
         var accounts = new AccountLookup(keys, kept.of(stores.edges()), kept);
         var readers = new Readers(keys, kept.of(stores.edges()), kept);
         boolean onlyKeepsLog = config.members().stream().anyMatch(member -> member.id() == id && !member.holdsGraph());
+        var mules = new MuleCheck(
+                keys,
+                stores.edges(),
+                kept,
+                new FilterFiles(machine.disk(), config.id().toString()));
         var allChecks = Stream.of(
-                        new RingCheck(keys, stores.edges(), kept),
-                        new MuleCheck(keys, stores.edges(), kept),
-                        new FlowCheck(keys, stores.edges(), kept))
+                        new RingCheck(keys, stores.edges(), kept), mules, new FlowCheck(keys, stores.edges(), kept))
                 .map(fitting)
                 .toList();
         checks = onlyKeepsLog ? List.of() : allChecks;
@@ -147,6 +151,7 @@ final class Parts {
                 storage.queue,
                 writer,
                 machine.checkpointEvery());
+        checkpointer.alsoSave(mules::save);
 
         var lookup = new TransferLookup(keys, ledger, shards.front());
         ingest = new Ingest(

@@ -45,6 +45,7 @@ public final class Checkpointer {
     private volatile boolean awaited;
 
     private long startedNanos;
+    private Runnable alsoSave = () -> {};
 
     public Checkpointer(
             Checkpoint last,
@@ -66,6 +67,11 @@ public final class Checkpointer {
                 new Eraser(loops.upkeep(), stores.keys().shards(), stores.edges(), stores.facts(), stores.cutoffs());
         this.durable = new Durable(last.ledger().index(), new int[0]);
         this.startedNanos = loops.write().nowNanos();
+    }
+
+    /** Before the start. It runs on the upkeep loop, when the writer has passed a checkpoint that is not yet on disk. */
+    public void alsoSave(Runnable save) {
+        alsoSave = save;
     }
 
     /** From any thread. */
@@ -122,6 +128,7 @@ public final class Checkpointer {
 
     private void store(Checkpoint checkpoint) {
         stores.facts().flush();
+        alsoSave.run();
         checkpoint.writeTo(disk);
         stores.edges().onCheckpointed();
         eraser.onCheckpointed(checkpoint.ledger().erasable());

@@ -76,10 +76,19 @@ public final class OneProcessGraph {
 
     /** Starts a node with this check, at the last saved position. */
     public <C extends Check> C start(C check) {
+        return restart(check, List.of());
+    }
+
+    /** Starts a node from before the last saved events, and replays those with a round of background work between. */
+    public <C extends Check> C restart(C check, List<Saved> replayed) {
         announce();
         serve(check::serve);
         checks.add(check);
-        check.onAnnounced(position, List.of(), background::slowly);
+        check.onAnnounced(position - replayed.size(), List.of(), background::slowly);
+        for (var saved : replayed) {
+            background.runRound();
+            check.onAnnounced(saved.position(), List.of(saved), background::slowly);
+        }
         return check;
     }
 

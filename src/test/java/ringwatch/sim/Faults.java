@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import ringwatch.check.mule.FilterFiles;
 import ringwatch.graph.MemoryDisk;
 import ringwatch.graph.MemoryFacts;
 
@@ -164,6 +165,18 @@ final class Faults {
 
     Runnable corruptFile(Host host) {
         return spoil(host, "corrupt", drive -> drive.corrupt(scheduler.random));
+    }
+
+    /** Its stored mule filter goes back to the backup's, whole or torn. A node can do without, so the disk still counts as good. */
+    Runnable spoilMuleFilter(Host host, Backup backup) {
+        var cure = kill(host);
+        scheduler.trace("spoil mule filter", host.id);
+        host.drive.disk.delete(FilterFiles.HEAD);
+        backup.disk
+                .read(FilterFiles.HEAD)
+                .map(bytes -> scheduler.chance(0.3) ? Arrays.copyOf(bytes, bytes.length / 2) : bytes)
+                .ifPresent(bytes -> host.drive.disk.replace(FilterFiles.HEAD, bytes));
+        return cure;
     }
 
     Runnable corruptFacts(Host host) {

@@ -103,7 +103,7 @@ final class Mischief {
         for (long left = scheduler.between(2, 8); left > 0; left--) {
             long start = scheduler.between(0, nanos);
             var victim = scheduler.pick(hosts);
-            if (scheduler.chance(0.08)) {
+            if (scheduler.chance(0.14)) {
                 scheduler.after(scheduler.between(0, start), () -> planRollBack(victim, nanos - start));
             } else {
                 scheduler.after(start, this::strikeUnderLoad);
@@ -119,7 +119,10 @@ final class Mischief {
 
     private void planRollBack(Host host, long withinNanos) {
         var backup = faults.backUp(host);
-        scheduler.after(scheduler.between(0, withinNanos), () -> endLater(faults.rollBack(host, backup)));
+        scheduler.after(
+                scheduler.between(0, withinNanos),
+                () -> endLater(
+                        scheduler.chance(0.4) ? faults.spoilMuleFilter(host, backup) : faults.rollBack(host, backup)));
     }
 
     /** Most bugs need something to be under way when the fault comes. */

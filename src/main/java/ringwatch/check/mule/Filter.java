@@ -1,13 +1,11 @@
 package ringwatch.check.mule;
 
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import java.util.Arrays;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import ringwatch.check.mule.Ask.Leg;
-import ringwatch.check.mule.Stages.Stage;
-import ringwatch.check.mule.Survey.Purpose;
-import ringwatch.graph.reference.FlagState;
+import ringwatch.cluster.Reads;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
@@ -18,248 +16,202 @@ import ringwatch.model.Name;
  * <p>Whatever enters is read once from its shard, as of a notice no older than its entry, and follows events from its
  * entry on. So no event falls between the two.
  */
-final class Filter {
-    static final class Mule {
-        FlagState flag = FlagState.NEVER_SET;
-        long edges;
-    }
+final class Filter implements Stages.Owner {
+    /**
+     * What a stored filter needs besides its tape.
+     *
+     * @param through it has followed the events through this position
+     * @param doneBelow for each worker, where on the tape its unfinished reads begin
+     */
+    record Mark(long floor, long through, int[] doneBelow, Waste.Mark waste) {}
 
-    /** An account that is a step from a mule. */
-    static final class Neighbour {
-        /** Null until it has been read. */
-        @Nullable
-        FlagState exempt;
+    record Image(Mark mark, Tape.Image tape) {}
 
-        /** A transfer with a mule, which saves a search from finding one. */
-        @Nullable
-        Leg witness;
-    }
+    /** The most holders of wide identifiers that are read without any need yet. */
+    private static final long MAX_FORESEEN = 2_000_000;
 
     final long floor;
+    final Contents contents;
     final Stages stages;
-    final Waste waste = new Waste();
-    final NearKeys nearKeys = new NearKeys();
-    final Map<Name, Mule> mules = new Object2ObjectOpenHashMap<>();
-    final Map<Name, Neighbour> neighbours = new Object2ObjectOpenHashMap<>();
-    final Circle muleCircle;
-    final Circle neighbourCircle;
+    final Waste waste;
 
-    private final Keys keys;
-    private final Limits limits;
+    /** Set while it is built to replace another. */
+    boolean standingBy;
+
+    private final Growth growth;
+    private final Watch watch;
     private final Survey survey;
+    private long followedThrough;
+    private long foreseen;
+    private boolean warm;
+    private boolean complete;
 
-    /** The keys of the accounts that share a customer or an identifier with a neighbour. */
-    private final KeyMap linkedAccounts = new KeyMap();
-
-    private boolean hasUnnamed;
-    private long forgottenThrough;
-
-    Filter(Object lock, Keys keys, Limits limits, long floor) {
-        this.keys = keys;
-        this.limits = limits;
-        this.floor = floor;
-        this.stages = new Stages(lock, floor, limits.waveReads());
-        this.survey = new Survey(keys, stages);
-        this.muleCircle = new Circle(keys, floor, survey, waste, Stage.MULES, this::onLinkedToMule);
-        this.neighbourCircle = new Circle(keys, floor, survey, waste, Stage.LINKS, this::onLinkedToNeighbour);
-        survey.mules(this::addMule);
+    /** An empty one, which has yet to read all. */
+    Filter(Object lock, Keys keys, Limits limits, long through, long floor) {
+        this(lock, keys, limits, new Mark(floor, through, new int[0], Waste.Mark.NONE), new Tape(limits.chunkBits()));
     }
 
+    /** It must be given every event above the mark, and may be given earlier ones. */
+    Filter(Object lock, Keys keys, Limits limits, Mark mark, Tape tape) {
+        floor = mark.floor;
+        followedThrough = mark.through;
+        waste = new Waste(mark.waste);
+        stages = new Stages(lock, this, floor, limits.waveReads(), mark.doneBelow);
+        contents = new Contents(keys, floor, tape, stages);
+        growth = new Growth(keys, limits, contents, waste);
+        watch = new Watch(limits, contents, growth, waste);
+        survey = new Survey(keys, contents, growth, stages::add);
+        contents.open();
+    }
+
+    Image image() {
+        return new Image(new Mark(floor, followedThrough, stages.doneBelow(), waste.mark()), contents.tape.image());
+    }
+
+    @Override
+    public void plan(Stage stage, int address) {
+        survey.plan(stage, address);
+    }
+
+    @Override
+    public int tapeEnd() {
+        return contents.tape.end();
+    }
+
+    @Override
+    public boolean isLive(int crowd, long position) {
+        return contents.crowds.isLive(crowd, position);
+    }
+
+    @Override
+    public boolean isStandingBy() {
+        return standingBy;
+    }
+
+    /** Whether it has read all that checks wait for, once. */
     boolean isWarm() {
-        return stages.covers(Stage.LINKS, floor);
+        warm = warm || covers(Stage.LINKS, floor);
+        return warm;
     }
 
-    /** Whether a hub is a mule. Its neighbours are known by key alone, so the neighbours' circle lacks them. */
-    boolean hasUnnamed() {
-        return hasUnnamed;
+    /** Whether it has read all, once. */
+    boolean isComplete() {
+        complete = complete || covers(Stage.ACCOUNTS, floor);
+        return complete;
     }
 
-    /** Whether the account is certainly no mule, and neither its customer nor an identifier leads towards one. */
-    boolean isUnlinked(long key, long position) {
-        return stages.covers(Stage.ACCOUNTS, position)
-                && !hasUnnamed
-                && !nearKeys.mayReach(key, Goal.NEAR)
-                && linkedAccounts.get(key) == 0;
+    /** For one with a higher floor than the other. */
+    boolean isBetterThan(Filter other) {
+        return isComplete() || (isWarm() && !other.isWarm());
     }
 
-    /** About how many reads it would take to build it again. */
-    long size() {
-        return stages.topicsRead() + nearKeys.arrivals().size();
+    boolean covers(Stage stage, long position) {
+        return covers(stage, 0, position)
+                && switch (stage) {
+                    case MULES -> true;
+                    case NEIGHBOURS, LINKS -> allLive(position, crowd -> covers(stage, crowd, position));
+                    case ACCOUNTS -> coversWideCrowds(position) && covers(Stage.LINKS, position);
+                };
+    }
+
+    /** Whether it knows all who share a customer or an identifier with a mule. */
+    boolean coversKin(long position) {
+        return covers(Stage.NEIGHBOURS, 0, position)
+                && allLive(position, crowd -> crowd.isHub || covers(Stage.NEIGHBOURS, crowd, position));
+    }
+
+    /** Whether a wait for the accounts that are a step from a mule would be long. */
+    boolean lagsOnNeighbours(long position) {
+        return stages.worker(Stage.NEIGHBOURS, 0).isLagging()
+                || !allLive(
+                        position,
+                        crowd -> !stages.worker(Stage.NEIGHBOURS, crowd.circle.number())
+                                .isLagging());
+    }
+
+    boolean mayReach(long key, Goal goal, long position) {
+        return contents.nearKeys.mayReach(key, goal)
+                || (goal == Goal.NEAR && contents.crowds.isInLiveCrowd(key, position));
+    }
+
+    /** The crowds that may be a step from a mule. */
+    List<Crowd> liveCrowds(long position) {
+        var live = new ArrayList<>(contents.crowds.everLive());
+        live.removeIf(crowd -> !crowd.isLive(position));
+        return live;
+    }
+
+    /** Whether the account is certainly no mule, and neither its customer nor an identifier leads to the goal. */
+    boolean isUnlinked(long key, Goal goal, long position) {
+        if (contents.nearKeys.mayReach(key, Goal.NEAR) || contents.crowds.hasHolder(key)) {
+            return false;
+        }
+        return goal == Goal.NEAR
+                ? !contents.isLinked(key) && !contents.crowds.hasLiveHub(position) && covers(Stage.ACCOUNTS, position)
+                : coversKin(position);
     }
 
     /** Whether a transfer of this account could matter. */
     boolean watches(long key) {
-        return nearKeys.mayReach(key, Goal.MULE);
+        return contents.nearKeys.mayReach(key, Goal.MULE);
     }
 
     void onLeg(Leg leg) {
-        onLegFrom(leg.payer(), leg.payee(), leg);
-        onLegFrom(leg.payee(), leg.payer(), leg);
+        if (leg.position() > followedThrough) {
+            watch.onLeg(leg);
+        }
     }
 
     void onReference(long position, Event event) {
-        switch (event) {
-            case Event.Account row -> onRow(row.account(), row.customer());
-            case Event.Identifier identifier -> {
-                muleCircle.onIdentifier(identifier);
-                neighbourCircle.onIdentifier(identifier);
-            }
-            case Event.Flagged flagged -> onFlag(flagged, new FlagState(!flagged.remove(), position));
-            case Event.Forgot(var cutoff) -> onForgot(cutoff.edges());
-            default -> {}
-        }
-        waste.settle(position);
-    }
-
-    private void onLegFrom(Name account, Name other, Leg leg) {
-        var mule = mules.get(account);
-        if (mule != null && ++mule.edges > limits.hubEdges()) {
-            addUnnamed(keys.key(other));
-        } else if (mule != null) {
-            addWitness(other, leg);
+        if (position > followedThrough) {
+            watch.onReference(position, event);
         }
     }
 
-    /** Once the graph has turned over, about as much is stale as is not. */
-    private void onForgot(long through) {
-        forgottenThrough = through;
-        waste.addStale(through > floor ? size() : 0);
-    }
-
-    private void onRow(Name account, @Nullable Name customer) {
-        var neighbour = neighbours.get(account);
-        waste.addStale(neighbour != null || mules.containsKey(account) ? 1 : 0);
-        if (customer == null) {
-            return;
-        }
-        if (mules.containsKey(account)) {
-            muleCircle.addMember(account, customer);
-        }
-        if (neighbour != null && !isAlwaysExempt(neighbour)) {
-            neighbourCircle.addMember(account, customer);
-        }
-        if (muleCircle.mayBeLinked(customer)) {
-            addNeighbour(account);
-        }
-        if (neighbourCircle.mayBeLinked(customer)) {
-            addLinked(account);
+    /** One that was stored ahead of the node reads nothing, and so covers nothing, until the node has caught up with it. */
+    void onAnnounced(long through, Consumer<Consumer<Reads>> background) {
+        if (through >= followedThrough) {
+            followedThrough = through;
+            waste.settle(through);
+            stages.onAnnounced(through, background);
         }
     }
 
-    private void onFlag(Event.Flagged event, FlagState state) {
-        var subject = event.subject();
-        switch (event.flag()) {
-            case MULE -> {
-                var mule = state.set() ? addMule(subject) : mules.get(subject);
-                if (mule != null) {
-                    noteFlag(mule, state);
-                }
-            }
-            case EXEMPT_ACCOUNT -> {
-                var neighbour = neighbours.get(subject);
-                if (neighbour != null) {
-                    noteExemption(subject, neighbour, state);
-                    readNeighbour(Purpose.AFTER_EXEMPTION, subject, neighbour);
-                }
-            }
-            case EXEMPT_IDENTIFIER -> {
-                muleCircle.onExemption(subject, state);
-                neighbourCircle.onExemption(subject, state);
+    /** Reads an identifier's crowd before any flag calls for it, if there is room. */
+    void foresee(Name identifier, long holders) {
+        long held = contents.crowds.all().stream()
+                .mapToLong(crowd -> crowd.isHub ? 0 : crowd.size())
+                .sum();
+        if (Math.max(held, foreseen) + holders <= MAX_FORESEEN) {
+            foreseen += holders;
+            contents.readAgain(Role.IDENTIFIER, contents.names.find(identifier));
+            growth.enter(Role.IDENTIFIER, identifier);
+        }
+    }
+
+    private boolean coversWideCrowds(long position) {
+        for (var crowd : contents.crowds.all()) {
+            if (!crowd.isHub && !covers(Stage.NEIGHBOURS, crowd, position)) {
+                return false;
             }
         }
+        return true;
     }
 
-    private Mule addMule(Name account) {
-        var mule = mules.computeIfAbsent(account, _ -> new Mule());
-        nearKeys.addMule(keys.key(account));
-        survey.stateOf(Stage.MULES, Purpose.FIRST, account, state -> {
-            noteFlag(mule, state.mule());
-            state.customers().forEach(customer -> muleCircle.addMember(account, customer));
-        });
-        survey.edgesOf(account, page -> onEdges(account, mule, page));
-        return mule;
-    }
-
-    private void noteFlag(Mule mule, FlagState flag) {
-        mule.flag = mule.flag.orNewer(flag);
-        waste.addStale(flag.set() ? 0 : 1 + mule.edges);
-    }
-
-    private void addUnnamed(long key) {
-        hasUnnamed = true;
-        nearKeys.addUnnamed(key);
-    }
-
-    private void addWitness(Name account, Leg leg) {
-        var neighbour = addNeighbour(account);
-        var known = neighbour.witness == null || neighbour.witness.position() <= forgottenThrough
-                ? null
-                : mules.get(neighbour.witness.otherThan(account));
-        if (known == null || !known.flag.set()) {
-            neighbour.witness = leg;
-        }
-    }
-
-    private Neighbour addNeighbour(Name account) {
-        var neighbour = neighbours.get(account);
-        if (neighbour == null) {
-            neighbour = new Neighbour();
-            neighbours.put(account, neighbour);
-            nearKeys.addName(keys.key(account));
-            readNeighbour(Purpose.FIRST, account, neighbour);
-        }
-        return neighbour;
-    }
-
-    private boolean isAlwaysExempt(Neighbour neighbour) {
-        return neighbour.exempt != null && neighbour.exempt.isSetFrom(floor);
-    }
-
-    private void noteExemption(Name account, Neighbour neighbour, FlagState exempt) {
-        boolean wasLeftOut = isAlwaysExempt(neighbour);
-        neighbour.exempt = neighbour.exempt == null ? exempt : neighbour.exempt.orNewer(exempt);
-        waste.onExemption(exempt, floor);
-        if (wasLeftOut && !isAlwaysExempt(neighbour)) {
-            nearKeys.addName(keys.key(account));
-        } else if (!wasLeftOut && isAlwaysExempt(neighbour)) {
-            nearKeys.removeName(keys.key(account));
-        }
-    }
-
-    private void onLinkedToMule(Name customer) {
-        survey.accountsOf(Stage.NEIGHBOURS, customer, this::addNeighbour);
-    }
-
-    private void onLinkedToNeighbour(Name customer) {
-        survey.accountsOf(Stage.ACCOUNTS, customer, this::addLinked);
-    }
-
-    private void addLinked(Name account) {
-        linkedAccounts.put(keys.key(account), 1);
-    }
-
-    private void readNeighbour(Purpose purpose, Name account, Neighbour neighbour) {
-        survey.stateOf(Stage.LINKS, purpose, account, state -> {
-            noteExemption(account, neighbour, state.exempt());
-            if (!isAlwaysExempt(neighbour)) {
-                state.customers().forEach(customer -> neighbourCircle.addMember(account, customer));
+    private boolean allLive(long position, Predicate<Crowd> test) {
+        for (var crowd : contents.crowds.everLive()) {
+            if (crowd.isLive(position) && !test.test(crowd)) {
+                return false;
             }
-        });
+        }
+        return true;
     }
 
-    private void onEdges(Name account, Mule mule, EdgePage page) {
-        mule.edges += page.others().length;
-        waste.addStale(!mule.flag.set() && mule.flag.since() > 0 ? page.others().length : 0);
-        if (page.refs().length == 0) {
-            Arrays.stream(page.others()).forEach(this::addUnnamed);
-        }
-        for (long ref : page.refs()) {
-            survey.legAt(ref, leg -> {
-                var other = leg.otherThan(account);
-                if (other != null) {
-                    addWitness(other, leg);
-                }
-            });
-        }
+    private boolean covers(Stage stage, Crowd crowd, long position) {
+        return covers(stage, crowd.circle.number(), position);
+    }
+
+    private boolean covers(Stage stage, int circle, long position) {
+        return position <= stages.worker(stage, circle).covered();
     }
 }

@@ -2,9 +2,9 @@ package ringwatch.check.mule;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import ringwatch.check.mule.Stages.Stage;
 import ringwatch.cluster.Reads;
 import ringwatch.ledger.SavedEvents;
 import ringwatch.model.Event;
@@ -39,18 +39,21 @@ final class Filters {
     private final Keys keys;
     private final Limits limits;
     private final BusyAccounts busy;
+    private final Census census;
     private final ExemptAccounts exempt = new ExemptAccounts();
     private final List<Held> held = new ArrayList<>();
     private Consumer<Consumer<Reads>> background = _ -> {};
     private long announced;
     private long notices;
+    private boolean started;
 
     Filters(Keys keys, Limits limits) {
         this.keys = keys;
         this.limits = limits;
+        this.census = new Census(keys, limits.crowdHolders());
         this.busy = new BusyAccounts(limits);
         // A check may begin before the writer has said where this node starts. Until then this one covers nothing.
-        held.add(new Held(new Filter(this, keys, limits, 0), 0));
+        held.add(new Held(new Filter(this, keys, limits, 0, 0), 0));
     }
 
     synchronized <T> T withBusy(Function<BusyAccounts, T> use) {
@@ -65,16 +68,17 @@ final class Filters {
     private Filter bestFor(long position) {
         Held best = null;
         for (var candidate : held) {
-            if (candidate.filter.floor <= position && (best == null || candidate.filter.isWarm())) {
+            if (candidate.filter.floor <= position && (best == null || candidate.filter.isBetterThan(best.filter))) {
                 best = candidate;
             }
         }
         if (best == null) {
             makeRoom(0);
-            best = build(Math.max(0, position - limits.lateness()));
+            best = build(Math.max(0, position - limits.lateness()), false);
             held.addFirst(best);
         }
         best.lastUsedNotice = notices;
+        best.filter.standingBy = false;
         return best.filter;
     }
 
@@ -105,7 +109,7 @@ final class Filters {
     /** False also if that is not known. */
     synchronized boolean isExemptAndNoMule(Name account, long key, long position) {
         return exempt.isKnownExempt(account, position)
-                && at(position, filter -> filter.stages.covers(Stage.MULES, position) && !filter.watches(key));
+                && at(position, filter -> filter.covers(Stage.MULES, position) && !filter.watches(key));
     }
 
     synchronized void onExemptRead(Name account, long since, long readAt) {
@@ -117,23 +121,38 @@ final class Filters {
     }
 
     synchronized long size() {
-        return held.stream().mapToLong(one -> one.filter.size()).sum();
+        return held.stream().mapToLong(one -> one.filter.contents.size()).sum();
+    }
+
+    /** The filter to store: the one that reaches furthest back of those that a start could use at once. */
+    synchronized Optional<Filter.Image> image() {
+        var filters = held.stream().map(one -> one.filter).toList();
+        var chosen = filters.stream().filter(Filter::isWarm).findFirst().orElse(filters.getFirst());
+        return started ? Optional.of(chosen.image()) : Optional.empty();
+    }
+
+    /** Comes before the first notice. Indexing a stored filter takes seconds, so that is done without the lock. */
+    void start(long through, Optional<Filter.Image> stored) {
+        var first = stored.map(image -> new Filter(this, keys, limits, image.mark(), new Tape(image.tape())))
+                .orElseGet(() -> new Filter(this, keys, limits, through, Math.max(0, through - limits.lateness())));
+        synchronized (this) {
+            exempt.onStart(through);
+            announced = through;
+            held.clear();
+            held.add(new Held(first, notices));
+            started = true;
+        }
     }
 
     synchronized void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         this.background = background;
         announced = through;
-        if (notices++ == 0) {
-            exempt.onStart(through);
-            held.set(0, build(Math.max(0, through - limits.lateness())));
-        }
+        notices++;
         SavedEvents.sift(events, keys, (_, payer, payee) -> isFollowed(payer) || isFollowed(payee), this::follow);
         busy.onAnnounced(through);
-        for (var one : held) {
-            one.filter.waste.settle(through);
-            one.filter.stages.onAnnounced(through, background);
-        }
-        if (held.getLast().filter.isWarm()) {
+        census.onAnnounced((identifier, holders) -> held.forEach(one -> one.filter.foresee(identifier, holders)));
+        held.forEach(one -> one.filter.onAnnounced(through, background));
+        if (held.getLast().filter.isComplete()) {
             renew();
         }
     }
@@ -150,6 +169,7 @@ final class Filters {
     private void follow(Saved saved) {
         if (!(saved.event() instanceof Event.Payment payment)) {
             exempt.onReference(saved.position(), saved.event());
+            census.onReference(saved.position(), saved.event());
             held.forEach(one -> one.filter.onReference(saved.position(), saved.event()));
         } else if (payment.transfer().isLeg()) {
             var transfer = payment.transfer();
@@ -170,9 +190,9 @@ final class Filters {
         }
         var newest = held.getLast().filter;
         long waste = newest.waste.weight() - limits.staleSlack();
-        if (waste > 0 && waste > newest.size() / WASTE_DIVISOR) {
+        if (waste > 0 && waste > newest.contents.size() / WASTE_DIVISOR) {
             makeRoom(1);
-            held.add(build(newest.waste.staleThrough()));
+            held.add(build(newest.waste.staleThrough(), true));
         }
     }
 
@@ -185,12 +205,18 @@ final class Filters {
     private void drop(int index) {
         var filter = held.remove(index).filter;
         filter.stages.stop();
-        busy.forget(filter.nearKeys);
+        busy.forget(filter.contents.nearKeys);
+        filter.contents.crowds.all().forEach(crowd -> busy.forget(crowd.keys));
     }
 
-    private Held build(long floor) {
-        var filter = new Filter(this, keys, limits, floor);
-        filter.stages.onAnnounced(announced, background);
+    private Held build(long floor, boolean standingBy) {
+        var filter = new Filter(this, keys, limits, announced, floor);
+        filter.standingBy = standingBy;
+        var newest = held.getLast().filter.contents;
+        newest.crowds.all().stream()
+                .filter(crowd -> !crowd.isHub)
+                .forEach(crowd -> filter.foresee(newest.names.name(crowd.name), crowd.size()));
+        filter.onAnnounced(announced, background);
         return new Held(filter, notices);
     }
 }

@@ -3,7 +3,8 @@ package ringwatch.check.mule;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import ringwatch.check.mule.Stages.Stage;
+import java.util.stream.Stream;
+import ringwatch.model.Flag;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
 import ringwatch.model.Subject;
@@ -18,10 +19,14 @@ final class Guide {
         NEVER
     }
 
-    /** Leads in the mules' circle, and in that of their neighbours. */
-    record Known(List<Name> ofMules, List<Name> ofNeighbours, Coverage coverage) {
+    /** Leads in the mules' circle, and in those of their neighbours. No list is empty. */
+    record Known(List<NameList> ofMules, List<NameList> ofNeighbours, Coverage coverage) {
+        List<NameList> all() {
+            return Stream.concat(ofMules.stream(), ofNeighbours.stream()).toList();
+        }
+
         int size() {
-            return ofMules.size() + ofNeighbours.size();
+            return all().stream().mapToInt(NameList::size).sum();
         }
     }
 
@@ -39,29 +44,41 @@ final class Guide {
 
     /** Whether the customer's accounts may be linked to an account that meets the goal. */
     boolean mayBeLinked(Name customer, Goal goal) {
-        return filters.at(
-                position,
-                filter -> !filter.stages.covers(Stage.NEIGHBOURS, position)
-                        || coverage(filter, goal) != Coverage.WHOLE
-                        || filter.muleCircle.mayBeLinked(customer)
-                        || (goal == Goal.NEAR && filter.neighbourCircle.mayBeLinked(customer)));
+        return filters.at(position, filter -> {
+            var contents = filter.contents;
+            int number = contents.names.find(customer);
+            if (contents.has(Role.KIN, number) || contents.crowds.ofCustomer.size(number) > 0) {
+                return true;
+            }
+            return goal == Goal.NEAR
+                    ? contents.has(Role.LINKED_CUSTOMER, number)
+                            || contents.crowds.hasLiveHub(position)
+                            || !filter.covers(Stage.ACCOUNTS, position)
+                    : !filter.coversKin(position);
+        });
     }
 
     boolean mayMeet(Name account, Goal goal) {
         return filters.at(
                 position,
-                filter -> !filter.stages.covers(Stage.toKnow(goal), position)
-                        || filter.nearKeys.mayReach(keys.key(account), goal));
+                filter -> !filter.covers(Stage.toKnow(goal), position)
+                        || filter.mayReach(keys.key(account), goal, position));
     }
 
     /** The customer's accounts that may meet the goal. */
     Known accountsOf(Name customer, Goal goal) {
-        return known(goal, circle -> circle.membersOf(customer));
+        return filters.at(position, filter -> known(filter, goal, Circle::members, customer));
     }
 
     /** The identifier's holders with an account that may meet the goal. */
     Known holdersOf(Name identifier, Goal goal) {
-        return known(goal, circle -> circle.holdersOf(identifier));
+        return filters.at(
+                position,
+                filter -> filter.contents.isSetFrom(
+                                        Flag.EXEMPT_IDENTIFIER, filter.contents.names.find(identifier), position)
+                                && position <= filter.stages.announced()
+                        ? new Known(List.of(), List.of(), Coverage.WHOLE)
+                        : known(filter, goal, Circle::holders, identifier));
     }
 
     /** The path, or one a step longer, if the filter knows for certain that it ends at a mule at this position. */
@@ -69,10 +86,12 @@ final class Guide {
         return filters.at(position, filter -> {
             if (position > filter.stages.announced()) {
                 return Optional.empty();
-            } else if (isSurelyMule(filter, path.end())) {
+            }
+            int end = filter.contents.names.find(path.end());
+            if (filter.contents.isSetFrom(Flag.MULE, end, position)) {
                 return Optional.of(path);
             }
-            return path.goal() == Goal.MULE ? byWitness(filter, path) : Optional.empty();
+            return path.goal() == Goal.MULE ? byWitness(filter.contents, path, end) : Optional.empty();
         });
     }
 
@@ -93,41 +112,38 @@ final class Guide {
         filters.onMisled(position, questions);
     }
 
-    private Optional<Path> byWitness(Filter filter, Path path) {
-        var middle = filter.neighbours.get(path.end());
-        if (middle == null || middle.exempt == null || !middle.exempt.isClearFrom(position)) {
-            return Optional.empty();
+    private Optional<Path> byWitness(Contents contents, Path path, int middle) {
+        var exempt = contents.flag(Flag.EXEMPT_ACCOUNT, middle);
+        return Optional.ofNullable(contents.witness(middle))
+                .filter(_ -> exempt != null && exempt.isClearFrom(position))
+                .filter(leg -> leg.position() <= position && leg.position() > forgottenThrough)
+                .filter(leg -> contents.isSetFrom(Flag.MULE, leg.mule(), position))
+                .map(leg -> path.by(leg.transfer(), leg.position(), contents.names.name(leg.mule())));
+    }
+
+    private Known known(Filter filter, Goal goal, Function<Circle, Relation> relation, Name owner) {
+        var contents = filter.contents;
+        int number = contents.names.find(owner);
+        if (number == 0) {
+            return new Known(List.of(), List.of(), coverage(filter, goal));
         }
-        var leg = middle.witness;
-        var mule = leg == null ? null : leg.otherThan(path.end());
-        return leg != null
-                        && mule != null
-                        && leg.position() <= position
-                        && leg.position() > forgottenThrough
-                        && isSurelyMule(filter, mule)
-                ? Optional.of(path.by(leg, mule))
-                : Optional.empty();
-    }
-
-    private boolean isSurelyMule(Filter filter, Name account) {
-        var mule = filter.mules.get(account);
-        return mule != null && mule.flag.isSetFrom(position);
-    }
-
-    private Known known(Goal goal, Function<Circle, List<Name>> leads) {
-        return filters.at(
-                position,
-                filter -> new Known(
-                        leads.apply(filter.muleCircle),
-                        goal == Goal.NEAR ? leads.apply(filter.neighbourCircle) : List.of(),
-                        coverage(filter, goal)));
+        Function<Stream<Circle>, List<NameList>> lists = circles -> circles.map(relation)
+                .filter(links -> links.size(number) > 0)
+                .map(links -> new NameList(filters, contents.names, links, number))
+                .toList();
+        var ofNeighbours = goal == Goal.NEAR
+                ? lists.apply(Stream.concat(
+                        Stream.of(contents.neighbourCircle),
+                        filter.liveCrowds(position).stream().map(crowd -> crowd.circle)))
+                : List.<NameList>of();
+        return new Known(lists.apply(Stream.of(contents.muleCircle)), ofNeighbours, coverage(filter, goal));
     }
 
     private Coverage coverage(Filter filter, Goal goal) {
-        if (goal == Goal.NEAR && filter.hasUnnamed()) {
+        if (goal == Goal.NEAR && filter.contents.crowds.hasLiveHub(position)) {
             return Coverage.NEVER;
         }
-        return filter.stages.covers(goal == Goal.NEAR ? Stage.LINKS : Stage.MULES, position)
+        return filter.covers(goal == Goal.NEAR ? Stage.LINKS : Stage.MULES, position)
                 ? Coverage.WHOLE
                 : Coverage.NOT_YET;
     }

@@ -1,9 +1,10 @@
 package ringwatch.check.mule;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 
-/** A number for each account key, 0 unless set. It grows in parts, so that millions of keys never rehash at once. */
+/** A number for each key, 0 unless set. It grows in parts, so that millions of keys never rehash at once. */
 final class KeyMap {
     private static final int PART_BITS = 5;
 
@@ -11,6 +12,10 @@ final class KeyMap {
 
     KeyMap() {
         Arrays.setAll(parts, _ -> new Long2IntOpenHashMap(0));
+    }
+
+    static long pair(int high, int low) {
+        return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
     }
 
     int get(long key) {
@@ -28,6 +33,6 @@ final class KeyMap {
     }
 
     private Long2IntOpenHashMap partOf(long key) {
-        return parts[(int) (key >>> (Long.SIZE - PART_BITS))];
+        return parts[(int) (HashCommon.mix(key) >>> (Long.SIZE - PART_BITS))];
     }
 }

@@ -3,7 +3,7 @@ package ringwatch.check.mule;
 import static ringwatch.cluster.Question.Lane.QUICK;
 
 import java.util.HashSet;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -67,7 +67,7 @@ final class Links {
 
     private void listAccounts(Way way, Name customer, int triedLeads, @Nullable Name from) {
         moves.ask(keys.shard(customer), new Ask.AccountsOf(customer, from, position, QUICK), page -> {
-            tryEach(page.names(), 0, account -> {
+            tryEach(page.names().iterator(), account -> {
                 if (guide.mayMeet(account, way.goal())) {
                     stepTo(way, account, customer);
                 }
@@ -91,8 +91,7 @@ final class Links {
     private void listIdentifiers(Path path, Name customer, @Nullable Name from) {
         moves.ask(keys.shard(customer), identifiersOf(customer, from), page -> {
             tryEach(
-                    page.names(),
-                    0,
+                    page.names().iterator(),
                     identifier -> toHolders(new Way(path, customer, identifier.toString()), identifier));
             if (page.next() != null) {
                 listIdentifiers(path, customer, page.next());
@@ -125,9 +124,8 @@ final class Links {
     /** The filter's holders nearly always do hold, so what comes next is asked along with that. */
     private void askAhead(Way way, Name holder) {
         var known = guide.accountsOf(holder, way.goal());
-        var accounts = known.ofMules().isEmpty() ? known.ofNeighbours() : known.ofMules();
-        if (!accounts.isEmpty()) {
-            var account = accounts.getFirst();
+        if (known.size() > 0) {
+            var account = known.all().getFirst().iterator().next();
             moves.askEarly(
                     keys.shard(account), Ask.Probe.first(account, way.goal().afterStep(), position));
         }
@@ -144,7 +142,7 @@ final class Links {
         moves.ask(keys.shard(identifier), new Ask.HoldersOf(identifier, from, Span.at(position), QUICK), holders -> {
             var next = holders.page().next();
             Runnable walk = () -> {
-                tryEach(holders.page().names(), 0, holder -> {
+                tryEach(holders.page().names().iterator(), holder -> {
                     if (isNew(way, holder)) {
                         toAccounts(way, holder);
                     }
@@ -188,16 +186,15 @@ final class Links {
     }
 
     private void tryEach(Known known, Consumer<Name> attempt) {
-        tryEach(known.ofMules(), 0, attempt);
-        tryEach(known.ofNeighbours(), 0, attempt);
+        known.all().forEach(list -> tryEach(list.iterator(), attempt));
     }
 
     /** One move at a time, so that a long list costs only as much as is used of it. */
-    private void tryEach(List<Name> names, int index, Consumer<Name> attempt) {
-        if (index < names.size()) {
+    private void tryEach(Iterator<Name> names, Consumer<Name> attempt) {
+        if (names.hasNext()) {
             moves.add(() -> {
-                attempt.accept(names.get(index));
-                tryEach(names, index + 1, attempt);
+                attempt.accept(names.next());
+                tryEach(names, attempt);
             });
         }
     }

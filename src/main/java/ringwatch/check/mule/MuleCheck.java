@@ -30,12 +30,20 @@ public final class MuleCheck implements Check {
     private final Limits limits;
     private final ReferenceData reference;
     private final Filters filters;
+    private final Optional<FilterFiles> files;
+    private boolean started;
 
+    /** One that stores nothing, and builds its filter at each start. */
     public MuleCheck(Keys keys, Edges edges, Facts facts) {
-        this(keys, edges, facts, Limits.DEFAULT);
+        this(keys, edges, facts, Limits.DEFAULT, Optional.empty());
     }
 
-    MuleCheck(Keys keys, Edges edges, Facts facts, Limits limits) {
+    public MuleCheck(Keys keys, Edges edges, Facts facts, FilterFiles files) {
+        this(keys, edges, facts, Limits.DEFAULT, Optional.of(files));
+    }
+
+    MuleCheck(Keys keys, Edges edges, Facts facts, Limits limits, Optional<FilterFiles> files) {
+        this.files = files;
         this.keys = keys;
         this.edges = edges;
         this.facts = facts;
@@ -73,7 +81,19 @@ public final class MuleCheck implements Check {
 
     @Override
     public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        if (!started) {
+            started = true;
+            filters.start(through, files.flatMap(stored -> stored.read(through)));
+        }
         filters.onAnnounced(through, events, background);
+    }
+
+    /**
+     * Stores the filter, on a thread that may wait for the disk. A start can use it only if it is no older than the
+     * checkpoint, so this comes between noting a checkpoint's position and writing it.
+     */
+    public void save() {
+        files.ifPresent(stored -> filters.image().ifPresent(stored::save));
     }
 
     @Override
@@ -104,7 +124,7 @@ public final class MuleCheck implements Check {
                 exempt,
                 exempt.isSetFrom(q.span().from())
                         ? new Names(List.of(), null)
-                        : reference.holdersOf(q.identifier(), q.from(), q.span()));
+                        : reference.holdersOf(q.identifier(), q.from(), q.span(), limits.crowdHolders()));
     }
 
     private Ask.Holding holding(Ask.Holds q) {

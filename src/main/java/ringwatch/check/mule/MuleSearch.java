@@ -152,7 +152,7 @@ final class MuleSearch {
     private void step(Path path, Leg leg) {
         var other = leg.otherThan(path.end());
         if (other != null) {
-            visit(path.by(leg, other), null);
+            visit(path.by(leg.id(), leg.position(), other), null);
         }
     }
 }

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 
-/** The keys of a filter's mules and of the accounts a step from them, which is what edges are tested against. */
+/** The keys of a filter's mules and their ordinary neighbours, or those of one crowd, which is what edges are tested against. */
 final class NearKeys {
     /** More than all the names that can share a key. */
     private static final int FOR_GOOD = 1 << 30;

@@ -16,9 +16,9 @@ record Path(Goal goal, List<Name> accounts, List<Name> transfers, List<String> l
         return accounts.getLast();
     }
 
-    Path by(Ask.Leg leg, Name account) {
-        long highest = Math.max(highestPosition, leg.position());
-        return new Path(goal.afterStep(), with(accounts, account), with(transfers, leg.id()), links, highest);
+    Path by(Name transfer, long position, Name account) {
+        long highest = Math.max(highestPosition, position);
+        return new Path(goal.afterStep(), with(accounts, account), with(transfers, transfer), links, highest);
     }
 
     Path by(String link, Name account) {

@@ -1,10 +1,11 @@
 package ringwatch.check.mule;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongComparators;
 import java.util.function.Supplier;
 import ringwatch.check.mule.Ask.Leads;
 import ringwatch.check.mule.Ask.Probe;
 import ringwatch.check.mule.Ask.Probed;
-import ringwatch.check.mule.Stages.Stage;
 import ringwatch.cluster.Question.Lane;
 import ringwatch.graph.Direction;
 import ringwatch.graph.Edges;
@@ -47,7 +48,9 @@ final class Prober {
             return unlessExempt(key, probe, () -> byScanning(key, probe));
         }
         var leads = byScanning(key, probe);
-        return leads.isNone() && filters.at(probe.position(), filter -> filter.isUnlinked(key, probe.position()))
+        return leads.isNone()
+                        && filters.at(
+                                probe.position(), filter -> filter.isUnlinked(key, probe.goal(), probe.position()))
                 ? Probed.DEAD_END
                 : withLeads(stateOf(probe), () -> leads);
     }
@@ -91,13 +94,34 @@ final class Prober {
         if (probe.retries() > 0) {
             filters.withBusy(busy -> busy.nextPage(key)).ifPresent(unread -> readPage(key, unread, steps));
         }
-        return filters.at(probe.position(), filter -> {
-            var sifted = filters.withBusy(busy -> busy.get(key)).siftedBy(filter.nearKeys);
-            boolean sure =
-                    sifted.catchUp(2 * steps) && filter.stages.covers(Stage.toKnow(probe.goal()), probe.position());
-            var toMule = sifted.leads(Goal.MULE, probe.beforeRef(), 1);
-            return probe.leads(toMule, sifted.leads(probe.goal(), probe.beforeRef(), probe.maxLeads()), sure);
-        });
+        return filters.at(
+                probe.position(), filter -> sift(filter, filters.withBusy(busy -> busy.get(key)), probe, 2 * steps));
+    }
+
+    private static Leads sift(Filter filter, BusyAccount account, Probe probe, int steps) {
+        var sifted = account.siftedBy(filter.contents.nearKeys);
+        boolean sure = sifted.catchUp(steps) && filter.covers(Stage.toKnow(probe.goal()), probe.position());
+        var leads = sifted.leads(probe.goal(), probe.beforeRef(), probe.maxLeads());
+        if (probe.goal() == Goal.NEAR && !filter.liveCrowds(probe.position()).isEmpty()) {
+            // The first lead is nearly always good, so the crowds are left for a retry.
+            sure &= (leads.isEmpty() || probe.retries() > 0) && addFromCrowds(filter, account, probe, steps, leads);
+        }
+        return probe.leads(sifted.leads(Goal.MULE, probe.beforeRef(), 1), leads, sure);
+    }
+
+    /** Returns whether every live crowd has been sifted to its end. */
+    private static boolean addFromCrowds(
+            Filter filter, BusyAccount account, Probe probe, int steps, LongArrayList leads) {
+        boolean whole = true;
+        var crowds = filter.liveCrowds(probe.position());
+        for (var crowd : crowds) {
+            var sifted = account.siftedBy(crowd.keys);
+            whole &= sifted.catchUp(Math.ceilDiv(steps, crowds.size()));
+            leads.addAll(sifted.leads(Goal.NEAR, probe.beforeRef(), probe.maxLeads()));
+        }
+        leads.unstableSort(LongComparators.OPPOSITE_COMPARATOR);
+        leads.size(Math.min(leads.size(), probe.maxLeads()));
+        return whole;
     }
 
     private void readPage(long key, BusyAccount.Unread unread, int limit) {

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import ringwatch.check.mule.Ask.Leads;
 import ringwatch.check.mule.Ask.Probe;
-import ringwatch.check.mule.Stages.Stage;
 import ringwatch.graph.Edges;
 
 /** Picks one probe's leads out of the edges that a scan shows it, taking the filter's lock for a batch at a time. */
@@ -51,15 +50,14 @@ final class Sieve implements Edges.Visitor {
 
     /** Returns whether every edge that can matter got through. */
     private boolean sift(Filter filter) {
-        boolean covered = filter.stages.covers(Stage.toKnow(probe.goal()), probe.position());
+        boolean covered = filter.covers(Stage.toKnow(probe.goal()), probe.position());
         // Rather than wait for a hub's neighbours to be read, let the search try each neighbour of this account.
-        boolean all = !covered
-                && filter.stages.covers(Stage.MULES, probe.position())
-                && filter.stages.isLagging(Stage.NEIGHBOURS);
+        boolean all =
+                !covered && filter.covers(Stage.MULES, probe.position()) && filter.lagsOnNeighbours(probe.position());
         for (int i = 0; i < refs.size(); i++) {
-            if (all || filter.nearKeys.mayReach(others.getLong(i), probe.goal())) {
+            if (all || filter.mayReach(others.getLong(i), probe.goal(), probe.position())) {
                 found.add(refs.getLong(i));
-                if (filter.nearKeys.mayReach(others.getLong(i), Goal.MULE)) {
+                if (filter.watches(others.getLong(i))) {
                     toMule = Math.max(toMule, refs.getLong(i));
                 }
             }

@@ -1,72 +1,95 @@
 package ringwatch.check.mule;
 
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.cluster.Question;
+import ringwatch.check.mule.Survey.Read;
 import ringwatch.cluster.Reads;
 import ringwatch.graph.reference.Span;
-import ringwatch.model.Name;
 
 /**
- * Runs a filter's background reads, and knows through which position each of its stages is complete.
+ * Runs a filter's background reads, and knows through which position each stage is complete.
  *
- * <p>A stage works in passes. A pass takes all reads that are queued, and goes on until those that their answers add to
- * the same stage are done too. Then the stage is complete as far as the one before it was when the pass began. Reads
- * lead only to the same stage or a later one, so long work on a hub holds up nothing earlier.
+ * <p>Reads lead only to the same stage or a later one, so long work holds up nothing earlier. Each crowd has its own
+ * workers for {@link Stage#NEIGHBOURS} and {@link Stage#LINKS}, which hold up nothing while it is not live.
  */
-final class Stages {
-    /** How far out from the mules a read lies. */
-    enum Stage {
-        /** The mules, their customers and those customers' identifiers. */
-        MULES,
-        /** The accounts one step from a mule. */
-        NEIGHBOURS,
-        /** The customers and identifiers of those accounts, and the other holders of the identifiers. */
-        LINKS,
-        /** The accounts of all those customers. They are most of the reading, and only spare a check one question. */
-        ACCOUNTS;
+final class Stages implements Contents.Listener {
+    /** The filter whose reads these are. */
+    interface Owner {
+        /** Gives {@link #add} the stage's reads for the note at an address. */
+        void plan(Stage stage, int address);
 
-        /** The stage that finds the accounts that meet a goal. */
-        static Stage toKnow(Goal goal) {
-            return goal == Goal.NEAR ? NEIGHBOURS : MULES;
+        int tapeEnd();
+
+        boolean isLive(int crowd, long position);
+
+        /** Whether another filter serves the checks meanwhile. */
+        boolean isStandingBy();
+    }
+
+    /** The reads that no check waits for share a wave this many times smaller. */
+    private static final int LEISURE_DIVISOR = 4;
+
+    /** Each worker gets this much, however busy the others are. */
+    private static final int LEAST_WAVE = 4;
+
+    private static final int STAGES = Stage.values().length;
+
+    private final Object lock;
+    private final Owner owner;
+    private final long floor;
+    private final int waveReads;
+    private final int[] doneAtStart;
+
+    /** One for each stage, and then two for each crowd. */
+    private final List<Worker> workers = new ArrayList<>();
+
+    private Consumer<Consumer<Reads>> background = _ -> {};
+    private @Nullable Worker acting;
+    private long announced = -1;
+    private int unanswered;
+    private boolean stopped;
+
+    /** {@code doneAtStart} is what {@link #doneBelow} gave when the filter was stored, or empty. */
+    Stages(Object lock, Owner owner, long floor, int waveReads, int[] doneAtStart) {
+        this.lock = lock;
+        this.owner = owner;
+        this.floor = floor;
+        this.waveReads = waveReads;
+        this.doneAtStart = doneAtStart;
+        for (var stage : Stage.values()) {
+            addWorker(stage, 0);
         }
     }
 
-    /** What a read is about. It is read once in a filter's life: from then on, events keep it current. */
-    record Topic(Class<?> question, Survey.Purpose purpose, Name name) {}
-
-    /** A question, over the span that the filter needs when it is sent. {@code then} runs under the lock. */
-    record Read<A>(@Nullable Topic topic, int shard, Function<Span, Question<A>> question, Consumer<A> then) {}
-
-    /** An ordinary mule takes a stage fewer waves than this. */
-    private static final int SHORT_WAVES = 4;
-
-    private final Object lock;
-    private final long floor;
-    private final int waveReads;
-    private final List<Worker> workers =
-            Stream.of(Stage.values()).map(_ -> new Worker()).toList();
-    private Consumer<Consumer<Reads>> background = _ -> {};
-    private long announced = -1;
-    private boolean stopped;
-
-    Stages(Object lock, long floor, int waveReads) {
-        this.lock = lock;
-        this.floor = floor;
-        this.waveReads = waveReads;
+    @Override
+    public void onEntered(Note.Entered note, int address) {
+        if (indexOf(Stage.NEIGHBOURS, note.circle()) == workers.size()) {
+            addWorker(Stage.NEIGHBOURS, note.circle());
+            addWorker(Stage.LINKS, note.circle());
+        }
+        for (var stage : note.role().stages) {
+            var worker = worker(stage, note.circle());
+            if (worker.equals(acting)) {
+                worker.addToPass(address);
+            } else {
+                worker.queue(address);
+            }
+        }
     }
 
-    void add(Stage stage, Read<?> read) {
-        workers.get(stage.ordinal()).add(read);
+    @Override
+    public void onMetAgain(int address) {
+        if (acting != null) {
+            acting.bringForward(address);
+        }
+    }
+
+    /** Only while a note's reads are planned, or an answer is used. The read joins the same pass. */
+    void add(Read<?> read) {
+        Objects.requireNonNull(acting).addToPass(read);
     }
 
     /** All that the events through this position call for has been added. */
@@ -80,112 +103,91 @@ final class Stages {
         return announced;
     }
 
-    boolean covers(Stage stage, long position) {
-        return position <= workers.get(stage.ordinal()).covered;
+    /** That of a crowd, or with circle 0 that of the filter at large. */
+    Worker worker(Stage stage, int circle) {
+        return workers.get(indexOf(stage, circle));
     }
 
-    /** Whether the stage's pass has met a hub or a bulk of flags, so that waiting for it would take long. */
-    boolean isLagging(Stage stage) {
-        return workers.get(stage.ordinal()).waves > SHORT_WAVES;
-    }
-
-    long topicsRead() {
-        return workers.stream().mapToLong(worker -> worker.started.size()).sum();
+    int[] doneBelow() {
+        return workers.stream().mapToInt(Worker::doneBelow).toArray();
     }
 
     void stop() {
         stopped = true;
     }
 
+    private static int indexOf(Stage stage, int circle) {
+        return circle == 0
+                ? stage.ordinal()
+                : STAGES + 2 * (circle - Circle.FIRST_CROWD) + (stage == Stage.LINKS ? 1 : 0);
+    }
+
+    private void addWorker(Stage stage, int circle) {
+        int index = workers.size();
+        workers.add(new Worker(stage, circle, index < doneAtStart.length ? doneAtStart[index] : 0));
+    }
+
+    /** The last stage follows the links of all crowds too. */
     private void startPasses() {
-        long before = announced;
-        for (var worker : workers) {
-            worker.startPass(before);
-            before = worker.covered;
+        long links = startPass(Stage.LINKS, 0, startPass(Stage.NEIGHBOURS, 0, startPass(Stage.MULES, 0, announced)));
+        for (int crowd = Circle.FIRST_CROWD; indexOf(Stage.NEIGHBOURS, crowd) < workers.size(); crowd++) {
+            links = Math.min(links, startPass(Stage.LINKS, crowd, startPass(Stage.NEIGHBOURS, crowd, announced)));
+        }
+        startPass(Stage.ACCOUNTS, 0, links);
+    }
+
+    /** Unless one is under way. Returns how far the stage is complete. */
+    private long startPass(Stage stage, int circle, long completeBefore) {
+        var worker = worker(stage, circle);
+        if (worker.unanswered == 0) {
+            worker.startPass(completeBefore, owner.tapeEnd());
+            sendWave(worker);
+        }
+        return worker.covered();
+    }
+
+    /** Reads as of the newest notice, so that each event is either in the answer or still to come. */
+    private void sendWave(Worker worker) {
+        acting = worker;
+        var wave = worker.takeWave(allowance(worker), address -> owner.plan(worker.stage, address));
+        acting = null;
+        if (!wave.isEmpty()) {
+            unanswered += wave.size();
+            var span = new Span(floor, announced);
+            background.accept(reads -> wave.forEach(read -> send(reads, worker, read, span)));
         }
     }
 
-    /** The reads of one stage. */
-    private final class Worker {
-        private final Set<Topic> started = new ObjectOpenHashSet<>();
-        private final Set<Topic> queuedTopics = new HashSet<>();
-        private Queue<Read<?>> queued = new ArrayDeque<>();
-        private Queue<Read<?>> pass = new ArrayDeque<>();
-        private long covered = -1;
-        private long target;
-        private int waves;
-        private int unanswered;
-        private boolean applying;
-
-        void add(Read<?> read) {
-            var topic = read.topic();
-            if (applying) {
-                pass.add(read);
-            } else if (topic == null || (!started.contains(topic) && queuedTopics.add(topic))) {
-                queued.add(read);
-            }
+    /** A read waits in line behind all that are under way, so those that checks wait for must find the line short. */
+    private int allowance(Worker worker) {
+        boolean isAwaited = !owner.isStandingBy()
+                && worker.stage != Stage.ACCOUNTS
+                && (worker.circle == 0 || owner.isLive(worker.circle, announced));
+        if (isAwaited && worker.circle == 0) {
+            return waveReads;
         }
+        int shared = isAwaited ? waveReads : waveReads / LEISURE_DIVISOR;
+        return Math.max(shared - unanswered, Math.min(LEAST_WAVE, waveReads));
+    }
 
-        void startPass(long completeBefore) {
-            if (unanswered > 0) {
-                return;
-            }
-            target = completeBefore;
-            if (!queued.isEmpty()) {
-                pass = queued;
-                queued = new ArrayDeque<>();
-                queuedTopics.clear();
-            }
-            sendWaveOrFinish();
-        }
-
-        /** Reads as of the newest notice, so that each event is either in the answer or still to come. */
-        private void sendWaveOrFinish() {
-            var wave = takeWave();
-            if (wave.isEmpty()) {
-                finish();
-                return;
-            }
-            waves++;
-            unanswered = wave.size();
-            var span = new Span(floor, announced);
-            background.accept(reads -> wave.forEach(read -> send(reads, read, span)));
-        }
-
-        private void finish() {
-            covered = target;
-            waves = 0;
-        }
-
-        private List<Read<?>> takeWave() {
-            var wave = new ArrayList<Read<?>>();
-            while (wave.size() < waveReads && !pass.isEmpty()) {
-                var read = pass.remove();
-                if (read.topic() == null || started.add(read.topic())) {
-                    wave.add(read);
+    private <A> void send(Reads reads, Worker worker, Read<A> read, Span span) {
+        reads.ask(read.shard(), read.question().apply(span), answer -> {
+            synchronized (lock) {
+                if (!stopped) {
+                    acting = worker;
+                    read.then().accept(answer);
+                    acting = null;
+                    onAnswered(worker);
                 }
             }
-            return wave;
-        }
+        });
+    }
 
-        private <A> void send(Reads reads, Read<A> read, Span span) {
-            reads.ask(read.shard(), read.question().apply(span), answer -> {
-                synchronized (lock) {
-                    if (!stopped) {
-                        applying = true;
-                        read.then().accept(answer);
-                        applying = false;
-                        onAnswered();
-                    }
-                }
-            });
-        }
-
-        private void onAnswered() {
-            if (--unanswered == 0) {
-                sendWaveOrFinish();
-                startPasses();
-            }
+    private void onAnswered(Worker worker) {
+        unanswered--;
+        if (--worker.unanswered == 0) {
+            sendWave(worker);
+            startPasses();
         }
     }
 }

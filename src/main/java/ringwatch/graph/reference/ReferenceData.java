@@ -110,8 +110,8 @@ public final class ReferenceData {
         return page(keys.shard(customer), new Owner.Customer(customer), Kind.IDENTIFIER, from, span, PAGE_NAMES);
     }
 
-    public Names holdersOf(Name identifier, @Nullable Name from, Span span) {
-        return page(keys.shard(identifier), new Owner.Identifier(identifier), Kind.HOLDER, from, span, PAGE_NAMES);
+    public Names holdersOf(Name identifier, @Nullable Name from, Span span, int limit) {
+        return page(keys.shard(identifier), new Owner.Identifier(identifier), Kind.HOLDER, from, span, limit);
     }
 
     public Names mulesOf(int shard, @Nullable Name from, Span span) {

@@ -5,12 +5,15 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.HdrHistogram.Histogram;
 import ringwatch.check.OneProcessGraph;
 import ringwatch.generate.Meridian;
 import ringwatch.generate.Part;
+import ringwatch.graph.MemoryDisk;
 import ringwatch.graph.disk.FolderDisk;
 import ringwatch.graph.disk.RocksFactStore;
 import ringwatch.graph.runs.RunEdgeStore;
@@ -52,6 +55,7 @@ public final class MuleBenchmark {
     private final List<Verdict> sample = new ArrayList<>();
     private final List<Name> flagged = new ArrayList<>();
     private final int sharers;
+    private MemoryDisk disk = new MemoryDisk();
     private MuleCheck check;
     private long live;
     private long made;
@@ -82,10 +86,21 @@ public final class MuleBenchmark {
         load();
         measure("right after import", _ -> {});
         measure("steady", _ -> {});
-        restart(Limits.DEFAULT);
+        check.save();
+        System.out.printf(
+                "From %d bytes of files:%n",
+                disk.list().stream()
+                        .mapToLong(name -> disk.map(name).byteSize())
+                        .sum());
+        restartOnSameDisk(Limits.DEFAULT);
         measure("right after restart", _ -> {});
         everyday();
         hardCases();
+        System.out.println("With no files, so that the wide identifier is not foreseen:");
+        restart(Limits.DEFAULT);
+        flag(Name.of("S1"), Flag.MULE, true);
+        measure("a sharer flagged", _ -> paySharer());
+        flag(Name.of("S1"), Flag.MULE, false);
         var limits = Limits.DEFAULT;
         System.out.println("With every mule's neighbours known by key alone:");
         restart(limits(limits.busyEdges(), 0));
@@ -116,12 +131,11 @@ public final class MuleBenchmark {
     private void hardCases() {
         measure("busy payee, first read", _ -> pay(true, BUSY));
         measure("busy payee, kept", _ -> pay(true, BUSY));
-        IntConsumer paySharer = _ -> pay(true, Name.of("S" + random.nextInt(sharers)));
-        measure("wide identifier", paySharer);
+        measure("wide identifier", _ -> paySharer());
         flag(Name.of("S0"), Flag.MULE, true);
-        measure("a sharer flagged", paySharer);
+        measure("a sharer flagged", _ -> paySharer());
         flag(Name.of("S0"), Flag.MULE, false);
-        measure("that flag removed", paySharer);
+        measure("that flag removed", _ -> paySharer());
         flag(BUSY, Flag.MULE, true);
         measure("busy payee flagged", _ -> pay(true, Name.of("B" + random.nextInt(scaled(2_000_000)))));
         flag(BUSY, Flag.MULE, false);
@@ -136,6 +150,10 @@ public final class MuleBenchmark {
         measure("a hub not exempt", _ -> {});
         flag(hub, Flag.EXEMPT_ACCOUNT, true);
         measure("exempt again", _ -> {});
+    }
+
+    private void paySharer() {
+        pay(true, Name.of("S" + random.nextInt(sharers)));
     }
 
     private void load() {
@@ -237,19 +255,32 @@ public final class MuleBenchmark {
     }
 
     private void restart(Limits limits) {
+        disk = new MemoryDisk();
+        restartOnSameDisk(limits);
+    }
+
+    private void restartOnSameDisk(Limits limits) {
         graph.settle();
         graph.stop(check);
         graph.checkpoint();
         long questions = graph.background().questions();
         long rounds = graph.background().rounds();
-        long nanos = time(() -> start(limits)) + time(graph::settle);
-        System.out.printf(
-                "Warm after %d questions, %d rounds and %d ms%n",
+        LongConsumer report = nanos -> System.out.printf(
+                "%d questions, %d rounds and %d ms%n",
                 graph.background().questions() - questions, graph.background().rounds() - rounds, nanos / 1_000_000);
+        long nanos = time(() -> start(limits));
+        while (!check.isWarm()) {
+            nanos += time(graph.background()::runRound);
+        }
+        System.out.print("Warm after ");
+        report.accept(nanos);
+        System.out.print("Complete after ");
+        report.accept(nanos + time(graph::settle));
     }
 
     private void start(Limits limits) {
-        check = graph.start(new MuleCheck(graph.keys(), graph.edges(), graph.facts(), limits));
+        check = graph.start(new MuleCheck(
+                graph.keys(), graph.edges(), graph.facts(), limits, Optional.of(new FilterFiles(disk, "benchmark"))));
     }
 
     private void pay(boolean now, Name payee) {
@@ -288,12 +319,14 @@ public final class MuleBenchmark {
                 busyEdges,
                 usual.keptEdges(),
                 hubEdges,
+                usual.crowdHolders(),
                 usual.pageEdges(),
                 usual.waveReads(),
                 usual.lateness(),
                 usual.staleSlack(),
                 usual.idleNotices(),
-                usual.misledQuestions());
+                usual.misledQuestions(),
+                usual.chunkBits());
     }
 
     private static long time(Runnable work) {

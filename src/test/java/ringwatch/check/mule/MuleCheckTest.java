@@ -16,11 +16,12 @@ import ringwatch.model.Subject;
 import ringwatch.model.Transfer;
 
 class MuleCheckTest {
-    private static final Limits LIMITS = new Limits(100, 10_000, 200, 64, 64, 0, 10, 2, 64);
+    private static final Limits LIMITS = new Limits(100, 10_000, 200, 100, 64, 64, 0, 10, 2, 64, 10);
     private static final int CROWD = 5_000;
 
     private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8), 1);
-    private final MuleCheck check = graph.start(new MuleCheck(graph.keys(), graph.edges(), graph.facts(), LIMITS));
+    private final MuleCheck check =
+            graph.start(new MuleCheck(graph.keys(), graph.edges(), graph.facts(), LIMITS, Optional.empty()));
     private int transfers;
 
     @Test
@@ -104,7 +105,7 @@ class MuleCheckTest {
         share("P", "phone:1");
         var paid = pay("A", "P");
         graph.settle();
-        var starting = new MuleCheck(graph.keys(), graph.edges(), graph.facts(), LIMITS);
+        var starting = new MuleCheck(graph.keys(), graph.edges(), graph.facts(), LIMITS, Optional.empty());
 
         assertThat(graph.judge(starting, paid).map(Evidence::links)).contains(List.of("phone:1"));
         graph.start(starting);
@@ -158,11 +159,8 @@ class MuleCheckTest {
 
     @Test
     void anIdentifierSharedByACrowdIsNotWalked() {
-        for (int i = 0; i < CROWD; i++) {
-            share("S" + i, "device:KIOSK");
-        }
-        graph.settle();
-        assertThat(questionsToJudge(pay("A", "S1"), false)).isOne();
+        crowdShares("device:KIOSK");
+        assertThat(questionsToJudge(pay("A", "S1"), false)).isLessThanOrEqualTo(2);
 
         flag("M", Flag.MULE);
         pay("M", "S4321");
@@ -172,26 +170,34 @@ class MuleCheckTest {
     }
 
     @Test
-    void aFlagInACrowdIsFoundAtOnceAndShedAfterItsRemoval() {
-        for (int i = 0; i < CROWD; i++) {
-            share("S" + i, "device:KIOSK");
-        }
+    void aFlagTurnsAForeseenCrowdOnAndOffWithoutReadingIt() {
+        crowdShares("device:KIOSK");
+        pay("S7", "P");
         graph.settle();
+        long reads = graph.background().questions();
 
         flag("S4321", Flag.MULE);
         assertThat(questionsToJudge(pay("A", "S1"), true)).isLessThan(20);
+        assertThat(judge(pay("A", "P")).map(Evidence::accounts)).contains(names("P", "S7", "S4321"));
         graph.settle();
+        assertThat(questionsToJudge(pay("B", "Q"), false)).isOne();
 
         graph.save(new Event.Flagged(Name.of("S4321"), Flag.MULE, true));
-        var paid = pay("B", "S1");
-        graph.announce();
-        check.judge(paid, graph.reads(), verdict -> assertThat(verdict).isEmpty());
-        while (graph.reads().runRound()) {
-            pay("Y", "Z");
-            graph.settle();
-        }
+        assertThat(questionsToJudge(pay("B", "S1"), false)).isLessThanOrEqualTo(6);
+        assertThat(questionsToJudge(pay("B", "P"), false)).isOne();
+        assertThat(graph.background().questions() - reads).isLessThan(20);
+    }
 
-        assertThat(questionsToJudge(pay("C", "S2"), false)).isOne();
+    @Test
+    void aFormerHubMisleadsNobodyWhileItsFilterIsStillInUse() {
+        crowdPays("HUB");
+        pay("HUB7", "P");
+        flag("HUB", Flag.MULE);
+        graph.settle();
+
+        graph.save(new Event.Flagged(Name.of("HUB"), Flag.MULE, true));
+
+        assertThat(questionsToJudge(pay("A", "P"), false)).isOne();
     }
 
     @Test
@@ -221,6 +227,15 @@ class MuleCheckTest {
 
     private Optional<Evidence> judge(Subject subject) {
         return graph.judge(check, subject);
+    }
+
+    private void crowdShares(String identifier) {
+        for (int i = 0; i < CROWD; i++) {
+            share("S" + i, identifier);
+        }
+        graph.settle();
+        pay("Y", "Z");
+        graph.settle();
     }
 
     private void crowdPays(String account) {

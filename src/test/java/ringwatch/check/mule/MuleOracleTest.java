@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import ringwatch.check.OneProcessGraph;
+import ringwatch.graph.MemoryDisk;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Evidence;
@@ -17,6 +18,7 @@ import ringwatch.model.Flag;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
+import ringwatch.model.Saved;
 import ringwatch.model.Subject;
 import ringwatch.model.Transfer;
 import ringwatch.oracle.Oracle;
@@ -49,6 +51,8 @@ class MuleOracleTest {
         assertThat(found.get(Reason.NEAR_MULE)).isPositive();
     }
 
+    private record Node(MuleCheck check, MemoryDisk disk) {}
+
     private static final class World {
         private static final int MAX_ROUNDS = 100_000;
 
@@ -61,7 +65,8 @@ class MuleOracleTest {
         private final Limits limits;
         private final OneProcessGraph graph;
         private final Oracle oracle = new Oracle();
-        private final List<MuleCheck> nodes = new ArrayList<>();
+        private final List<Node> nodes = new ArrayList<>();
+        private final List<Saved> log = new ArrayList<>();
         private final List<Subject> subjects = new ArrayList<>();
         private final List<Event> removals = new ArrayList<>();
         private long keptPositions = Long.MAX_VALUE;
@@ -79,23 +84,27 @@ class MuleOracleTest {
                     oneOf(1, 4, 1_000),
                     oneOf(1, 1_000),
                     oneOf(2, 1_000, 1_000),
+                    oneOf(1, 3, 1_000),
                     oneOf(1, 3, 100),
                     oneOf(2, 100),
                     oneOf(0, 30, 1_000),
                     oneOf(0, 200, 100_000),
                     oneOf(0, 10),
-                    oneOf(2, 1_000));
+                    oneOf(2, 1_000),
+                    oneOf(5, 9, 20));
             graph = new OneProcessGraph(new Keys(seed, oneOf(1, 5), oneOf(4, 7, Long.SIZE)), seed);
         }
 
         long run() {
-            startNode();
-            startNode();
+            startNode(new MemoryDisk(), 0);
+            startNode(new MemoryDisk(), 0);
             for (int i = 0; i < EVENTS; i++) {
                 save(nextEvent());
-                if (chance(1)) {
-                    graph.stop(nodes.remove(random.nextInt(nodes.size())));
-                    startNode();
+                if (chance(10)) {
+                    anyNode().check.save();
+                }
+                if (chance(2)) {
+                    restart(anyNode());
                 }
                 if (chance(50)) {
                     announceAndJudge();
@@ -111,8 +120,24 @@ class MuleOracleTest {
             return ended;
         }
 
-        private void startNode() {
-            nodes.add(graph.start(new MuleCheck(graph.keys(), graph.edges(), graph.facts(), limits)));
+        private Node anyNode() {
+            return nodes.get(random.nextInt(nodes.size()));
+        }
+
+        /** Its checkpoint may lie before or after its stored filter, whose files may be damaged or gone. */
+        private void restart(Node node) {
+            graph.stop(node.check);
+            nodes.remove(node);
+            if (chance(15)) {
+                node.disk.corrupt(random);
+            }
+            startNode(chance(10) ? new MemoryDisk() : node.disk, Math.min(log.size(), random.nextInt(60)));
+        }
+
+        private void startNode(MemoryDisk disk, int replayed) {
+            var files = Optional.of(new FilterFiles(disk, "cluster"));
+            var check = new MuleCheck(graph.keys(), graph.edges(), graph.facts(), limits, files);
+            nodes.add(new Node(graph.restart(check, log.subList(log.size() - replayed, log.size())), disk));
         }
 
         private void runRound() {
@@ -125,6 +150,7 @@ class MuleOracleTest {
         private void save(Event event) {
             var saved = graph.save(event);
             oracle.add(saved);
+            log.add(saved);
             if (event instanceof Event.Live) {
                 subjects.add(graph.subjectOf(saved));
             }
@@ -139,8 +165,7 @@ class MuleOracleTest {
             if (!subjects.isEmpty()) {
                 var subject = chance(90) ? subjects.getLast() : subjects.get(random.nextInt(subjects.size()));
                 begun++;
-                nodes.get(random.nextInt(nodes.size()))
-                        .judge(subject, graph.reads(), verdict -> verify(subject, verdict));
+                anyNode().check.judge(subject, graph.reads(), verdict -> verify(subject, verdict));
             }
         }
 

@@ -1,0 +1,108 @@
+package ringwatch.check.mule;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A filter's crowds, and which of them are live: perhaps a step from a mule, at some position. */
+final class Crowds {
+    /** The crowds of each customer who is in one. */
+    final Relation ofCustomer = new Relation();
+
+    private final ToLongFunction<Crowd> liveUntil;
+    private final List<Crowd> all = new ArrayList<>();
+    private final Int2ObjectOpenHashMap<Crowd> hubs = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<Crowd> wide = new Int2ObjectOpenHashMap<>();
+
+    /** The keys of all wide identifiers' crowds together, so that an edge costs one look however many there are. */
+    private final KeyMap holders = new KeyMap();
+
+    private List<Crowd> everLive = List.of();
+    private List<Crowd> everLiveHubs = List.of();
+    private boolean flagsChanged;
+
+    Crowds(ToLongFunction<Crowd> liveUntil) {
+        this.liveUntil = liveUntil;
+    }
+
+    List<Crowd> all() {
+        return all;
+    }
+
+    int nextNumber() {
+        return Circle.FIRST_CROWD + all.size();
+    }
+
+    Crowd numbered(int number) {
+        return all.get(number - Circle.FIRST_CROWD);
+    }
+
+    @Nullable
+    Crowd ofHub(int mule) {
+        return hubs.get(mule);
+    }
+
+    @Nullable
+    Crowd ofWide(int identifier) {
+        return wide.get(identifier);
+    }
+
+    void add(int name, boolean isHub) {
+        var crowd = new Crowd(name, isHub, nextNumber());
+        all.add(crowd);
+        (isHub ? hubs : wide).put(name, crowd);
+        flagsChanged = true;
+    }
+
+    void addHolder(int number, long key) {
+        numbered(number).keys.addUnnamed(key);
+        holders.put(key, 1);
+    }
+
+    /** A flag has changed, or a mule has got a link. */
+    void onFlagsChanged() {
+        flagsChanged = true;
+    }
+
+    /** Those that are live at some position. Only after this call is {@link Crowd#isLive} up to date. */
+    List<Crowd> everLive() {
+        refresh();
+        return everLive;
+    }
+
+    boolean isLive(int number, long position) {
+        refresh();
+        return numbered(number).isLive(position);
+    }
+
+    boolean hasLiveHub(long position) {
+        refresh();
+        return !everLiveHubs.isEmpty() && everLiveHubs.stream().anyMatch(hub -> hub.isLive(position));
+    }
+
+    /** Whether the account's customer may hold a wide identifier, live or not. */
+    boolean hasHolder(long key) {
+        return holders.get(key) != 0;
+    }
+
+    boolean isInLiveCrowd(long key, long position) {
+        refresh();
+        for (var crowd : hasHolder(key) ? everLive : everLiveHubs) {
+            if (crowd.isLive(position) && crowd.keys.mayReach(key, Goal.NEAR)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void refresh() {
+        if (flagsChanged) {
+            flagsChanged = false;
+            all.forEach(crowd -> crowd.liveUntil = liveUntil.applyAsLong(crowd));
+            everLive = all.stream().filter(crowd -> crowd.liveUntil > 0).toList();
+            everLiveHubs = everLive.stream().filter(crowd -> crowd.isHub).toList();
+        }
+    }
+}
