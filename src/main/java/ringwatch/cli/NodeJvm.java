@@ -91,7 +91,8 @@ public final class NodeJvm {
                 "-XX:G1MixedGCCountTarget=64",
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:G1MixedGCLiveThresholdPercent=60",
-
+                // G1 keeps room for the largest young generation, and would otherwise mark the old one again and again.
+                "-XX:G1MaxNewSizePercent=25",
                 // Deleted edge files are unmapped by asking for a collection, which must not stop the node.
                 "-XX:+ExplicitGCInvokesConcurrent"));
         flags.addAll(sharing == 1 ? WHOLE_HEAP : List.of("-Xms" + heapMib / LEAST_HEAP_DIVISOR + "m"));

@@ -4,6 +4,8 @@ import static ringwatch.graph.disk.StoredKeys.HEADER_BYTES;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -28,6 +30,9 @@ final class RocksSettings implements AutoCloseable {
 
     private static final long MIB = 1 << 20;
     private static final int FILTER_BITS_PER_KEY = 10;
+
+    /** Each new id is put to about eight filters, and the writer waits for the disk whenever one of them errs. */
+    private static final int FILTER_BITS_PER_ID = 14;
 
     /** A random key is rewritten about half this many times at each level. */
     private static final int RANDOM_KEYS_FANOUT = 5;
@@ -92,18 +97,20 @@ final class RocksSettings implements AutoCloseable {
     }
 
     private ColumnFamilyOptions ids() {
-        return common().setCompressionType(CompressionType.NO_COMPRESSION)
+        return common(new ColumnFamilyOptions())
+                .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setLevel0FileNumCompactionTrigger(ID_FILES_TO_MERGE)
                 .setMergeOperator(own(new StringAppendOperator("")))
                 .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
                 .setMemtableWholeKeyFiltering(true)
-                .setTableFormatConfig(blocks(4 << 10, 64).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY))));
+                .setTableFormatConfig(blocks(4 << 10, 64).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_ID))));
     }
 
     /** Files are cut between tables and shards, so that they never overlap and sink through the levels unread. */
     private ColumnFamilyOptions sequences() {
-        return common().setCompressionType(CompressionType.ZSTD_COMPRESSION)
+        return common(forRisingKeys())
+                .setCompressionType(CompressionType.ZSTD_COMPRESSION)
                 // Level 0 is soon rewritten.
                 .setCompressionPerLevel(List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
                 .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(HEADER_BYTES)))
@@ -111,8 +118,16 @@ final class RocksSettings implements AutoCloseable {
                 .setTableFormatConfig(blocks(16 << 10, 64));
     }
 
+    /** The memtable remembers where each shard's table ends, and seeks a key's place from there. Java has no setter for it. */
+    private static ColumnFamilyOptions forRisingKeys() {
+        var named = new Properties();
+        named.setProperty("memtable_insert_with_hint_prefix_extractor", "rocksdb.FixedPrefix." + HEADER_BYTES);
+        return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(named));
+    }
+
     private ColumnFamilyOptions lookups() {
-        return common().setCompressionType(CompressionType.LZ4_COMPRESSION)
+        return common(new ColumnFamilyOptions())
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
                 .useCappedPrefixExtractor(FILTERED_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
@@ -122,8 +137,8 @@ final class RocksSettings implements AutoCloseable {
     }
 
     /** Writes slow down only when compaction is far behind. */
-    private ColumnFamilyOptions common() {
-        return own(new ColumnFamilyOptions())
+    private ColumnFamilyOptions common(ColumnFamilyOptions options) {
+        return own(options)
                 .setWriteBufferSize(memoryBytes / 4)
                 .setMaxWriteBufferNumber(6)
                 .setLevel0SlowdownWritesTrigger(40)

@@ -133,8 +133,9 @@ public final class EdgeBenchmark {
         } while (from.length > 0);
         loader.finish();
         System.out.printf("rebuild, ns an entry: page %d, load %d%n", pageNanos / copy.size(), loadNanos / copy.size());
-        long openNanos = nanos(() -> store = RunEdgeStore.open(new FolderDisk(folder), keys, checkpoint.join()));
-        System.out.printf("open: %d ms%n", openNanos / 1_000_000);
+        var disk = new FolderDisk(folder);
+        long openNanos = nanos(() -> store = RunEdgeStore.open(disk, keys, checkpoint.join()));
+        System.out.printf("CPU ms: open %d, touch %d%n", openNanos / 1_000_000, nanos(disk::keepInMemory) / 1_000_000);
     }
 
     private void add(long time, boolean throughHub) {
