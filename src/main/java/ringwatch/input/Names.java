@@ -1,5 +1,6 @@
 package ringwatch.input;
 
+import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -51,7 +52,7 @@ public final class Names {
             throw new BadInput("kind", kind, A_KIND);
         }
         var normalKind = keyword(kind);
-        var normal = text(field, value);
+        var normal = text(field, composed(value));
         if (normalKind.equals("phone")) {
             normal = PHONE_PUNCTUATION.matcher(normal).replaceAll("");
             if (normal.isEmpty()) {
@@ -61,7 +62,12 @@ public final class Names {
         var name = new StringBuilder(normalKind).append(':');
         // By way of upper case, so that letters with two small forms, such as sigma, end up as one.
         normal.codePoints().forEach(c -> name.appendCodePoint(Character.toLowerCase(Character.toUpperCase(c))));
-        return name.toString();
+        return composed(name.toString());
+    }
+
+    /** A letter and its accent may be one character or two, depending on the system that wrote them. */
+    private static String composed(String text) {
+        return Normalizer.normalize(text, Normalizer.Form.NFC);
     }
 
     /** Takes the identifier as one text, {@code kind:value}. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.ZoneId;
 import java.util.Currency;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,6 +131,7 @@ class EventParserTest {
         "Phone, '+49 (30) 12.34-56', phone:+4930123456",
         "EMAIL, ' Ann.Lee@Example.org ', email:ann.lee@example.org",
         "address, '1  Main\tSt. ', address:1 main st.",
+        "address, KO\u0308LN, address:k\u00f6ln",
         "device, AB-12:7, device:ab-12:7"
     })
     void anIdentifierHasOneFormInItsRowAndInAFlag(String kind, String value, String normal) {
@@ -137,6 +139,21 @@ class EventParserTest {
                 .isEqualTo(new Event.Identifier(Name.of("c"), Name.of(normal), false));
         assertThat(parser.flag(Map.of("subject", kind + ":" + value, "flag", "exempt", "remove", "true")::get))
                 .isEqualTo(new Event.Flagged(Name.of(normal), Flag.EXEMPT_IDENTIFIER, true));
+    }
+
+    /** A node refuses an imported chunk whose identifiers would change if they were read again. */
+    @Test
+    void anIdentifiersFormIsFinal() {
+        for (int letter = 'A'; letter < 0x2200; letter++) {
+            for (var accent : List.of("", "\u0301", "\u0307", "\u030c", "\u0345", "\u0308\u0301", "\u0345\u0301")) {
+                if (Character.isLetter(letter)) {
+                    var once = Names.identifier("value", "address:" + Character.toString(letter) + accent);
+                    assertThat(Names.identifier("value", once))
+                            .as("%x and %s", letter, accent)
+                            .isEqualTo(once);
+                }
+            }
+        }
     }
 
     @Test
