@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import ringwatch.client.RingwatchClient;
 import ringwatch.command.DirOption;
 import ringwatch.dataset.Submitter;
 
@@ -23,7 +24,7 @@ final class SubmitCommand extends Printing implements Callable<Integer>, Submitt
 
     @Override
     public Integer call() throws IOException {
-        try (var client = dir.connect()) {
+        try (var client = RingwatchClient.staying(dir.clientSettings())) {
             return new Submitter(client, file, this).submit(files.options()) ? 0 : 1;
         }
     }

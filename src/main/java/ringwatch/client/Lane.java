@@ -28,22 +28,24 @@ final class Lane extends VerticleBase {
     private static final int UNKNOWN = 504;
 
     private final ClientSettings settings;
+    private final boolean stays;
     private final List<Link> links = new ArrayList<>();
     private int turn;
 
-    private Lane(ClientSettings settings) {
+    private Lane(ClientSettings settings, boolean stays) {
+        this.stays = stays;
         this.settings = settings;
         turn = ThreadLocalRandom.current().nextInt(settings.nodes().size());
     }
 
     /** Each has its own Vert.x, because a shared one gives some lanes the same thread and leaves others idle. */
-    static Lane started(ClientSettings settings) {
+    static Lane started(ClientSettings settings, boolean stays) {
         var vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setPreferNativeTransport(true)
                 .setUseDaemonThread(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        var lane = new Lane(settings);
+        var lane = new Lane(settings, stays);
         vertx.deployVerticle(lane).await();
         return lane;
     }
@@ -119,7 +121,8 @@ final class Lane extends VerticleBase {
 
         void attempt() {
             if (!reply.isDone()) {
-                pick().send(call, this);
+                boolean again = stays && retries == 0 && !links.get(turn).shunned();
+                (again ? links.get(turn) : pick()).send(call, this);
             }
         }
 

@@ -35,10 +35,22 @@ public final class RingwatchClient implements AutoCloseable {
     }
 
     public RingwatchClient(ClientSettings settings) {
+        this(settings, false);
+    }
+
+    private RingwatchClient(ClientSettings settings, boolean stays) {
         this.settings = settings;
-        lanes = Stream.generate(() -> Lane.started(settings))
+        lanes = Stream.generate(() -> Lane.started(settings, stays))
                 .limit(settings.threads())
                 .toList();
+    }
+
+    /**
+     * Keeps to one node until that refuses or fails. For one large request after another: a node learns how fast it can let
+     * their lines in, and forgets that within a second.
+     */
+    public static RingwatchClient staying(ClientSettings settings) {
+        return new RingwatchClient(settings, true);
     }
 
     /** Any call of the API. */
@@ -81,14 +93,6 @@ public final class RingwatchClient implements AutoCloseable {
                             open.removeIf(i -> !Rounds.unsettled(answers.get(i)));
                             return answers;
                         })
-                .run();
-    }
-
-    /** Submits a pacs.008, and again while any transaction is refused or unknown. The reply has a line for each. */
-    public CompletableFuture<Reply> submitXml(byte[] message) {
-        return new Rounds(
-                        () -> Call.transfers(Call.XML, message),
-                        reply -> reply.text().lines().toList())
                 .run();
     }
 

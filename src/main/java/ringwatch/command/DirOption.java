@@ -3,6 +3,7 @@ package ringwatch.command;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Option;
+import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
 import ringwatch.config.ClusterFolder;
 
@@ -19,12 +20,17 @@ public final class DirOption {
 
     /** A client with the admin token. It fails at once, not after its retries, if no node is running. */
     public RingwatchClient connect() {
+        return new RingwatchClient(clientSettings());
+    }
+
+    /** Fails likewise. */
+    public ClientSettings clientSettings() {
         var folder = folder();
         boolean runsHere = folder.members().stream()
                 .anyMatch(member -> new NodeClaim(folder, member.id()).process().isPresent());
         if (!runsHere && new Survey(folder).take(PATIENCE).stream().allMatch(node -> node.pid() == null)) {
             throw new Failure("No node of " + folder.dir() + " answers. Start the cluster with `up` or `node`");
         }
-        return new RingwatchClient(folder);
+        return ClientSettings.of(folder);
     }
 }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,6 +60,20 @@ class RingwatchClientTest {
                 LockSupport.parkNanos(1_000_000);
             }
             assertThat(answeredOn).map(CompletableFuture::join).doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void aStayingClientChangesItsNodeOnlyAfterARefusal() {
+        var statuses = new ConcurrentLinkedQueue<>(List.of(200, 200, 429, 200, 200, 200, 200));
+        try (var one = new FakeNode(call -> call.answer(statuses.remove(), "{}"));
+                var other = new FakeNode(call -> call.answer(statuses.remove(), "{}"));
+                var client = RingwatchClient.staying(FakeNode.settings(one, other))) {
+            for (int i = 0; i < 6; i++) {
+                client.submit(TRANSFER).join().orThrow();
+            }
+
+            assertThat(List.of(one.seen.size(), other.seen.size())).containsExactlyInAnyOrder(3, 4);
         }
     }
 
