@@ -140,7 +140,7 @@ final class Contents {
             case Note.Member(int circle, int customer, int account) -> {
                 addLink(circle, circle(circle).members(), customer, account);
                 if (circle >= Circle.FIRST_CROWD) {
-                    crowds.addHolder(circle, names.key(account));
+                    crowds.addHolder(circle, customer, names.key(account));
                 }
             }
             case Note.Holder(int circle, int identifier, int customer) ->
@@ -148,7 +148,7 @@ final class Contents {
             case Note.Linked(long key) -> linkedAccounts.put(key, 1);
             case Note.HubKeys(int circle, long[] keys) -> {
                 for (long key : keys) {
-                    crowds.numbered(circle).keys.addUnnamed(key);
+                    crowds.addHubKey(circle, key);
                 }
                 size += keys.length;
             }

@@ -8,7 +8,7 @@ final class Crowd {
     /** The hub or the identifier. */
     final int name;
 
-    /** A hub's neighbours are known by key alone, so its circle stays empty. */
+    /** A hub's neighbours are known by key alone, so its circle has only those that hold a wide identifier. */
     final boolean isHub;
 
     final Circle circle;

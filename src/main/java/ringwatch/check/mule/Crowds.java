@@ -1,6 +1,7 @@
 package ringwatch.check.mule;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -16,8 +17,13 @@ final class Crowds {
     private final Int2ObjectOpenHashMap<Crowd> hubs = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Crowd> wide = new Int2ObjectOpenHashMap<>();
 
-    /** The keys of all wide identifiers' crowds together, so that an edge costs one look however many there are. */
-    private final KeyMap holders = new KeyMap();
+    /** The members of all wide identifiers' crowds, chained by key, so that an edge costs one look however many there are. */
+    private final KeyMap lastHolder = new KeyMap();
+
+    // Holders are numbered from 1 here, and 0 ends a chain.
+    private final IntArrayList holderBefore = IntArrayList.of(0);
+    private final IntArrayList holderIdentifier = IntArrayList.of(0);
+    private final IntArrayList holderCustomer = IntArrayList.of(0);
 
     private List<Crowd> everLive = List.of();
     private List<Crowd> everLiveHubs = List.of();
@@ -56,9 +62,25 @@ final class Crowds {
         flagsChanged = true;
     }
 
-    void addHolder(int number, long key) {
-        numbered(number).keys.addUnnamed(key);
-        holders.put(key, 1);
+    void addHolder(int number, int customer, long key) {
+        var crowd = numbered(number);
+        crowd.keys.addUnnamed(key);
+        holderBefore.add(lastHolder.put(key, holderBefore.size()));
+        holderIdentifier.add(crowd.name);
+        holderCustomer.add(customer);
+        for (var hub : hubs.values()) {
+            if (hub.keys.mayReach(key, Goal.NEAR)) {
+                addToBoth(hub, holderBefore.size() - 1);
+            }
+        }
+    }
+
+    void addHubKey(int number, long key) {
+        var hub = numbered(number);
+        hub.keys.addUnnamed(key);
+        for (int holder = lastHolder.get(key); holder != 0; holder = holderBefore.getInt(holder)) {
+            addToBoth(hub, holder);
+        }
     }
 
     /** A flag has changed, or a mule has got a link. */
@@ -84,7 +106,7 @@ final class Crowds {
 
     /** Whether the account's customer may hold a wide identifier, live or not. */
     boolean hasHolder(long key) {
-        return holders.get(key) != 0;
+        return lastHolder.get(key) != 0;
     }
 
     boolean isInLiveCrowd(long key, long position) {
@@ -95,6 +117,14 @@ final class Crowds {
             }
         }
         return false;
+    }
+
+    private void addToBoth(Crowd hub, int holder) {
+        int identifier = holderIdentifier.getInt(holder);
+        int customer = holderCustomer.getInt(holder);
+        if (!hub.circle.holders().has(identifier, customer)) {
+            hub.circle.holders().add(identifier, customer);
+        }
     }
 
     private void refresh() {

@@ -79,8 +79,8 @@ final class Filter implements Stages.Owner {
     }
 
     @Override
-    public boolean isLive(int crowd, long position) {
-        return contents.crowds.isLive(crowd, position);
+    public boolean isAwaited(int crowd, long position) {
+        return contents.crowds.isLive(crowd, position) || contents.crowds.hasLiveHub(position);
     }
 
     @Override
@@ -187,6 +187,17 @@ final class Filter implements Stages.Owner {
             contents.readAgain(Role.IDENTIFIER, contents.names.find(identifier));
             growth.enter(Role.IDENTIFIER, identifier);
         }
+    }
+
+    /** A search has met a wide identifier, whose holders it would otherwise have to list while a hub is a mule. */
+    void readCrowd(Name identifier) {
+        growth.addWide(growth.enter(Role.IDENTIFIER, identifier));
+        stages.wake();
+    }
+
+    /** Whether it has all holders of a wide identifier who are a step from a mule, even from a hub. */
+    boolean coversHolders(Crowd wide, long position) {
+        return covers(Stage.NEIGHBOURS, wide, position) && covers(Stage.LINKS, position);
     }
 
     private boolean coversWideCrowds(long position) {

@@ -72,13 +72,30 @@ final class Guide {
 
     /** The identifier's holders with an account that may meet the goal. */
     Known holdersOf(Name identifier, Goal goal) {
-        return filters.at(
-                position,
-                filter -> filter.contents.isSetFrom(
-                                        Flag.EXEMPT_IDENTIFIER, filter.contents.names.find(identifier), position)
-                                && position <= filter.stages.announced()
-                        ? new Known(List.of(), List.of(), Coverage.WHOLE)
-                        : known(filter, goal, Circle::holders, identifier));
+        return filters.at(position, filter -> {
+            int number = filter.contents.names.find(identifier);
+            if (position <= filter.stages.announced()
+                    && filter.contents.isSetFrom(Flag.EXEMPT_IDENTIFIER, number, position)) {
+                return new Known(List.of(), List.of(), Coverage.WHOLE);
+            }
+            var known = known(filter, goal, Circle::holders, identifier);
+            var crowd = filter.contents.crowds.ofWide(number);
+            if (known.coverage != Coverage.NEVER || crowd == null) {
+                return known;
+            }
+            var coverage = filter.coversHolders(crowd, position) ? Coverage.WHOLE : Coverage.NOT_YET;
+            return new Known(known.ofMules, known.ofNeighbours, coverage);
+        });
+    }
+
+    /** The same for an identifier that has proved to be wide, whose holders are never left to the search to list. */
+    Known holdersOfWide(Name identifier, Goal goal) {
+        return filters.at(position, filter -> {
+            if (coverage(filter, goal) == Coverage.NEVER) {
+                filter.readCrowd(identifier);
+            }
+            return holdersOf(identifier, goal);
+        });
     }
 
     /** The path, or one a step longer, if the filter knows for certain that it ends at a mule at this position. */

@@ -103,7 +103,7 @@ final class Links {
         var known = guide.holdersOf(identifier, way.goal());
         tryEach(known, holder -> confirmHolder(way, identifier, holder));
         if (known.coverage() != Coverage.WHOLE) {
-            listHolders(way, identifier, known.size(), null);
+            listHolders(way, identifier, known.size());
         }
     }
 
@@ -138,29 +138,24 @@ final class Links {
         return new Ask.IdentifiersOf(customer, from, Span.at(position), QUICK);
     }
 
-    private void listHolders(Way way, Name identifier, int triedLeads, @Nullable Name from) {
-        moves.ask(keys.shard(identifier), new Ask.HoldersOf(identifier, from, Span.at(position), QUICK), holders -> {
-            var next = holders.page().next();
-            Runnable walk = () -> {
-                tryEach(holders.page().names().iterator(), holder -> {
-                    if (isNew(way, holder)) {
-                        toAccounts(way, holder);
-                    }
-                });
-                if (next != null) {
-                    listHolders(way, identifier, triedLeads, next);
+    /** For more than a page of holders it is always quicker to wait for the filter. */
+    private void listHolders(Way way, Name identifier, int triedLeads) {
+        moves.ask(keys.shard(identifier), new Ask.HoldersOf(identifier, null, Span.at(position), QUICK), holders -> {
+            if (holders.page().next() != null) {
+                moves.add(() -> awaitHolders(way, identifier, triedLeads));
+                return;
+            }
+            tryEach(holders.page().names().iterator(), holder -> {
+                if (isNew(way, holder)) {
+                    toAccounts(way, holder);
                 }
-            };
-            moves.add(
-                    next == null
-                            ? walk
-                            : () -> onceCovered(
-                                    way,
-                                    () -> guide.holdersOf(identifier, way.goal()),
-                                    triedLeads,
-                                    () -> toHolders(way, identifier),
-                                    walk));
+            });
         });
+    }
+
+    private void awaitHolders(Way way, Name identifier, int triedLeads) {
+        Runnable again = () -> toHolders(way, identifier);
+        onceCovered(way, () -> guide.holdersOfWide(identifier, way.goal()), triedLeads, again, again);
     }
 
     /**

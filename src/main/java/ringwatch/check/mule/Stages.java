@@ -23,7 +23,8 @@ final class Stages implements Contents.Listener {
 
         int tapeEnd();
 
-        boolean isLive(int crowd, long position);
+        /** Whether checks may need the crowd. */
+        boolean isAwaited(int crowd, long position);
 
         /** Whether another filter serves the checks meanwhile. */
         boolean isStandingBy();
@@ -99,6 +100,13 @@ final class Stages implements Contents.Listener {
         startPasses();
     }
 
+    /** For notes that neither an event nor an answer has brought. */
+    void wake() {
+        if (announced >= 0) {
+            startPasses();
+        }
+    }
+
     long announced() {
         return announced;
     }
@@ -162,7 +170,7 @@ final class Stages implements Contents.Listener {
     private int allowance(Worker worker) {
         boolean isAwaited = !owner.isStandingBy()
                 && worker.stage != Stage.ACCOUNTS
-                && (worker.circle == 0 || owner.isLive(worker.circle, announced));
+                && (worker.circle == 0 || owner.isAwaited(worker.circle, announced));
         if (isAwaited && worker.circle == 0) {
             return waveReads;
         }

@@ -201,7 +201,7 @@ class MuleCheckTest {
     }
 
     @Test
-    void aCrowdIsWalkedToItsEndWhileAHubIsAMule() {
+    void aCrowdIsSearchedToItsEndWhileAHubIsAMule() {
         crowdPays("HUB");
         flag("HUB", Flag.MULE);
         for (int i = 0; i < 1_000; i++) {
@@ -211,6 +211,7 @@ class MuleCheckTest {
         graph.settle();
         assertThat(judge(pay("A", "S1"))).isEmpty();
         assertThat(judge(pay("B", "T1"))).isEmpty();
+        assertThat(questionsToJudge(pay("B", "S2"), false)).isLessThanOrEqualTo(3);
 
         pay("S999", "HUB");
         pay("T999", "HUB");
