@@ -28,7 +28,7 @@ HOLDERS = 100_000
 PAYERS = 2_000_000
 FRIENDS = 10_000
 TOUCHING_RATE = 100
-START_SECONDS = 5
+START_SECONDS = 15
 PHASES = [None, "HOLDER0", None, "HOLDER0", None, "BUSY", None, "BUSY", None]
 # How each kind of payee's name starts, how many there are, and whose flag brings it near a mule.
 PAYEES = [
