@@ -93,7 +93,8 @@ public final class NodeJvm {
                 "-XX:G1MixedGCLiveThresholdPercent=60",
                 // G1 keeps room for the largest young generation, and would otherwise mark the old one again and again.
                 "-XX:G1MaxNewSizePercent=25",
-                // Looking for dead code is nine tenths of the pause that ends a marking. A node has little, so it stays.
+                // Looking for dead code is nine tenths of the pause that ends a marking. A node has little, so it
+                // stays.
                 "-XX:-ClassUnloadingWithConcurrentMark",
                 "-XX:ReservedCodeCacheSize=512m",
                 // Deleted edge files are unmapped by asking for a collection, which must not stop the node.
