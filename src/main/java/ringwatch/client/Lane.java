@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** One thread of the client, with one HTTP/2 connection to each node. It picks nodes and retries. */
+/** One thread of the client, with its own connection to each node. It picks nodes and retries. */
 final class Lane extends VerticleBase {
     private static final long TICK_MILLIS = 25;
     private static final int CONNECT_LIMIT_MILLIS = 5_000;
@@ -29,23 +29,25 @@ final class Lane extends VerticleBase {
 
     private final ClientSettings settings;
     private final boolean stays;
+    private final HttpVersion version;
     private final List<Link> links = new ArrayList<>();
     private int turn;
 
-    private Lane(ClientSettings settings, boolean stays) {
+    private Lane(ClientSettings settings, boolean stays, HttpVersion version) {
+        this.version = version;
         this.stays = stays;
         this.settings = settings;
         turn = ThreadLocalRandom.current().nextInt(settings.nodes().size());
     }
 
     /** Each has its own Vert.x, because a shared one gives some lanes the same thread and leaves others idle. */
-    static Lane started(ClientSettings settings, boolean stays) {
+    static Lane started(ClientSettings settings, boolean stays, HttpVersion version) {
         var vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setPreferNativeTransport(true)
                 .setUseDaemonThread(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        var lane = new Lane(settings, stays);
+        var lane = new Lane(settings, stays, version);
         vertx.deployVerticle(lane).await();
         return lane;
     }
@@ -58,7 +60,7 @@ final class Lane extends VerticleBase {
     @Override
     public Future<?> start() {
         var options = new HttpClientOptions()
-                .setProtocolVersion(HttpVersion.HTTP_2)
+                .setProtocolVersion(version)
                 .setHttp2ClearTextUpgrade(false)
                 .setHttp2ConnectionWindowSize(WINDOW_BYTES)
                 .setConnectTimeout(CONNECT_LIMIT_MILLIS)

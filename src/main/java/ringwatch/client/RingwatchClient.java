@@ -3,6 +3,7 @@ package ringwatch.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.vertx.core.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,12 +36,17 @@ public final class RingwatchClient implements AutoCloseable {
     }
 
     public RingwatchClient(ClientSettings settings) {
-        this(settings, false);
+        this(settings, HttpVersion.HTTP_2);
     }
 
-    private RingwatchClient(ClientSettings settings, boolean stays) {
+    /** HTTP/1.1 carries only a few calls at once. */
+    public RingwatchClient(ClientSettings settings, HttpVersion version) {
+        this(settings, false, version);
+    }
+
+    private RingwatchClient(ClientSettings settings, boolean stays, HttpVersion version) {
         this.settings = settings;
-        lanes = Stream.generate(() -> Lane.started(settings, stays))
+        lanes = Stream.generate(() -> Lane.started(settings, stays, version))
                 .limit(settings.threads())
                 .toList();
     }
@@ -50,7 +56,7 @@ public final class RingwatchClient implements AutoCloseable {
      * their lines in, and forgets that within a second.
      */
     public static RingwatchClient staying(ClientSettings settings) {
-        return new RingwatchClient(settings, true);
+        return new RingwatchClient(settings, true, HttpVersion.HTTP_2);
     }
 
     /** Any call of the API. */

@@ -40,8 +40,8 @@ public final class FeedServer {
     /** Part of a stream, and who leads. */
     record Fetched(long after, ReplicatedLog.Span span, long term, int leader) {}
 
-    /** The answer to a watch, with the size of the first span that a fetch would bring. */
-    record Ahead(long after, int bytes) {}
+    /** The answer to a watch, with the end and the size of the first span that a fetch would bring. */
+    record Ahead(long through, int bytes) {}
 
     private record Sent(long through, int bytes) {}
 
@@ -106,7 +106,11 @@ public final class FeedServer {
         watches.entrySet().removeIf(watch -> {
             long after = watch.getValue().after;
             var span = news.apply(after);
-            span.ifPresent(found -> mesh.send(watch.getKey(), new Ahead(after, bytesOf(found))));
+            span.ifPresent(found -> mesh.send(
+                    watch.getKey(),
+                    new Ahead(
+                            found instanceof ReplicatedLog.Entries entries ? entries.through() : after + 1,
+                            bytesOf(found))));
             return span.isPresent();
         });
     }

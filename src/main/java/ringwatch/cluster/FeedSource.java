@@ -2,6 +2,7 @@ package ringwatch.cluster;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import ringwatch.ledger.Ledger;
 import ringwatch.log.ReplicatedLog;
@@ -10,8 +11,9 @@ import ringwatch.loop.Nanos;
 
 /**
  * Chooses the member that streams the log to this node. Each node has its usual one, which spreads the nodes evenly over
- * the members that do not lead. When that is silent, the others are asked only whether they have more, since taking the
- * same entries from several would multiply the traffic just when it is heaviest. Owned by the follower's loop.
+ * the members that do not lead. When that is silent, and now and then in case it lags, the others are asked only whether
+ * they have more. Taking the same entries from several would multiply the traffic just when it is heaviest. Owned by the
+ * follower's loop.
  */
 final class FeedSource {
     static final long SILENCE_NANOS = Nanos.millis(15);
@@ -20,18 +22,33 @@ final class FeedSource {
     private static final long GRACE_NANOS = Nanos.millis(5);
 
     private static final long GRACE_NANOS_PER_BYTE = 200;
+    private static final int SMALL_BYTES = 128 << 10;
+
+    /** A stream that keeps coming is compared with another member this often, and may be this much further behind. */
+    private static final long COMPARE_NANOS = Nanos.millis(100);
+
+    private static final long LAG_NANOS = Nanos.millis(15);
     private static final long RETURN_NANOS = Nanos.seconds(1);
+
+    /** The usual member gets this long to recover, if it had to be left again as soon as this node was back. */
+    private static final long SHUN_NANOS = Nanos.seconds(10);
+
+    /** So many questions in one silence pass over the source, and over the leader, which has enough to do. */
+    private static final int CHOOSY_QUESTIONS = 2;
 
     private final Loop loop;
     private final Mesh mesh;
     private final Ledger ledger;
     private final Presence presence;
     private final Leadership leadership;
+    private final LongSupplier through;
     private final BooleanSupplier isBackedUp;
     private int source = ReplicatedLog.NOBODY;
-    private long through;
     private long choices;
-    private long reviewedNanos;
+    private long reviewNanos;
+    private long returnedNanos;
+    private long askedNanos;
+    private int askedInSilence;
     private long quietSinceNanos;
 
     /** The last source had trimmed what comes next, so there is no stream to wait for. */
@@ -41,23 +58,31 @@ final class FeedSource {
     private int turn;
 
     FeedSource(
-            Loop loop, Mesh mesh, Ledger ledger, Presence presence, Leadership leadership, BooleanSupplier isBackedUp) {
+            Loop loop,
+            Mesh mesh,
+            Ledger ledger,
+            Presence presence,
+            Leadership leadership,
+            LongSupplier through,
+            BooleanSupplier isBackedUp) {
         this.loop = loop;
         this.mesh = mesh;
         this.ledger = ledger;
         this.presence = presence;
         this.leadership = leadership;
         this.isBackedUp = isBackedUp;
-        this.through = ledger.index();
+        this.through = through;
         this.turn = mesh.self();
         this.quietSinceNanos = loop.nowNanos();
-        this.reviewedNanos = quietSinceNanos - RETURN_NANOS;
+        this.askedNanos = quietSinceNanos;
+        this.reviewNanos = quietSinceNanos;
+        this.returnedNanos = quietSinceNanos - RETURN_NANOS;
         mesh.listen(FeedServer.Ahead.class, loop, this::onAhead);
     }
 
-    /** This node has all through an index, the last of it from the given node, which may be itself. */
-    void onProgress(int from, long index) {
-        through = index;
+    /** More has come from the given node, which may be this one. */
+    void onProgress(int from) {
+        askedInSilence = 0;
         turnedAway = false;
         quietSinceNanos = loop.nowNanos();
         if (from == mesh.self()) {
@@ -79,7 +104,7 @@ final class FeedSource {
         if (owesConfirmation && source != ReplicatedLog.NOBODY && !isBackedUp.getAsBoolean()) {
             owesConfirmation = false;
             quietSinceNanos = loop.nowNanos();
-            mesh.send(source, new FeedServer.Confirm(through));
+            mesh.send(source, new FeedServer.Confirm(through.getAsLong()));
         }
     }
 
@@ -91,22 +116,35 @@ final class FeedSource {
         }
         if (now - quietSinceNanos >= SILENCE_NANOS) {
             quietSinceNanos = now;
-            var members = members();
-            mesh.send(members.get(Math.floorMod(turn++, members.size())), new FeedServer.Watch(through));
-        } else if (now - reviewedNanos >= RETURN_NANOS && source != ReplicatedLog.NOBODY) {
-            reviewedNanos = now;
+            ask(askedInSilence++ < CHOOSY_QUESTIONS);
+        } else if (now - askedNanos >= COMPARE_NANOS) {
+            ask(true);
+        } else if (now - reviewNanos >= 0 && source != ReplicatedLog.NOBODY) {
+            reviewNanos = now + RETURN_NANOS;
             int usual = usual();
             if (usual != source && presence.isPrompt(usual)) {
                 choose(usual);
+                returnedNanos = now;
             }
         }
     }
 
+    private void ask(boolean isChoosy) {
+        askedNanos = loop.nowNanos();
+        int leader = leadership.current().node();
+        var members = members().stream()
+                .filter(node -> !isChoosy || (node != source && node != leader))
+                .toList();
+        mesh.send(members.get(Math.floorMod(turn++, members.size())), new FeedServer.Watch(through.getAsLong()));
+    }
+
     private void onAhead(int from, FeedServer.Ahead ahead) {
-        long askedAfter = ahead.after();
         long choicesBefore = choices;
-        loop.after(turnedAway ? 0 : GRACE_NANOS + ahead.bytes() * GRACE_NANOS_PER_BYTE, () -> {
-            if (through == askedAfter && choices == choicesBefore && !isBackedUp.getAsBoolean()) {
+        long graceNanos = GRACE_NANOS
+                + (askedInSilence > 0 ? 0 : LAG_NANOS)
+                + Math.max(0, ahead.bytes() - SMALL_BYTES) * GRACE_NANOS_PER_BYTE;
+        loop.after(turnedAway ? 0 : graceNanos, () -> {
+            if (through.getAsLong() < ahead.through() && choices == choicesBefore && !isBackedUp.getAsBoolean()) {
                 choose(from);
             }
         });
@@ -124,9 +162,9 @@ final class FeedSource {
         source = member;
         choices++;
         turnedAway = false;
-        reviewedNanos = loop.nowNanos();
-        quietSinceNanos = reviewedNanos;
-        mesh.send(member, new FeedServer.Fetch(through));
+        quietSinceNanos = loop.nowNanos();
+        reviewNanos = quietSinceNanos + (quietSinceNanos - returnedNanos < RETURN_NANOS ? SHUN_NANOS : RETURN_NANOS);
+        mesh.send(member, new FeedServer.Fetch(through.getAsLong()));
     }
 
     private int usual() {

@@ -74,7 +74,7 @@ public final class Follower {
         this.listener = listener;
         this.reading = new Coalescer(loop, 0, this::readOwnSeat);
         this.through = ledger.index();
-        this.source = new FeedSource(loop, mesh, ledger, presence, leadership, this::isBackedUp);
+        this.source = new FeedSource(loop, mesh, ledger, presence, leadership, () -> through, this::isBackedUp);
         this.copyAskedNanos = loop.nowNanos() - COPY_RETRY_NANOS;
         mesh.listen(FeedServer.Fetched.class, loop, this::onFetched);
         mesh.listen(LedgerState.class, loop, (_, state) -> onLedgerCopy(state));
@@ -155,7 +155,7 @@ public final class Follower {
     private void onLedgerCopy(LedgerState state) {
         if (through == 0 && state.index() > 0) {
             through = state.index();
-            source.onProgress(mesh.self(), through);
+            source.onProgress(mesh.self());
             listener.onLedgerCopy(state);
             reading.request();
         }
@@ -171,7 +171,7 @@ public final class Follower {
             return false;
         }
         through = span.through();
-        source.onProgress(from, through);
+        source.onProgress(from);
         if (!entries.isEmpty()) {
             backlogBytes.addAndGet(
                     entries.stream().mapToLong(Envelope.Opened::bytes).sum());

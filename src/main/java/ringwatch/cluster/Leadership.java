@@ -1,7 +1,5 @@
 package ringwatch.cluster;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import ringwatch.log.ReplicatedLog;
 
 /**
@@ -11,26 +9,33 @@ import ringwatch.log.ReplicatedLog;
  * lead overrules what others say, and no node takes another's word that it leads.
  */
 public final class Leadership {
-    /** A node that led in a term. */
-    public record Leader(long term, int node) {}
+    /** A node that led in a term, and whether it has said so itself, which it does only once it takes offers. */
+    public record Leader(long term, int node, boolean claimed) {}
 
     private final int self;
-    private final AtomicReference<Leader> newest = new AtomicReference<>(new Leader(-1, ReplicatedLog.NOBODY));
+    private volatile Runnable listener = () -> {};
+    private volatile Leader newest = new Leader(-1, ReplicatedLog.NOBODY, false);
 
     public Leadership(int self) {
         this.self = self;
     }
 
+    /** Sets who is told, on any thread. It must not block. */
+    public void onChange(Runnable newListener) {
+        listener = newListener;
+    }
+
     public Leader current() {
-        return Objects.requireNonNull(newest.get());
+        return newest;
     }
 
     /** Node {@code from} says that {@code node} leads in a term. */
-    public void hear(int from, long term, int node) {
-        boolean isClaim = node == from;
-        if (node != ReplicatedLog.NOBODY && (isClaim || node != self)) {
-            newest.updateAndGet(
-                    known -> term > known.term || (isClaim && term == known.term) ? new Leader(term, node) : known);
+    public synchronized void hear(int from, long term, int node) {
+        var heard = new Leader(term, node, node == from);
+        boolean isNews = term > newest.term || (heard.claimed && term == newest.term && !heard.equals(newest));
+        if (isNews && node != ReplicatedLog.NOBODY && (heard.claimed || node != self)) {
+            newest = heard;
+            listener.run();
         }
     }
 }

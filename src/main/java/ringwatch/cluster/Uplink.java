@@ -55,9 +55,10 @@ public final class Uplink {
         sending.request();
     }
 
-    /** Changes whenever offers may have been lost with a leader. */
+    /** Changes whenever offers may have been lost with a leader, or have reached it before it could take them. */
     public long term() {
-        return leadership.current().term();
+        var leader = leadership.current();
+        return 2 * leader.term() + (leader.claimed() ? 1 : 0);
     }
 
     /** Only from a source, as are the other offers. */

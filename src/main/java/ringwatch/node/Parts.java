@@ -180,7 +180,7 @@ final class Parts {
         var holds = new Holds(front, mesh, ledger, checkpointer.eraser());
         controls = new NodeControls(
                 config, keyring, inquiries, machine.log(), presence, steward, new Resizer(uplink), holds);
-        readiness = new Readiness(id, machine, ledger, outbox, writer, checkpointer, checks);
+        readiness = new Readiness(id, machine, ledger, presence, front::nowNanos, outbox, writer, checkpointer, checks);
 
         var serveLoop = machine.loop("serve");
         storage.watchDisk(serveLoop);

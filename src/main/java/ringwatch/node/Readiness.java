@@ -1,9 +1,14 @@
 package ringwatch.node;
 
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import ringwatch.check.Check;
+import ringwatch.cluster.NodeStatus;
 import ringwatch.cluster.Outbox;
+import ringwatch.cluster.Presence;
 import ringwatch.ledger.Ledger;
+import ringwatch.loop.Nanos;
 import ringwatch.write.Checkpointer;
 import ringwatch.write.GraphWriter;
 
@@ -11,11 +16,15 @@ import ringwatch.write.GraphWriter;
 final class Readiness {
     static final String OUT_OF_TOUCH = "This node is behind the log, or cannot reach three of its five members";
 
+    private static final String WARMING = "This node is warming up";
+    private static final long LONGEST_WAIT_NANOS = Nanos.seconds(15);
     private static final int BARRIERS_PER_CHECK_LOOP = 300;
 
     private final int id;
     private final Machine machine;
     private final Ledger ledger;
+    private final Presence presence;
+    private final LongSupplier clock;
     private final Outbox outbox;
     private final GraphWriter writer;
     private final Checkpointer checkpointer;
@@ -23,11 +32,14 @@ final class Readiness {
     private int barriersLeft;
     private boolean hasBeenReady;
     private boolean stopping;
+    private OptionalLong waitingSinceNanos = OptionalLong.empty();
 
     Readiness(
             int id,
             Machine machine,
             Ledger ledger,
+            Presence presence,
+            LongSupplier clock,
             Outbox outbox,
             GraphWriter writer,
             Checkpointer checkpointer,
@@ -35,6 +47,8 @@ final class Readiness {
         this.checkpointer = checkpointer;
         this.barriersLeft = BARRIERS_PER_CHECK_LOOP * machine.checkLoops();
         this.id = id;
+        this.presence = presence;
+        this.clock = clock;
         this.machine = machine;
         this.ledger = ledger;
         this.outbox = outbox;
@@ -78,8 +92,22 @@ final class Readiness {
             checkpointer.hurry();
             return "This node is forcing its shards to disk";
         } else if (!hasBeenReady && !(machine.isWarm() && checks.stream().allMatch(Check::isWarm))) {
-            return "This node is warming up";
+            return WARMING;
+        } else if (!hasBeenReady && waitsForOthers()) {
+            return "This node waits for the others to warm up";
         }
         return "";
+    }
+
+    /** When all start together, the first would otherwise take all the traffic, and lean on nodes that have no core free. */
+    private boolean waitsForOthers() {
+        if (presence.statuses().anyMatch(NodeStatus::ready)) {
+            return false;
+        }
+        long now = clock.getAsLong();
+        waitingSinceNanos = OptionalLong.of(waitingSinceNanos.orElse(now));
+        return now - waitingSinceNanos.getAsLong() < LONGEST_WAIT_NANOS
+                && presence.statuses()
+                        .anyMatch(other -> other.id() != id && other.problem().equals(WARMING));
     }
 }

@@ -38,6 +38,7 @@ final class Relay implements Follower.Listener {
     /** From any thread. */
     void start() {
         machine.transport().meet(ledger.placement().members());
+        parts.leadership.onChange(() -> parts.front.execute(this::onNewLeader));
         parts.mesh.open();
         machine.log().onChange(() -> {
             parts.follower.onLogChanged();
@@ -123,8 +124,24 @@ final class Relay implements Follower.Listener {
         }
     }
 
+    /** Transfers are waiting for this news, so it does not wait for a tick. */
+    private void onNewLeader() {
+        if (parts.leadership.current().node() == parts.id) {
+            parts.updateStatus();
+            parts.presence.tellAll();
+        }
+        if (begun) {
+            parts.outbox.tick();
+            parts.reporter.tick();
+        }
+    }
+
     private void tick() {
+        boolean wasReady = parts.presence.isUp(parts.id);
         parts.updateStatus();
+        if (parts.presence.isUp(parts.id) != wasReady) {
+            parts.presence.tellAll();
+        }
         parts.presence.tick();
         parts.gauges.tick(parts.front.nowNanos());
         parts.sequencer.wake();

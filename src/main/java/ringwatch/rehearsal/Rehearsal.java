@@ -3,6 +3,7 @@ package ringwatch.rehearsal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -36,6 +37,7 @@ import ringwatch.config.Credentials;
 import ringwatch.generate.Meridian;
 import ringwatch.generate.Rows;
 import ringwatch.ingest.Receipt;
+import ringwatch.log.ratis.Drill;
 import ringwatch.loop.Nanos;
 import ringwatch.machine.RealMachine;
 import ringwatch.model.Chunk;
@@ -51,6 +53,10 @@ import ringwatch.node.Node;
 public final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
     private static final int PORT_OFFSET = 3;
+
+    /** A member's log listens two ports up, so the five of the drill take the ports after the rehearsal's own. */
+    private static final int DRILL_PORT_OFFSET = PORT_OFFSET - 1;
+
     private static final int SHARDS = 4;
     private static final int HOLDERS = 4;
     private static final double SCALE = 0.000_002;
@@ -90,11 +96,16 @@ public final class Rehearsal {
     private Rehearsal(Member real, Optional<Credentials> tls, Path folder) {
         this.tls = tls;
         this.folder = folder;
+        config = cast(real, PORT_OFFSET, 0);
+    }
+
+    private ClusterConfig cast(Member real, int firstPortOffset, int portStep) {
         var members = IntStream.range(0, ClusterConfig.LOG_SEATS)
-                .mapToObj(id -> new Member(id, real.host(), real.port() + PORT_OFFSET, id < HOLDERS))
+                .mapToObj(
+                        id -> new Member(id, real.host(), real.port() + firstPortOffset + id * portStep, id < HOLDERS))
                 .toList();
         var tokenHash = HexFormat.of().formatHex(Digests.sha256().digest(token.getBytes(UTF_8)));
-        config = new ClusterConfig(
+        return new ClusterConfig(
                 UUID.randomUUID(),
                 1,
                 SHARDS,
@@ -110,14 +121,37 @@ public final class Rehearsal {
         long startNanos = System.nanoTime();
         try {
             FileUtils.deleteFully(scratchFolder);
-            int rounds = new Rehearsal(real, tls, scratchFolder).play();
+            var rehearsal = new Rehearsal(real, tls, scratchFolder);
+            var drill = CompletableFuture.supplyAsync(
+                    () -> rehearsal.drill(real),
+                    task -> Thread.ofPlatform().name("drill").daemon().start(task));
+            int rounds = rehearsal.play();
+            int terms = drill.join();
             FileUtils.deleteFully(scratchFolder);
+            // The first collection after so much compiling has a long pause, which no transfer should meet.
+            System.gc();
             LOG.info(
-                    "Warmed up on {} made-up transfers in {}",
+                    "Warmed up on {} made-up transfers and {} elections in {}",
                     rounds * 2 * LINES,
+                    terms,
                     Duration.ofNanos(System.nanoTime() - startNanos));
         } catch (IOException | URISyntaxException | RuntimeException e) {
             LOG.warn("The warm-up failed, so this node's first transfers may time out", e);
+        }
+    }
+
+    /** Only for a node that serves real banks, may come to lead, and has a core to spare. */
+    private int drill(Member real) {
+        if (tls.isEmpty()
+                || real.id() >= ClusterConfig.LOG_SEATS
+                || Runtime.getRuntime().availableProcessors() == 1) {
+            return 0;
+        }
+        try {
+            return Drill.run(cast(real, DRILL_PORT_OFFSET, 1), tls, folder.resolve("drill"));
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The drill of elections failed, so this node may be slow to take the lead", e);
+            return 0;
         }
     }
 
@@ -129,26 +163,31 @@ public final class Rehearsal {
             var node = new Node(config, 0, first);
             node.start();
             new Node(config, 1, second).start();
+            var settings =
+                    new ClientSettings(List.of(url), token, tls.map(Credentials::authority)).withRetryFor(PATIENCE);
             try (var _ = ApiServer.start(config, self, tls, node, new PrometheusRegistry());
-                    var client =
-                            new RingwatchClient(new ClientSettings(List.of(url), token, tls.map(Credentials::authority))
-                                    .withRetryFor(PATIENCE))) {
+                    var client = new RingwatchClient(settings);
+                    var plainClient = new RingwatchClient(settings, HttpVersion.HTTP_1_1)) {
                 var loaded = node.intake()
                         .load(new Chunk("", 0), data.events().toList())
                         .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
                         .join();
                 Invariant.check(loaded instanceof Receipt.Loaded, "the made-up data is loaded: " + loaded);
-                return submit(client);
+                return submit(client, new Extras(plainClient));
             }
         }
     }
 
-    private int submit(RingwatchClient client) {
+    private int submit(RingwatchClient client, Extras extras) {
         long startNanos = System.nanoTime();
         var slots = new Semaphore(FIRST_AT_ONCE);
+        var story = extras.play(0);
         int round = 0;
         for (; goesOn(round, System.nanoTime() - startNanos); round++) {
             slots.release(FIRST_AT_ONCE + round < MOST_AT_ONCE ? 1 : 0);
+            if (story.isDone() && !story.isCompletedExceptionally()) {
+                story = extras.play(round + 1);
+            }
             var transfers = LongStream.range(2L * LINES * round, 2L * LINES * (round + 1))
                     .mapToObj(index -> Rows.json(data.live(index), config.currency()))
                     .toList();
@@ -161,7 +200,7 @@ public final class Rehearsal {
                 var _ = request.get().whenComplete((_, _) -> slots.release());
             }
         }
-        client.page("alerts", null, LINES).join();
+        story.join();
         slots.acquireUninterruptibly(Math.min(MOST_AT_ONCE, FIRST_AT_ONCE + round));
         return round;
     }

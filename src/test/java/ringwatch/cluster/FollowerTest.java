@@ -37,6 +37,7 @@ class FollowerTest {
     private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
     private final Map<Integer, Transport.Receiver> receivers = new HashMap<>();
     private final Map<Integer, News> news = new HashMap<>();
+    private final List<Mesh> meshes = new ArrayList<>();
     private long nowNanos;
     private long confirmed;
 
@@ -70,6 +71,19 @@ class FollowerTest {
         runFor(Nanos.seconds(3));
 
         assertThat(confirmed).isEqualTo(9);
+    }
+
+    @Test
+    void leavesASourceThatKeepsSendingButLags() {
+        followMember(0);
+
+        for (long index = 6; index < 100; index++) {
+            news.put(1, new News(through(index + 1000), 100));
+            meshes.get(0).send(SELF, new FeedServer.Fetched(index - 1, through(index), 1, 4));
+            runFor(Nanos.millis(5));
+        }
+
+        assertThat(confirmed).isGreaterThan(1000);
     }
 
     @Test
@@ -113,11 +127,13 @@ class FollowerTest {
 
     private void startMember(int id) {
         var mesh = meshOf(id);
+        meshes.add(mesh);
         mesh.listen(FeedServer.Ahead.class, loop, (_, _) -> {});
         mesh.listen(FeedServer.Fetched.class, loop, (_, _) -> {});
         mesh.listen(FeedServer.Watch.class, loop, (from, watch) -> {
-            if (news.get(id) instanceof News(var _, int bytes)) {
-                mesh.send(from, new FeedServer.Ahead(watch.after(), bytes));
+            if (news.get(id) instanceof News(var span, int bytes)) {
+                long through = span instanceof ReplicatedLog.Entries entries ? entries.through() : watch.after() + 1;
+                mesh.send(from, new FeedServer.Ahead(through, bytes));
             }
         });
         mesh.listen(FeedServer.Fetch.class, loop, (from, fetch) -> {
@@ -127,7 +143,9 @@ class FollowerTest {
         });
         mesh.listen(FeedServer.Confirm.class, loop, (_, confirm) -> {
             confirmed = confirm.through();
-            news.clear();
+            news.values()
+                    .removeIf(known ->
+                            !(known.span instanceof ReplicatedLog.Entries entries) || entries.through() <= confirmed);
         });
         mesh.open();
     }

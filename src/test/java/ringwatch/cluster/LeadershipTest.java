@@ -2,6 +2,7 @@ package ringwatch.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import ringwatch.cluster.Leadership.Leader;
 
@@ -17,7 +18,7 @@ class LeadershipTest {
         leadership.hear(1, 10, 1);
         leadership.hear(4, 10, 2);
 
-        assertThat(leadership.current()).isEqualTo(new Leader(10, 1));
+        assertThat(leadership.current()).isEqualTo(new Leader(10, 1, true));
     }
 
     @Test
@@ -26,7 +27,19 @@ class LeadershipTest {
 
         leadership.hear(4, 10, SELF);
 
-        assertThat(leadership.current()).isEqualTo(new Leader(9, SELF));
+        assertThat(leadership.current()).isEqualTo(new Leader(9, SELF, true));
+    }
+
+    @Test
+    void theClaimThatFollowsHearsayIsNewsOnce() {
+        var told = new ArrayList<Leader>();
+        leadership.onChange(() -> told.add(leadership.current()));
+
+        leadership.hear(4, 10, 1);
+        leadership.hear(1, 10, 1);
+        leadership.hear(1, 10, 1);
+
+        assertThat(told).containsExactly(new Leader(10, 1, false), new Leader(10, 1, true));
     }
 
     @Test
@@ -35,6 +48,6 @@ class LeadershipTest {
 
         leadership.hear(2, 9, 2);
 
-        assertThat(leadership.current()).isEqualTo(new Leader(10, 1));
+        assertThat(leadership.current()).isEqualTo(new Leader(10, 1, false));
     }
 }

@@ -36,6 +36,7 @@ final class Host {
     long wallSkewMicros;
     boolean stopping;
     boolean heapIsFull;
+    boolean isCold;
     long edgeMemoryBytes = Long.MAX_VALUE;
 
     BuggyCheck.@Nullable Bug bug;

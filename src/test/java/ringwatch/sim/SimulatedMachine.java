@@ -65,6 +65,11 @@ final class SimulatedMachine implements Machine, Transport {
     }
 
     @Override
+    public boolean isWarm() {
+        return !host.isCold;
+    }
+
+    @Override
     public int checkLoops() {
         return 1 + host.id % 2;
     }

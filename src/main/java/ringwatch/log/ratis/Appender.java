@@ -26,6 +26,9 @@ final class Appender extends GrpcLogAppender {
     /** The highest commit that was sent. Owned by the stream's thread. */
     private long told = RaftLog.INVALID_LOG_INDEX;
 
+    /** Without a stream Ratis never waits, and would spin while a follower is down. Owned by the stream's thread. */
+    private boolean hadNothingToSend;
+
     Appender(RaftServer.Division division, LeaderState leader, FollowerInfo follower, Consumer<Throwable> fatal) {
         super(division, leader, follower);
         this.fatal = fatal;
@@ -43,7 +46,7 @@ final class Appender extends GrpcLogAppender {
 
     @Override
     public long getWaitTimeMs() {
-        return Math.min(super.getWaitTimeMs(), MAX_WAIT_MILLIS);
+        return Math.clamp(super.getWaitTimeMs(), hadNothingToSend ? 1 : 0, MAX_WAIT_MILLIS);
     }
 
     /** A commit rides on the next entries. If there are none it goes alone, without waiting for a heartbeat. */
@@ -57,6 +60,7 @@ final class Appender extends GrpcLogAppender {
             request = getLeaderState()
                     .newAppendEntriesRequestProto(getFollower(), List.of(), getPrevious(committed + 1), callId);
         }
+        hadNothingToSend = request == null;
         if (request != null) {
             told = Math.max(told, Math.max(committed, request.getLeaderCommit()));
         }

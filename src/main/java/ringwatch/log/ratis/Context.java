@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.slf4j.Logger;
 import ringwatch.config.ClusterConfig;
 
 /**
@@ -19,6 +20,8 @@ record Context(
         Optional<GrpcTlsConfig> tls,
         Founding founding,
         Hazards hazards,
+        Vigil vigil,
+        Logger logger,
         Runnable changed,
         Consumer<Throwable> fatal) {
     RaftGroupId group() {

@@ -3,6 +3,7 @@ package ringwatch.log.ratis;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,8 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+import ringwatch.config.ClusterConfig;
 
 /** Ratis's gRPC transport, with the {@link Inbox} in front of what comes in and the {@link Gate} on what goes out. */
 final class GatedRpc implements RaftServerRpc {
@@ -84,7 +87,7 @@ final class GatedRpc implements RaftServerRpc {
         var parameters = new Parameters();
         context.tls().ifPresent(tls -> GrpcConfigKeys.TLS.setConf(parameters, tls));
         GrpcConfigKeys.Server.setServicesCustomizer(
-                parameters, (server, _) -> server.addService(peers.answeredBy(inbox::answer)));
+                parameters, (server, _) -> server.addService(peers.answeredBy(inbox)));
         grpc = (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(inbox.asServer());
     }
 
@@ -106,6 +109,16 @@ final class GatedRpc implements RaftServerRpc {
                 .filter(Appender::isRunning)
                 .map(Appender::getFollower)
                 .toList();
+    }
+
+    /** The last index that enough followers hold to commit it without the leader's disk, though Ratis never does. */
+    long onThreeOthers() {
+        return followers().stream()
+                .map(FollowerInfo::getMatchIndex)
+                .sorted(Comparator.reverseOrder())
+                .skip(ClusterConfig.LOG_SEATS / 2)
+                .findFirst()
+                .orElse(RaftLog.INVALID_LOG_INDEX);
     }
 
     @Override

@@ -14,8 +14,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import ringwatch.log.ReplicatedLog;
 
 /**
@@ -23,7 +21,6 @@ import ringwatch.log.ReplicatedLog;
  * seat. One thread takes the steps, which wait for the network. Any thread may call the rest.
  */
 final class Guard {
-    private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
 
     private static final Duration RETRY = Duration.ofMillis(100);
 
@@ -156,11 +153,12 @@ final class Guard {
 
     private void open(Survey.Floor floor) {
         if (!gate.isOpen()) {
-            LOG.info(
-                    "Node {} passed the guard at term {}; the longest log ends at {}",
-                    context.node(),
-                    floor.term(),
-                    floor.last().index());
+            context.logger()
+                    .info(
+                            "Node {} passed the guard at term {}; the longest log ends at {}",
+                            context.node(),
+                            floor.term(),
+                            floor.last().index());
         }
         gate.open(floor);
         waitingFor = List.of();
@@ -171,7 +169,7 @@ final class Guard {
         waitingFor = nodes;
         if (sinceStart.passed(COMPLAIN_AFTER) && !ruling.equals(complainedOf)) {
             complainedOf = ruling;
-            LOG.warn(complaint, nodes);
+            context.logger().warn(complaint, nodes);
         }
     }
 

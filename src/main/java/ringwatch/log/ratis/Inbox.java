@@ -2,6 +2,7 @@ package ringwatch.log.ratis;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -64,6 +65,7 @@ final class Inbox {
     private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto sent) throws IOException {
         hear(sent.getServerRequest());
         gate.admitLeader(sent.getLeaderTerm(), division().getInfo().getCurrentTerm());
+        context.vigil().onAppend(sent.getLeaderTerm(), sent.getLeaderCommit(), System.nanoTime());
         var request = withProvenCommit(sent);
         var reply = request.getEntriesCount() == 0 ? submit(request) : appendInOrder(request);
         return reply.whenComplete((_, failure) -> {
@@ -138,10 +140,45 @@ final class Inbox {
 
     private StartLeaderElectionReplyProto takeLead(StartLeaderElectionRequestProto request) throws IOException {
         hear(request.getServerRequest());
+        return startElection(request);
+    }
+
+    private StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
         gate.admitHandOver();
         synchronized (order) {
             return server.startLeaderElection(request);
         }
+    }
+
+    /** Starts an election as if the leader had asked for it, unless a term later than the entry's has begun. */
+    boolean stand(Place last) throws IOException {
+        var leader = Objects.requireNonNullElse(division().getInfo().getLeaderId(), Seat.id(context.node()));
+        return startElection(StartLeaderElectionRequestProto.newBuilder()
+                        .setServerRequest(headerFrom(leader))
+                        .setLeaderLastEntry(
+                                TermIndexProto.newBuilder().setTerm(last.term()).setIndex(last.index()))
+                        .build())
+                .getServerReply()
+                .getSuccess();
+    }
+
+    boolean leadsWell(Peers.Hail hail) throws IOException {
+        hear(hail.from());
+        var division = division();
+        return division.getInfo().isLeader()
+                && GatedRpc.of(division).onThreeOthers()
+                        <= division.getRaftLog().getFlushIndex();
+    }
+
+    /** Of two with the same log, only the lower id is backed. */
+    boolean backs(Peers.Bid bid) throws IOException {
+        hear(bid.from());
+        var division = division();
+        var last = Replica.last(division);
+        return gate.counts()
+                && division.getInfo().getCurrentTerm() == bid.last().term()
+                && (last.isBelow(bid.last()) || (last.equals(bid.last()) && bid.from() < context.node()))
+                && context.vigil().back(bid.from(), System.nanoTime());
     }
 
     /** Answers another member's guard. */
@@ -178,12 +215,8 @@ final class Inbox {
         var division = division();
         if (division.getInfo().getCurrentTerm() < term
                 && division.getInfo().getLifeCycleState().isRunning()) {
-            var self = Seat.id(context.node()).toByteString();
             voteInOrder(RequestVoteRequestProto.newBuilder()
-                    .setServerRequest(RaftRpcRequestProto.newBuilder()
-                            .setRequestorId(self)
-                            .setReplyId(self)
-                            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(context.group())))
+                    .setServerRequest(headerFrom(Seat.id(context.node())))
                     .setCandidateTerm(term)
                     .setCandidateLastEntry(TermIndexProto.newBuilder().setIndex(-1))
                     .build());
@@ -203,6 +236,13 @@ final class Inbox {
                 var _ = log.purge(index).whenComplete((_, failure) -> stopIfDiskFailed(failure));
             }
         }
+    }
+
+    private RaftRpcRequestProto.Builder headerFrom(RaftPeerId sender) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(sender.toByteString())
+                .setReplyId(Seat.id(context.node()).toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(context.group()));
     }
 
     private RaftServer.Division division() throws IOException {

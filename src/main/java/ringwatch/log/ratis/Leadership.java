@@ -11,14 +11,10 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import ringwatch.config.ClusterConfig;
 
 /** What a leader does besides sending entries: it gives way, moves seats, and redials. Owned by one thread. */
 final class Leadership {
     static final Duration TICK = Duration.ofMillis(25);
-
-    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
     /** A tick on which the leader's disk holds up commits adds this much, and any other takes one away. */
     private static final int SLOW_TICK = 3;
@@ -35,13 +31,15 @@ final class Leadership {
     private static final Duration REDIAL = Duration.ofMillis(1500);
 
     private final int node;
+    private final Logger logger;
     private final Stopwatch sinceChange = new Stopwatch();
     private final Stopwatch sinceRedial = new Stopwatch();
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
     private long onThreeOthers = RaftLog.INVALID_LOG_INDEX;
     private int slowness;
 
-    Leadership(int node) {
+    Leadership(int node, Logger logger) {
+        this.logger = logger;
         this.node = node;
     }
 
@@ -53,7 +51,7 @@ final class Leadership {
             return;
         }
         var followers = replica.rpc().followers();
-        watchDisk(replica, followers);
+        watchDisk(replica);
         redial(replica, followers);
         if (askedToHandOver) {
             handOver(replica, followers, named, "it was asked to");
@@ -69,15 +67,10 @@ final class Leadership {
     }
 
     /** Every commit includes the leader's disk. It is judged against the others, since all may be slow together. */
-    private void watchDisk(Replica replica, List<FollowerInfo> followers) {
+    private void watchDisk(Replica replica) {
         boolean late = replica.log().getFlushIndex() < onThreeOthers;
         slowness = Math.clamp(slowness + (late ? SLOW_TICK : -1L), 0, TOO_SLOW);
-        onThreeOthers = followers.stream()
-                .map(FollowerInfo::getMatchIndex)
-                .sorted(Comparator.reverseOrder())
-                .skip(ClusterConfig.LOG_SEATS / 2)
-                .findFirst()
-                .orElse(RaftLog.INVALID_LOG_INDEX);
+        onThreeOthers = replica.rpc().onThreeOthers();
     }
 
     private void redial(Replica replica, List<FollowerInfo> followers) {
@@ -101,7 +94,7 @@ final class Leadership {
                 .filter(follower -> named.isEmpty() || Seat.among(named, Seat.node(follower.getId())))
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
                 .ifPresent(successor -> {
-                    LOG.info("Node {} passes the lead to node {}, because {}", node, successor.getId(), why);
+                    logger.info("Node {} passes the lead to node {}, because {}", node, successor.getId(), why);
                     begin(() -> replica.handOverTo(successor.getId()));
                 });
     }
@@ -119,7 +112,7 @@ final class Leadership {
             return;
         }
         seats.add(joining.get());
-        LOG.info(
+        logger.info(
                 "Moving a seat in the log from node {} to node {}",
                 leaving.get(),
                 joining.get().node());
@@ -131,11 +124,11 @@ final class Leadership {
         try {
             change = attempt.get().thenAccept(reply -> {
                 if (!reply.isSuccess()) {
-                    LOG.info("The change failed: {}", String.valueOf(reply.getException()));
+                    logger.info("The change failed: {}", String.valueOf(reply.getException()));
                 }
             });
         } catch (IOException e) {
-            LOG.info("The change was refused: {}", e.toString());
+            logger.info("The change was refused: {}", e.toString());
         }
     }
 

@@ -17,6 +17,8 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import ringwatch.config.ClusterConfig;
 import ringwatch.config.Credentials;
 import ringwatch.graph.reference.Span;
@@ -25,8 +27,9 @@ import ringwatch.model.Invariant;
 import ringwatch.model.Member;
 
 /**
- * The log of a real node. Beside Ratis's threads it runs three: the <em>keeper</em> does what may wait for a disk or the
- * network (starting, the guard, trimming), the <em>watcher</em> what must not, and the third submits proposals.
+ * The log of a real node. Beside Ratis's threads it runs four: the <em>keeper</em> does what may wait for a disk or the
+ * network (starting, the guard, trimming), the <em>watcher</em> what must not, the <em>vigil</em> minds the leader,
+ * and the fourth submits proposals.
  */
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
@@ -36,6 +39,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final Peers peers;
     private final Guard guard;
     private final Leadership leadership;
+    private final Succession succession;
     private final Proposals proposals = new Proposals();
     private final List<Thread> threads = new ArrayList<>();
     private final AtomicBoolean stopped = new AtomicBoolean();
@@ -65,17 +69,29 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             Optional<Credentials> tls,
             Founding founding,
             Consumer<Throwable> fatal,
-            Hazards hazards) {
+            Hazards hazards,
+            Logger logger) {
         this.fatal = fatal;
         var mutualTls = tls.map(files -> new GrpcTlsConfig(
                 files.key().toFile(),
                 files.certificate().toFile(),
                 files.authority().toFile(),
                 true));
-        context = new Context(config, node, folder, mutualTls, founding, hazards, () -> listener.run(), this::fail);
+        context = new Context(
+                config,
+                node,
+                folder,
+                mutualTls,
+                founding,
+                hazards,
+                new Vigil(System.nanoTime()),
+                logger,
+                () -> listener.run(),
+                this::fail);
         peers = new Peers(context);
         guard = new Guard(context, gate, peers);
-        leadership = new Leadership(node);
+        leadership = new Leadership(node, logger);
+        succession = new Succession(context, gate, peers);
     }
 
     /**
@@ -91,7 +107,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             Optional<Credentials> tls,
             Founding founding,
             Consumer<Throwable> fatal) {
-        return open(config, node, folder, tls, founding, fatal, Hazards.NONE);
+        return open(config, node, folder, tls, founding, fatal, Hazards.NONE, LoggerFactory.getLogger(RatisLog.class));
     }
 
     static RatisLog open(
@@ -101,11 +117,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             Optional<Credentials> tls,
             Founding founding,
             Consumer<Throwable> fatal,
-            Hazards hazards) {
+            Hazards hazards,
+            Logger logger) {
         try {
-            var log = new RatisLog(config, node, new LogFolder(folder, config.id()), tls, founding, fatal, hazards);
+            var log = new RatisLog(
+                    config, node, new LogFolder(folder, config.id()), tls, founding, fatal, hazards, logger);
             log.repeat("keeper", log::keep);
             log.repeat("watcher", log::watch);
+            log.repeat("vigil", log::keepVigil);
             log.repeat("proposer", () -> log.proposals.submitNext(Leadership.TICK));
             return log;
         } catch (IOException e) {
@@ -254,6 +273,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             shownState = state;
             listener.run();
         }
+    }
+
+    private void keepVigil() throws InterruptedException {
+        var running = replica;
+        if (running != null) {
+            succession.tick(running);
+        }
+        Thread.sleep(running == null ? Leadership.TICK : Succession.TICK);
     }
 
     private void repeat(String name, Step step) {

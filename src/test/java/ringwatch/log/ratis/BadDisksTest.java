@@ -58,6 +58,22 @@ class BadDisksTest extends OnMembers {
     }
 
     @Test
+    void theFollowersReplaceALeaderWhoseDiskIsStuck() {
+        int stuck = members.leader(FIVE);
+        var others = FIVE.stream().filter(node -> node != stuck).toList();
+        var disk = new CompletableFuture<Void>().completeOnTimeout(null, 60, TimeUnit.SECONDS);
+        members.beforeEachSync(stuck, disk::join);
+
+        try {
+            members.log(stuck).append(new byte[100]);
+            members.commit("saved", others);
+        } finally {
+            disk.complete(null);
+        }
+        assertLogHolds(FIVE, "first", "saved");
+    }
+
+    @Test
     void aFailedSyncIsFatal() {
         members.beforeEachSync(c, () -> {
             throw new IOException("No space left on device");

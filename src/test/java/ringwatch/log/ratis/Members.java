@@ -29,6 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.function.CheckedRunnable;
+import org.slf4j.LoggerFactory;
 import ringwatch.config.ClusterConfig;
 import ringwatch.config.Credentials;
 import ringwatch.log.ReplicatedLog;
@@ -70,7 +71,7 @@ final class Members implements AutoCloseable {
     private static final AtomicInteger NEXT_PORT = new AtomicInteger(new Random().nextInt(900));
 
     /** Below the range that outgoing connections draw from, so that a port stays free while its node is down. */
-    private static int freePort() {
+    static int freePort() {
         while (true) {
             try (var socket =
                     new ServerSocket(21_100 + NEXT_PORT.getAndIncrement() % 900, 1, InetAddress.getLoopbackAddress())) {
@@ -142,7 +143,15 @@ final class Members implements AutoCloseable {
         var tls = Optional.ofNullable(credentials.get(node));
         running.put(
                 node,
-                RatisLog.open(config, node, folder(node), tls, Founding.marker(marker(node)), failures::add, hazards));
+                RatisLog.open(
+                        config,
+                        node,
+                        folder(node),
+                        tls,
+                        Founding.marker(marker(node)),
+                        failures::add,
+                        hazards,
+                        LoggerFactory.getLogger(RatisLog.class)));
     }
 
     void stop(int node) {

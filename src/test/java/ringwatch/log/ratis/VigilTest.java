@@ -1,0 +1,60 @@
+package ringwatch.log.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.loop.Nanos.millis;
+
+import org.junit.jupiter.api.Test;
+
+class VigilTest {
+    private final Vigil vigil = new Vigil(0);
+
+    @Test
+    void onlyACommitThatIsNewsCountsAsASignOfLife() {
+        vigil.onAppend(1, 7, millis(10));
+        vigil.onAppend(1, 7, millis(100));
+
+        assertThat(vigil.isQuiet(millis(29))).isFalse();
+        assertThat(vigil.isQuiet(millis(30))).isTrue();
+        assertThat(vigil.suspects(millis(109))).isFalse();
+        assertThat(vigil.suspects(millis(110))).isTrue();
+    }
+
+    @Test
+    void aLeaderThatIsGoneIsSuspectedAtOnceAndTheNextIsNot() {
+        vigil.onAppend(1, 7, 0);
+        vigil.onGone(1);
+        assertThat(vigil.shouldBid(millis(1))).isTrue();
+
+        vigil.onAppend(2, 7, millis(20));
+        vigil.onGone(1);
+        assertThat(vigil.suspects(millis(21))).isFalse();
+    }
+
+    @Test
+    void aStallDoublesThePatienceUntilItHasFaded() {
+        vigil.onSignOfLife(millis(90));
+        assertThat(vigil.suspects(millis(90 + 179))).isFalse();
+
+        for (int at = 100; at <= 5000; at += 10) {
+            vigil.onSignOfLife(millis(at));
+        }
+        assertThat(vigil.suspects(millis(5100))).isTrue();
+    }
+
+    @Test
+    void aLongCutLeavesThePatienceAsItWas() {
+        vigil.onSignOfLife(millis(5000));
+
+        assertThat(vigil.suspects(millis(5100))).isTrue();
+    }
+
+    @Test
+    void aMemberBacksNobodyWhileItTrustsTheLeaderAndThenOneAtATime() {
+        assertThat(vigil.back(1, millis(99))).isFalse();
+
+        assertThat(vigil.back(1, millis(100))).isTrue();
+        assertThat(vigil.back(2, millis(110))).isFalse();
+        assertThat(vigil.shouldBid(millis(110))).isFalse();
+        assertThat(vigil.back(2, millis(130))).isTrue();
+    }
+}

@@ -1,0 +1,55 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class StartingTest {
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private final Host slow = cluster.hosts.getLast();
+
+    @Test
+    void nodesThatStartTogetherAreReadyTogether() {
+        startAllWithOneCold();
+        assertThat(cluster.hosts).noneMatch(Host::isReady);
+
+        slow.isCold = false;
+        cluster.runFor(ofMillis(50));
+
+        assertThat(cluster.hosts).allMatch(Host::isReady);
+    }
+
+    @Test
+    void oneThatStaysColdHoldsUpTheOthersOnlyForAWhile() {
+        startAllWithOneCold();
+
+        cluster.runFor(ofSeconds(15));
+
+        assertThat(cluster.hosts).filteredOn(host -> !host.isReady()).containsExactly(slow);
+    }
+
+    @Test
+    void aNodeThatJoinsAServingClusterWaitsForNobody() {
+        var quick = cluster.hosts.get(slow.id - 1);
+        slow.isCold = true;
+        for (var host : new Host[] {slow, quick}) {
+            host.kill();
+            host.start();
+        }
+
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(cluster.hosts).filteredOn(host -> !host.isReady()).containsExactly(slow);
+    }
+
+    private void startAllWithOneCold() {
+        cluster.hosts.forEach(Host::kill);
+        cluster.hosts.forEach(host -> host.isCold = true);
+        cluster.hosts.forEach(Host::start);
+        cluster.runFor(ofSeconds(3));
+        cluster.hosts.forEach(host -> host.isCold = host.equals(slow));
+        cluster.runFor(ofSeconds(3));
+    }
+}
