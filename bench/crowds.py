@@ -100,7 +100,10 @@ def import_crowds(cluster: Path, data: Path) -> None:
     write(
         data / "history.csv",
         "id,payer,payee,amount,time",
-        (f"busy-{i},PAYER{i},BUSY,{1 + i % 997},2026-03-01T{i % 24:02}:{i % 59:02}:00.{i // 2:06}Z" for i in range(PAYERS)),
+        (
+            f"busy-{i},PAYER{i},BUSY,{1 + i % 997},2026-03-01T{i % 24:02}:{i % 59:02}:00.{i // 2:06}Z"
+            for i in range(PAYERS)
+        ),
         (f"friend-{kind}{i},{kind}{i},PAID-BY-{kind}{i},5,2026-03-02T00:00:00Z" for kind, i in friends),
     )
     subprocess.run([RINGWATCH, "import", "--dir", cluster, data], check=True, stdout=sys.stderr)

@@ -141,5 +141,11 @@ final class Ask {
 
     record StateOf(Name account, Span span) implements Background<AccountState> {}
 
-    record EdgesOf(long account, EdgePage.Cursor from, long position) implements Background<EdgePage> {}
+    record EdgesOf(long account, EdgePage.Cursor from, long position) implements Background<Refs> {}
+
+    /** A hub's are not listed. */
+    record Refs(boolean isHub, long[] refs, EdgePage.@Nullable Cursor next) {}
+
+    /** With no {@code parts}, the answer chooses how many there are. */
+    record KeysOf(long hub, int parts, int part, long position) implements Background<KeyPart> {}
 }

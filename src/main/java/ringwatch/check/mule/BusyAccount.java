@@ -71,6 +71,7 @@ final class BusyAccount {
         private final Long2LongSortedMap toNear = new Long2LongRBTreeMap(LongComparators.OPPOSITE_COMPARATOR);
         private int edgesSeen;
         private int arrivalsSeen;
+        private int partsSeen;
 
         private Sifted(NearKeys nearKeys) {
             this.nearKeys = nearKeys;
@@ -80,8 +81,9 @@ final class BusyAccount {
         /** Takes up to so many steps towards knowing all, and returns whether it does. */
         boolean catchUp(int steps) {
             var arrivals = nearKeys.arrivals();
-            if (arrivals.size() - arrivalsSeen > size() && edgesSeen == size()) {
-                // Going through all edges again is the shorter way.
+            // Going through all edges again may be the shorter way.
+            if (partsSeen < nearKeys.parts() || (arrivals.size() - arrivalsSeen > size() && edgesSeen == size())) {
+                partsSeen = nearKeys.parts();
                 arrivalsSeen = arrivals.size();
                 edgesSeen = 0;
             }

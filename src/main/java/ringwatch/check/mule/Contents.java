@@ -1,5 +1,6 @@
 package ringwatch.check.mule;
 
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.graph.reference.FlagState;
 import ringwatch.model.Flag;
@@ -127,6 +128,12 @@ final class Contents {
         apply(note, tape.append(note));
     }
 
+    /** With the part's index made beforehand. */
+    void add(Note.HubPart note, LongPredicate index) {
+        tape.append(note);
+        onHubPart(note, index);
+    }
+
     private void apply(Note note, int address) {
         switch (note) {
             case Note.Named(var name) -> names.index(name, address);
@@ -152,7 +159,13 @@ final class Contents {
                 }
                 size += keys.length;
             }
+            case Note.HubPart part -> onHubPart(part, part.part().index());
         }
+    }
+
+    private void onHubPart(Note.HubPart note, LongPredicate index) {
+        crowds.addHubPart(note.circle(), index, note.part().keys().length);
+        size += note.part().keys().length;
     }
 
     private void addLink(int circle, Relation relation, int owner, int item) {

@@ -17,6 +17,8 @@ final class Crowd {
     /** From this position on, as far as the filter has followed, it is certainly not a step from any mule. */
     long liveUntil;
 
+    long keysInParts;
+
     Crowd(int name, boolean isHub, int number) {
         this.name = name;
         this.isHub = isHub;
@@ -27,7 +29,7 @@ final class Crowd {
         return position < liveUntil;
     }
 
-    int size() {
-        return keys.arrivals().size();
+    long size() {
+        return keys.arrivals().size() + keysInParts;
     }
 }

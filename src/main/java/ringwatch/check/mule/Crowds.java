@@ -2,8 +2,10 @@ package ringwatch.check.mule;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class Crowds {
 
     // Holders are numbered from 1 here, and 0 ends a chain.
     private final IntArrayList holderBefore = IntArrayList.of(0);
+    private final LongArrayList holderKey = LongArrayList.of(0);
     private final IntArrayList holderIdentifier = IntArrayList.of(0);
     private final IntArrayList holderCustomer = IntArrayList.of(0);
 
@@ -66,6 +69,7 @@ final class Crowds {
         var crowd = numbered(number);
         crowd.keys.addUnnamed(key);
         holderBefore.add(lastHolder.put(key, holderBefore.size()));
+        holderKey.add(key);
         holderIdentifier.add(crowd.name);
         holderCustomer.add(customer);
         for (var hub : hubs.values()) {
@@ -80,6 +84,17 @@ final class Crowds {
         hub.keys.addUnnamed(key);
         for (int holder = lastHolder.get(key); holder != 0; holder = holderBefore.getInt(holder)) {
             addToBoth(hub, holder);
+        }
+    }
+
+    void addHubPart(int number, LongPredicate part, int keys) {
+        var hub = numbered(number);
+        hub.keys.addPart(part);
+        hub.keysInParts += keys;
+        for (int holder = 1; holder < holderKey.size(); holder++) {
+            if (part.test(holderKey.getLong(holder))) {
+                addToBoth(hub, holder);
+            }
         }
     }
 

@@ -35,10 +35,6 @@ record EdgePage(long[] others, long[] refs, @Nullable Cursor next) {
         return edges.degree(account, Direction.IN) + edges.degree(account, Direction.OUT);
     }
 
-    EdgePage withoutRefs() {
-        return new EdgePage(others, new long[0], next);
-    }
-
     private static long[] column(Edges.Slice slice, int field) {
         var column = new long[slice.edges().length / Edges.Slice.STRIDE];
         Arrays.setAll(column, i -> slice.edges()[i * Edges.Slice.STRIDE + field]);

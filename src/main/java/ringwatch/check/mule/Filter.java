@@ -122,11 +122,7 @@ final class Filter implements Stages.Owner {
 
     /** Whether a wait for the accounts that are a step from a mule would be long. */
     boolean lagsOnNeighbours(long position) {
-        return stages.worker(Stage.NEIGHBOURS, 0).isLagging()
-                || !allLive(
-                        position,
-                        crowd -> !stages.worker(Stage.NEIGHBOURS, crowd.circle.number())
-                                .isLagging());
+        return stages.worker(Stage.NEIGHBOURS, 0).isLagging() || !allLive(position, crowd -> !lags(crowd, position));
     }
 
     boolean mayReach(long key, Goal goal, long position) {
@@ -198,6 +194,12 @@ final class Filter implements Stages.Owner {
     /** Whether it has all holders of a wide identifier who are a step from a mule, even from a hub. */
     boolean coversHolders(Crowd wide, long position) {
         return covers(Stage.NEIGHBOURS, wide, position) && covers(Stage.LINKS, position);
+    }
+
+    private boolean lags(Crowd crowd, long position) {
+        return crowd.isHub
+                ? !covers(Stage.NEIGHBOURS, crowd, position)
+                : stages.worker(Stage.NEIGHBOURS, crowd.circle.number()).isLagging();
     }
 
     private boolean coversWideCrowds(long position) {

@@ -1,6 +1,6 @@
 package ringwatch.check.mule;
 
-import java.util.Arrays;
+import java.util.function.LongPredicate;
 import ringwatch.check.mule.Ask.Leg;
 import ringwatch.graph.reference.FlagState;
 import ringwatch.model.Flag;
@@ -32,7 +32,7 @@ final class Growth {
         var other = leg.otherThan(names.name(mule));
         var hub = contents.crowds.ofHub(mule);
         if (other != null && hub != null) {
-            addHubKeys(hub, new long[] {keys.key(other)});
+            addHubKey(hub, keys.key(other));
         } else if (other != null) {
             addWitness(enter(Role.NEIGHBOUR, other), mule, leg);
         }
@@ -42,14 +42,9 @@ final class Growth {
         contents.enter(Role.HUB, contents.crowds.nextNumber(), mule);
     }
 
-    void addHubKeys(Crowd hub, long[] others) {
-        long[] fresh = Arrays.stream(others)
-                .filter(key -> !hub.keys.mayReach(key, Goal.NEAR))
-                .toArray();
-        if (fresh.length > 0) {
-            contents.add(new Note.HubKeys(hub.circle.number(), fresh));
-            waste.addStale(isFormerMule(hub.name) ? fresh.length : 0);
-        }
+    void addHubPart(Crowd hub, KeyPart part, LongPredicate index) {
+        contents.add(new Note.HubPart(hub.circle.number(), part), index);
+        waste.addStale(isFormerMule(hub.name) ? part.keys().length : 0);
     }
 
     void addCustomerOfMule(int mule, Name customer) {
@@ -131,6 +126,13 @@ final class Growth {
             contents.readAgain(Role.MULES_IDENTIFIER, subject);
             contents.readAgain(Role.IDENTIFIER, subject);
             contents.readAgain(Role.WIDE, subject);
+        }
+    }
+
+    private void addHubKey(Crowd hub, long key) {
+        if (!hub.keys.mayReach(key, Goal.NEAR)) {
+            contents.add(new Note.HubKeys(hub.circle.number(), new long[] {key}));
+            waste.addStale(isFormerMule(hub.name) ? 1 : 0);
         }
     }
 

@@ -24,6 +24,9 @@ import ringwatch.model.Subject;
  * <p>It keeps the {@code background} of the last notice, and calls it later from any thread.
  */
 public final class MuleCheck implements Check {
+    /** A part of a hub's keys is as large as so many pages. */
+    private static final long PAGES_IN_A_PART = 32;
+
     private final Keys keys;
     private final Edges edges;
     private final Facts facts;
@@ -71,7 +74,8 @@ public final class MuleCheck implements Check {
         answers.serve(Ask.Pause.class, Boolean.class, (_, _) -> true);
         answers.serve(Ask.MulesOf.class, Names.class, (shard, q) -> reference.mulesOf(shard, q.from(), q.span()));
         answers.serve(Ask.StateOf.class, AccountState.class, (_, q) -> reference.account(q.account(), q.span()));
-        answers.serve(Ask.EdgesOf.class, EdgePage.class, (_, q) -> edgesOf(q));
+        answers.serve(Ask.EdgesOf.class, Ask.Refs.class, (_, q) -> edgesOf(q));
+        answers.serve(Ask.KeysOf.class, KeyPart.class, (_, q) -> keysOf(q));
     }
 
     @Override
@@ -134,8 +138,18 @@ public final class MuleCheck implements Check {
         return reference.isHeldBy(q.identifier(), q.customer(), q.position()) ? Ask.Holding.HELD : Ask.Holding.NOT_HELD;
     }
 
-    private EdgePage edgesOf(Ask.EdgesOf q) {
+    private Ask.Refs edgesOf(Ask.EdgesOf q) {
+        if (EdgePage.degree(edges, q.account()) > limits.hubEdges()) {
+            return new Ask.Refs(true, new long[0], null);
+        }
         var page = EdgePage.read(edges, q.account(), q.from(), limits.pageEdges(), q.position());
-        return EdgePage.degree(edges, q.account()) > limits.hubEdges() ? page.withoutRefs() : page;
+        return new Ask.Refs(false, page.refs(), page.next());
+    }
+
+    private KeyPart keysOf(Ask.KeysOf q) {
+        int parts = q.parts() > 0
+                ? q.parts()
+                : Math.toIntExact(1 + EdgePage.degree(edges, q.hub()) / (PAGES_IN_A_PART * limits.pageEdges()));
+        return KeyPart.read(edges, q.hub(), parts, q.part(), q.position());
     }
 }

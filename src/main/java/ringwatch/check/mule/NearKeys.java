@@ -3,6 +3,9 @@ package ringwatch.check.mule;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
 
 /** The keys of a filter's mules and their ordinary neighbours, or those of one crowd, which is what edges are tested against. */
 final class NearKeys {
@@ -16,13 +19,25 @@ final class NearKeys {
 
     private final LongArrayList arrivals = new LongArrayList();
 
+    /** These are no arrivals. */
+    private final List<LongPredicate> parts = new ArrayList<>(0);
+
     boolean mayReach(long key, Goal goal) {
-        return goal == Goal.NEAR ? near.get(key) > 0 : mules.contains(key);
+        return goal == Goal.NEAR ? near.get(key) > 0 || isInPart(key) : mules.contains(key);
     }
 
     /** Each key as it came to meet a goal, so that a kept answer can catch up with what is new. */
     LongList arrivals() {
         return arrivals;
+    }
+
+    /** It rises when keys have come in bulk. */
+    int parts() {
+        return parts.size();
+    }
+
+    void addPart(LongPredicate part) {
+        parts.add(part);
     }
 
     void addMule(long key) {
@@ -46,5 +61,14 @@ final class NearKeys {
 
     void removeName(long key) {
         near.add(key, -1);
+    }
+
+    private boolean isInPart(long key) {
+        for (int i = 0; i < parts.size(); i++) {
+            if (parts.get(i).test(key)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

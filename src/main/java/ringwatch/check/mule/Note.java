@@ -26,6 +26,9 @@ sealed interface Note {
     /** The key of an account that shares a customer or an identifier with a neighbour. */
     record Linked(long key) implements Note {}
 
-    /** The keys at the far ends of some of a hub's edges. */
+    /** The keys at the far ends of some of a hub's new edges. */
     record HubKeys(int circle, long[] keys) implements Note {}
+
+    /** Those of its earlier edges. */
+    record HubPart(int circle, KeyPart part) implements Note {}
 }

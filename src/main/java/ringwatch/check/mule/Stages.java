@@ -180,10 +180,11 @@ final class Stages implements Contents.Listener {
 
     private <A> void send(Reads reads, Worker worker, Read<A> read, Span span) {
         reads.ask(read.shard(), read.question().apply(span), answer -> {
+            var use = read.prepare().apply(answer);
             synchronized (lock) {
                 if (!stopped) {
                     acting = worker;
-                    read.then().accept(answer);
+                    use.run();
                     acting = null;
                     onAnswered(worker);
                 }

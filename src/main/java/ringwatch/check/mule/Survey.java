@@ -16,8 +16,8 @@ import ringwatch.model.Name;
 
 /** The background reads that each role calls for, and what their answers add. Reading anything twice is harmless. */
 final class Survey {
-    /** A question, over the span that the filter needs when it is sent. {@code then} runs under the lock. */
-    record Read<A>(int shard, Function<Span, Question<A>> question, Consumer<A> then) {}
+    /** A question, over the span that the filter needs when it is sent. {@code prepare} runs without the lock, and what it gives runs under it. */
+    record Read<A>(int shard, Function<Span, Question<A>> question, Function<A, Runnable> prepare) {}
 
     private final Keys keys;
     private final Contents contents;
@@ -45,7 +45,7 @@ final class Survey {
             case NEIGHBOURS_CUSTOMER -> identifiersOf(name, contents.neighbourCircle);
             case IDENTIFIER -> fewHoldersOf(name, Role.LINKED_CUSTOMER);
             case LINKED_CUSTOMER -> accountsOf(name, growth::addLinked);
-            case HUB -> keysOf(contents.crowds.numbered(note.circle()), EdgePage.Cursor.START);
+            case HUB -> keysOf(contents.crowds.numbered(note.circle()), 0, 0);
             case WIDE -> crowdOf(name, note.circle(), null);
             case CROWDS_CUSTOMER -> customerIn(stage, name, contents.circle(note.circle()));
         }
@@ -88,7 +88,7 @@ final class Survey {
     private void legsOf(int mule, EdgePage.Cursor from) {
         long key = contents.names.key(mule);
         ask(keys.shard(key), span -> new Ask.EdgesOf(key, from, span.through()), page -> {
-            if (page.refs().length < page.others().length) {
+            if (page.isHub()) {
                 growth.addHub(mule);
                 return;
             }
@@ -105,14 +105,17 @@ final class Survey {
         });
     }
 
-    private void keysOf(Crowd hub, EdgePage.Cursor from) {
+    private void keysOf(Crowd hub, int parts, int part) {
         long key = contents.names.key(hub.name);
-        ask(keys.shard(key), span -> new Ask.EdgesOf(key, from, span.through()), page -> {
-            growth.addHubKeys(hub, page.others());
-            if (page.next() != null) {
-                keysOf(hub, page.next());
-            }
-        });
+        reads.accept(new Read<>(keys.shard(key), span -> new Ask.KeysOf(key, parts, part, span.through()), found -> {
+            var index = found.index();
+            return () -> {
+                growth.addHubPart(hub, found, index);
+                if (part + 1 < found.parts()) {
+                    keysOf(hub, found.parts(), part + 1);
+                }
+            };
+        }));
     }
 
     /** Gives each holder a role, unless they fill more than a page and so are a crowd. */
@@ -181,6 +184,6 @@ final class Survey {
     }
 
     private <A> void ask(int shard, Function<Span, Question<A>> question, Consumer<A> then) {
-        reads.accept(new Read<>(shard, question, then));
+        reads.accept(new Read<>(shard, question, answer -> () -> then.accept(answer)));
     }
 }
