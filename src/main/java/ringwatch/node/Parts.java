@@ -19,6 +19,8 @@ import ringwatch.check.Dispatcher;
 import ringwatch.check.mule.FilterFiles;
 import ringwatch.check.mule.MuleCheck;
 import ringwatch.check.trail.FlowCheck;
+import ringwatch.check.trail.LegExchange;
+import ringwatch.check.trail.LoreFiles;
 import ringwatch.check.trail.RingCheck;
 import ringwatch.cluster.FeedServer;
 import ringwatch.cluster.Follower;
@@ -68,6 +70,8 @@ final class Parts {
     final Keyring keyring;
     final Reporter reporter;
     final List<Check> checks;
+    final LegExchange legExchange;
+    final LoreFiles loreFiles;
     final GraphWriter writer;
     final Checkpointer checkpointer;
     final Sequencer sequencer;
@@ -109,8 +113,8 @@ final class Parts {
                 stores.edges(),
                 kept,
                 new FilterFiles(machine.disk(), config.id().toString()));
-        var allChecks = Stream.of(
-                        new RingCheck(keys, stores.edges(), kept), mules, new FlowCheck(keys, stores.edges(), kept))
+        var rings = new RingCheck(keys, stores.edges(), kept);
+        var allChecks = Stream.of(rings, mules, new FlowCheck(keys, stores.edges(), kept))
                 .map(fitting)
                 .toList();
         checks = onlyKeepsLog ? List.of() : allChecks;
@@ -120,6 +124,11 @@ final class Parts {
         var readLoops = new Shards.Loops(front, quickLoops, machine.loop("slow"), machine.loop("query"));
         var questions = questions(stores, kept, allChecks, accounts, readers);
         shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
+
+        legExchange = new LegExchange(
+                readLoops.query(), mesh, rings, () -> ledger.placement().holders(), presence::isUp);
+        loreFiles =
+                new LoreFiles(storage.upkeepLoop, machine.disk(), config.id().toString(), rings);
 
         var uplink = new Uplink(front, mesh, leadership, config.members().size());
         outbox = new Outbox(front, uplink, machine.incarnation());

@@ -51,6 +51,10 @@ final class Relay implements Follower.Listener {
             }
             parts.follower.start();
             parts.steward.start();
+            if (!parts.checks.isEmpty()) {
+                parts.loreFiles.start();
+                parts.legExchange.start();
+            }
             new Scrubber(parts.storage.upkeepLoop, parts.storage.stores).start();
             parts.front.every(TICK_NANOS, this::tick);
         });

@@ -5,12 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Reads;
+import ringwatch.graph.Direction;
 import ringwatch.graph.Edges;
-import ringwatch.graph.Ref;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
@@ -22,7 +21,7 @@ import ringwatch.model.Saved;
  *
  * <p>When searches have listed much of one hub here, this node surveys it once in the background, stretch by stretch,
  * and then keeps the result true from the notices. The thinned list may hold too much but never too little, so it
- * serves any position. It lives in memory only.
+ * serves any position. It lives in memory, and the next start is only told which hubs to survey.
  */
 final class DeadEnds {
     /**
@@ -42,10 +41,12 @@ final class DeadEnds {
     private static final int MAX_COUNTED_HUBS = 1024;
     private static final int MAX_THINNED_HUBS = 16;
 
-    /** A survey that falls this many legs behind the notices is thrown away. */
+    /** A survey that falls this many legs behind the notices, as while a node catches up, starts again. */
     private static final int MAX_MISSED_LEGS = 500_000;
 
-    private record Underway(Thinning thinning, List<Leg> missed, AtomicReference<@Nullable Survey> result) {}
+    private record Underway(Thinning thinning, List<Leg> missed) {}
+
+    private record Notice(long through, Consumer<Consumer<Reads>> background) {}
 
     private final Keys keys;
     private final Edges edges;
@@ -56,9 +57,10 @@ final class DeadEnds {
     private final Map<Long, ThinnedList> lists = new ConcurrentHashMap<>();
     private volatile boolean surveyWanted;
 
-    // The writer's thread owns these.
+    // Guarded by this object's lock, which the writer's thread and the surveys share.
     private final List<Thinning> thinnings = new ArrayList<>();
     private @Nullable Underway underway;
+    private @Nullable Notice latest;
     private long lastClearedAt;
 
     DeadEnds(Keys keys, Edges edges, Limits limits) {
@@ -85,25 +87,40 @@ final class DeadEnds {
         return slice;
     }
 
-    void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+    synchronized void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        latest = new Notice(through, background);
         if (!thinnings.isEmpty()) {
             events.forEach(this::follow);
         }
-        if (underway != null) {
-            collect(underway);
+        if (underway != null && underway.missed.size() > MAX_MISSED_LEGS) {
+            underway = null;
+            startSurvey(latest);
         }
-        List.copyOf(thinnings).forEach(this::publish);
-        if (underway == null && surveyWanted) {
-            startSurvey(through, background);
+        goOn();
+    }
+
+    /** The hubs whose lists are thinned here, in rising order. */
+    long[] hubs() {
+        return lists.keySet().stream().mapToLong(hub -> hub).sorted().toArray();
+    }
+
+    /** Surveys hubs that an earlier start thinned, without waiting for searches to suffer from them. */
+    synchronized void survey(long[] hubs) {
+        for (long hub : hubs) {
+            if (edges.degree(hub, Direction.OUT) > 0) {
+                listed.put(hub, (long) limits.listedEdges);
+                surveyWanted = true;
+            }
         }
+        goOn();
     }
 
     /** Once the graph has turned over, the room that old surveys take is needed for new ones. */
-    void onForgot(Cutoff cutoff) {
+    synchronized void onForgot(Cutoff cutoff) {
         if (cutoff.edges() > lastClearedAt) {
             lastClearedAt = cutoff.since();
             lists.clear();
-            listed.clear();
+            listed.values().removeIf(count -> count < limits.listedEdges);
             thinnings.clear();
             underway = null;
         }
@@ -111,13 +128,7 @@ final class DeadEnds {
 
     private void follow(Saved saved) {
         if (saved.event() instanceof Event.Payment payment && payment.transfer().isLeg()) {
-            var transfer = payment.transfer();
-            var leg = new Leg(
-                    keys.key(transfer.payer()),
-                    keys.key(transfer.payee()),
-                    transfer.amountMinor(),
-                    transfer.timeMicros(),
-                    Ref.of(saved.position(), keys.shard(transfer.id())));
+            var leg = Leg.of(keys, saved.position(), payment.transfer());
             thinnings.forEach(thinning -> thinning.onAnnounced(leg));
             if (underway != null) {
                 underway.missed.add(leg);
@@ -125,15 +136,23 @@ final class DeadEnds {
         }
     }
 
-    private void collect(Underway current) {
-        var survey = current.result.get();
-        if (survey != null && survey.reachedTheEnd()) {
-            listed.remove(current.thinning.hub);
-        } else if (survey != null) {
-            current.thinning.extend(survey, current.missed);
+    @SuppressWarnings("ReferenceEquality") // A survey that was thrown away may equal the one that took its place.
+    private synchronized void onSurveyed(Underway finished, Survey survey) {
+        if (finished != underway) {
+            return;
+        } else if (survey.reachedTheEnd()) {
+            listed.remove(finished.thinning.hub);
+        } else {
+            finished.thinning.extend(survey, finished.missed);
         }
-        if (survey != null || current.missed.size() > MAX_MISSED_LEGS) {
-            underway = null;
+        underway = null;
+        goOn();
+    }
+
+    private void goOn() {
+        List.copyOf(thinnings).forEach(this::publish);
+        if (underway == null && surveyWanted && latest != null) {
+            startSurvey(latest);
         }
     }
 
@@ -150,18 +169,22 @@ final class DeadEnds {
         }
     }
 
-    private void startSurvey(long through, Consumer<Consumer<Reads>> background) {
+    private void startSurvey(Notice notice) {
         var thinning = listed.entrySet().stream()
                 .filter(hub -> hub.getValue() >= limits.listedEdges)
                 .findFirst()
                 .map(hub -> thinningOf(hub.getKey()));
         surveyWanted = thinning.isPresent();
         thinning.ifPresent(chosen -> {
-            var result = new AtomicReference<@Nullable Survey>();
+            var started = new Underway(chosen, new ArrayList<>());
             long afterMicros = chosen.list().throughMicros();
-            underway = new Underway(chosen, new ArrayList<>(), result);
-            background.accept(reads -> Survey.take(
-                    chosen.hub, afterMicros, limits.stretchEdges, new Reader(keys, through, reads), result::set));
+            underway = started;
+            notice.background.accept(reads -> Survey.take(
+                    chosen.hub,
+                    afterMicros,
+                    limits.stretchEdges,
+                    new Reader(keys, notice.through, reads),
+                    survey -> onSurveyed(started, survey)));
         });
     }
 

@@ -62,10 +62,10 @@ final class Dominance {
         return byKind != 0 ? byKind : a.time != b.time ? Long.compare(a.time, b.time) : BY_LEGS.compare(a, b);
     }
 
-    /** There are four classes to a doubling, so the amounts of one lie within a factor of 1.25. */
+    /** There are four classes to a doubling, so the amounts of one lie within a factor of 1.25. It rises with the amount. */
     static int amountClass(long amount) {
         int zeros = Long.numberOfLeadingZeros(amount);
-        return zeros << 2 | (int) (amount << (zeros + 1) >>> (Long.SIZE - 2));
+        return (Long.SIZE - zeros) << 2 | (int) (amount << (zeros + 1) >>> (Long.SIZE - 2));
     }
 
     /** Only trails of one kind are compared. */

@@ -1,57 +1,66 @@
 package ringwatch.check.trail;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
- * A sample of the legs between busy accounts, taken from what this node's searches have listed and from the rings that
- * they found. The same few legs close most accidental rings, and a leg stays as long as the retention, so they are worth
- * keeping. Nothing but speed depends on them. For any thread.
+ * A sample of the legs between busy accounts, taken from what searches have listed and from the rings that they found.
+ * The same few legs close most accidental rings, and a leg stays as long as the retention, so they are worth keeping.
+ * Nothing but speed depends on them. For any thread.
  */
 final class KnownLegs {
-    /** At this many legs and accounts of one heading, about 60 MB, all are forgotten and learnt anew. */
-    private static final int MAX_ENTRIES = 1_250_000;
+    private static final int SHELVES_PER_HEADING = 256;
+    static final int SHELVES = 2 * SHELVES_PER_HEADING;
 
-    /** From this many on, only the legs of rings are added. */
-    private static final int MAX_UNPROVEN_ENTRIES = 900_000;
+    /** At 43 bytes a slot, all shelves together take at most 90 MB. */
+    private static final int MAX_SHELF_SLOTS = 4096;
 
-    /** An account with this many known legs counts as busy even if a search never had to probe it. */
-    private static final int WELL_KNOWN = 8;
-
-    /** What is known for trails of one heading. */
-    private static final class Store {
-        final ConcurrentHashMap<Long, Shelf> shelves = new ConcurrentHashMap<>();
-        final Marks busy = new Marks();
-        final AtomicLong entries = new AtomicLong();
-
-        void mark(long account) {
-            if (busy.add(account)) {
-                entries.incrementAndGet();
-            }
-        }
+    /** Hears of each leg that this node's own searches add, on their threads. */
+    interface Listener {
+        void onLearnt(Heading heading, Leg leg, int uses);
     }
 
-    private volatile List<Store> byHeading = emptyStores();
+    private final AtomicReferenceArray<Shelf> shelves = new AtomicReferenceArray<>(SHELVES);
+    private final List<Marks> busy = List.of(new Marks(), new Marks());
+    private final Listener listener;
 
-    Shelf shelf(Heading heading, long account) {
-        var store = store(heading);
-        return store.busy.has(account) ? store.shelves.getOrDefault(account, Shelf.EMPTY) : Shelf.EMPTY;
+    KnownLegs() {
+        this((_, _, _) -> {});
+    }
+
+    KnownLegs(Listener listener) {
+        this.listener = listener;
+    }
+
+    /** Whether legs may be known that lead on from the trail's account. */
+    boolean isBusy(Trail trail) {
+        return busy(trail.heading).has(trail.account);
+    }
+
+    /** Adds the known legs of about the amounts that the trail awaits, as the edges of a slice. */
+    void findNext(Trail trail, LongArrayList edges) {
+        int last = isBusy(trail) ? Dominance.amountClass(Math.max(1, trail.maxAmount)) : 0;
+        for (int amountClass = Dominance.amountClass(trail.minAmount); amountClass <= last; amountClass++) {
+            long hash = Shelf.hash(trail.account, amountClass);
+            shelf(trail.heading, hash).find(trail.account, hash, edges);
+        }
     }
 
     /** Takes a trail that has just been probed, and the longer ones that this made. */
     void onListed(Trail trail, List<Trail> longer) {
-        var store = store(trail.heading);
-        if (store.entries.get() >= MAX_UNPROVEN_ENTRIES) {
-            return;
-        } else if (trail.busy || longer.size() >= Probe.FIRST_LIMIT) {
-            store.mark(trail.account);
+        if (trail.busy || longer.size() >= Probe.FIRST_LIMIT) {
+            busy(trail.heading).add(trail.account);
         } else if (!isBusy(trail)) {
             return;
         }
         for (var next : longer) {
             if (isBusy(next)) {
-                addUnproven(next.lastLeg());
+                var leg = next.lastLeg();
+                learn(Heading.FORWARD, leg, 0);
+                learn(Heading.BACKWARD, leg, 0);
             }
         }
     }
@@ -69,65 +78,74 @@ final class KnownLegs {
         }
         for (var leg : legs.subList(first, end)) {
             for (var heading : Heading.values()) {
-                if (!shelf(heading, leg.from(heading)).use(leg) && hardToFind) {
-                    add(heading, leg);
+                long hash = Shelf.hash(leg, heading);
+                if (!shelf(heading, hash).use(leg, hash) && hardToFind) {
+                    learn(heading, leg, 1);
                 }
             }
         }
     }
 
+    /** Returns whether it took the leg. */
+    boolean add(Heading heading, Leg leg, int uses) {
+        long hash = Shelf.hash(leg, heading);
+        boolean taken = shelf(heading, hash).add(leg, hash, uses);
+        if (taken) {
+            busy(heading).add(leg.from(heading));
+        }
+        return taken;
+    }
+
     /** Legs that have left the graph would keep their places for ever, since they were once much used. */
     void forgetThrough(long position) {
-        for (var store : byHeading) {
-            store.shelves
-                    .keySet()
-                    .forEach(account -> store.shelves.computeIfPresent(account, (_, before) -> {
-                        var after = before.above(position);
-                        store.entries.addAndGet(after.size() - before.size());
-                        return after.size() == 0 ? null : after;
-                    }));
+        IntStream.range(0, SHELVES).forEach(number -> shelf(number).forgetThrough(position));
+    }
+
+    /** Accounts stay marked after their legs have made room for others, so now and then the marks are made afresh. */
+    void tidy(Consumer<Runnable> background) {
+        for (var heading : Heading.values()) {
+            if (busy(heading).clearIfCrowded()) {
+                int first = heading.ordinal() * SHELVES_PER_HEADING;
+                background.accept(() -> IntStream.range(first, first + SHELVES_PER_HEADING)
+                        .forEach(number ->
+                                shelf(number).forEach((leg, _) -> busy(heading).add(leg.from(heading)))));
+            }
         }
     }
 
-    private boolean isBusy(Trail trail) {
-        return store(trail.heading).busy.has(trail.account);
+    long size() {
+        return IntStream.range(0, SHELVES)
+                .mapToLong(number -> shelf(number).size())
+                .sum();
+    }
+
+    Shelf shelf(int number) {
+        var shelf = shelves.get(number);
+        if (shelf == null) {
+            shelves.compareAndSet(
+                    number, null, new Shelf(Heading.values()[number / SHELVES_PER_HEADING], MAX_SHELF_SLOTS));
+        }
+        return shelves.get(number);
+    }
+
+    private void learn(Heading heading, Leg leg, int uses) {
+        if (add(heading, leg, uses)) {
+            listener.onLearnt(heading, leg, uses);
+        }
     }
 
     private boolean isBusy(long account, Join ring) {
         return ring.forward().wasBusyAt(account)
                 || ring.backward().wasBusyAt(account)
-                || shelf(Heading.FORWARD, account).size() >= WELL_KNOWN
-                || shelf(Heading.BACKWARD, account).size() >= WELL_KNOWN;
+                || (busy(Heading.FORWARD).has(account) && busy(Heading.BACKWARD).has(account));
     }
 
-    private void addUnproven(Leg leg) {
-        for (var heading : Heading.values()) {
-            if (store(heading).entries.get() < MAX_UNPROVEN_ENTRIES
-                    && shelf(heading, leg.from(heading)).wantsUnproven(leg)) {
-                add(heading, leg);
-            }
-        }
+    private Shelf shelf(Heading heading, long hash) {
+        return shelf(
+                heading.ordinal() * SHELVES_PER_HEADING + (int) Math.unsignedMultiplyHigh(hash, SHELVES_PER_HEADING));
     }
 
-    private void add(Heading heading, Leg leg) {
-        var store = store(heading);
-        store.mark(leg.from(heading));
-        store.shelves.compute(leg.from(heading), (_, old) -> {
-            var before = old == null ? Shelf.EMPTY : old;
-            var after = before.with(leg, heading);
-            store.entries.addAndGet(after.size() - before.size());
-            return after;
-        });
-        if (store.entries.get() > MAX_ENTRIES) {
-            byHeading = emptyStores();
-        }
-    }
-
-    private Store store(Heading heading) {
-        return byHeading.get(heading.ordinal());
-    }
-
-    private static List<Store> emptyStores() {
-        return List.of(new Store(), new Store());
+    private Marks busy(Heading heading) {
+        return busy.get(heading.ordinal());
     }
 }

@@ -21,12 +21,12 @@ import ringwatch.model.Subject;
 
 /** Tells whether a transfer is a leg of a ring. */
 public final class RingCheck implements Check {
+    final Lore lore = new Lore();
+    final DeadEnds deadEnds;
+
     private final Keys keys;
     private final Shards shards;
-    private final DeadEnds deadEnds;
     private final long maxTrails;
-    private final KnownLegs known = new KnownLegs();
-    private final KnownLegs knownAroundExempt = new KnownLegs();
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
     public RingCheck(Keys keys, Edges edges, Facts facts) {
@@ -49,12 +49,13 @@ public final class RingCheck implements Check {
     @Override
     public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         deadEnds.onAnnounced(through, events, background);
+        lore.tidy(work -> background.accept(_ -> work.run()));
     }
 
     @Override
     public void onForgot(Cutoff cutoff, Consumer<Consumer<Reads>> background) {
         deadEnds.onForgot(cutoff);
-        background.accept(_ -> Stream.of(known, knownAroundExempt).forEach(legs -> legs.forgetThrough(cutoff.edges())));
+        background.accept(_ -> lore.forgetThrough(cutoff.edges()));
     }
 
     @Override
@@ -81,9 +82,9 @@ public final class RingCheck implements Check {
         new Pursuit(keys, subject, reader, searchIn, Witness::isRing, onEnd).start(rules.ringSkipsExempt());
     }
 
-    /** Known legs join keys. Those learnt under the default rules would mostly lead through exempt hubs. */
+    /** Known legs join keys. */
     private KnownLegs knownLegs(Graph graph, Rules rules) {
-        return graph instanceof NamedGraph ? new KnownLegs() : rules.ringSkipsExempt() ? knownAroundExempt : known;
+        return graph instanceof NamedGraph ? new KnownLegs() : lore.legs(rules.ringSkipsExempt());
     }
 
     /** Shards lead no trail through an exempt account, but two trails may meet at one. Then the search starts again. */

@@ -1,131 +1,191 @@
 package ringwatch.check.trail;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.ObjIntConsumer;
 import ringwatch.graph.Ref;
 
-/** The known legs that lead on from one account, in order of amount. Only the counts of their uses change. */
+/**
+ * Some of the known legs of one heading, in a hash table of three arrays. Legs that leave one account with amounts of one
+ * class are <em>alike</em>, and stand together just after one home slot. It grows to a fixed size. From then on a leg that has
+ * closed a ring takes the place of the least used one near it. For any thread.
+ */
 final class Shelf {
-    static final Shelf EMPTY = new Shelf(new long[0], new long[0], new int[0]);
+    /** A leg stands at most this far from its home. */
+    private static final int REACH = 96;
 
-    /** A shelf keeps this many legs of about one amount. The least used makes room. */
-    private static final int MAX_ALIKE = 48;
+    static final int MAX_ALIKE = 48;
 
-    /** A leg that has closed no ring is taken only while there are fewer than this. */
+    /** A leg that has closed no ring is taken only while there are fewer alike than this. */
     private static final int MAX_UNPROVEN = 16;
 
-    /** Amounts that differ by at most one part in this many are alike. */
-    private static final int ALIKE_AMOUNTS = 12;
+    private static final int FIRST_SLOTS = 16;
+    private static final int STRIDE = 5;
+    private static final int FAR_END = 1;
+    private static final int AMOUNT = 2;
+    private static final int TIME = 3;
+    private static final int REF = 4;
+    private static final short FREE = 0;
 
-    private static final int STRIDE = 3;
+    final Heading heading;
 
-    /** Each amount doubled, so that a search for an odd number ends between two amounts. */
-    private final long[] doubled;
+    private final int maxSlots;
 
-    /** Each leg's far end, time and ref. */
-    private final long[] legs;
+    /** A few bits of each leg's {@link #hash}, so that a search reads few cells. */
+    private short[] tags = {};
 
-    /** Counted without a lock: a lost count does no harm. */
-    private final int[] uses;
+    private long[] cells = {};
+    private byte[] uses = {};
+    private int size;
+    private long changes;
+    private long forgottenThrough;
 
-    private Shelf(long[] doubled, long[] legs, int[] uses) {
-        this.doubled = doubled;
-        this.legs = legs;
-        this.uses = uses;
+    Shelf(Heading heading, int maxSlots) {
+        this.heading = heading;
+        this.maxSlots = maxSlots;
     }
 
-    int size() {
-        return doubled.length;
+    static long hash(long account, int amountClass) {
+        return HashCommon.murmurHash3(account + amountClass);
     }
 
-    /** The index of the first leg of at least this amount. */
-    int from(long amount) {
-        return -Arrays.binarySearch(doubled, 2 * amount - 1) - 1;
+    static long hash(Leg leg, Heading heading) {
+        return hash(leg.from(heading), Dominance.amountClass(leg.amount()));
     }
 
-    long amount(int index) {
-        return doubled[index] / 2;
+    synchronized int size() {
+        return size;
     }
 
-    long farEnd(int index) {
-        return legs[index * STRIDE];
+    synchronized long changes() {
+        return changes;
     }
 
-    long timeMicros(int index) {
-        return legs[index * STRIDE + 1];
-    }
-
-    long ref(int index) {
-        return legs[index * STRIDE + 2];
+    /** Adds the legs that leave an account under one hash, as the edges of a slice. */
+    synchronized void find(long account, long hash, LongArrayList edges) {
+        for (int step = 0, slot = home(hash); isTaken(step, slot); step++, slot = next(slot)) {
+            if (isAlike(slot, account, hash)) {
+                edges.addElements(edges.size(), cells, slot * STRIDE + FAR_END, STRIDE - 1);
+            }
+        }
     }
 
     /** Counts a use of the leg if it is here, and returns whether it is. */
-    boolean use(Leg leg) {
-        int index = indexOf(leg);
-        if (index >= 0) {
-            uses[index]++;
-        }
-        return index >= 0;
-    }
-
-    boolean wantsUnproven(Leg leg) {
-        return endOfAlike(leg) - firstAlike(leg) < MAX_UNPROVEN && indexOf(leg) < 0;
-    }
-
-    Shelf with(Leg leg, Heading heading) {
-        int first = firstAlike(leg);
-        int end = endOfAlike(leg);
-        int dropped = -1;
-        for (int i = first; i < end && end - first >= MAX_ALIKE; i++) {
-            dropped = dropped < 0 || uses[i] < uses[dropped] ? i : dropped;
-        }
-        var rest = dropped < 0 ? this : spliced(dropped, 1, EMPTY);
-        var one = new Shelf(
-                new long[] {2 * leg.amount()}, new long[] {leg.to(heading), leg.timeMicros(), leg.ref()}, new int[1]);
-        return rest.spliced(rest.from(leg.amount()), 0, one);
-    }
-
-    /** Without the legs at or below a position. */
-    Shelf above(long position) {
-        int[] kept = IntStream.range(0, size())
-                .filter(i -> Ref.position(ref(i)) > position)
-                .toArray();
-        var rest = new Shelf(new long[kept.length], new long[kept.length * STRIDE], new int[kept.length]);
-        for (int i = 0; i < kept.length; i++) {
-            copy(kept[i], rest, i, 1);
-        }
-        return rest;
-    }
-
-    private int indexOf(Leg leg) {
-        for (int i = from(leg.amount()); i < size() && amount(i) == leg.amount(); i++) {
-            if (ref(i) == leg.ref()) {
-                return i;
+    synchronized boolean use(Leg leg, long hash) {
+        for (int step = 0, slot = home(hash); isTaken(step, slot); step++, slot = next(slot)) {
+            if (isAlike(slot, leg.from(heading), hash) && cells[slot * STRIDE + REF] == leg.ref()) {
+                uses[slot] = (byte) Math.min(Byte.MAX_VALUE, uses[slot] + 1);
+                return true;
             }
         }
-        return -1;
+        return false;
     }
 
-    private int firstAlike(Leg leg) {
-        return from(leg.amount() - leg.amount() / ALIKE_AMOUNTS);
+    /** Returns whether it took the leg. One with no uses never displaces another. */
+    synchronized boolean add(Leg leg, long hash, int timesUsed) {
+        if (size >= tags.length / 2 && tags.length < maxSlots) {
+            rebuild(Math.max(FIRST_SLOTS, 2 * tags.length));
+        }
+        return Ref.position(leg.ref()) > forgottenThrough && place(leg, hash, timesUsed);
     }
 
-    private int endOfAlike(Leg leg) {
-        return from(leg.amount() + leg.amount() / ALIKE_AMOUNTS + 1);
+    synchronized void forgetThrough(long position) {
+        int before = size;
+        forgottenThrough = Math.max(forgottenThrough, position);
+        rebuild(tags.length);
+        changes += before - size;
     }
 
-    private Shelf spliced(int at, int removed, Shelf added) {
-        int size = size() - removed + added.size();
-        var changed = new Shelf(new long[size], new long[size * STRIDE], new int[size]);
-        copy(0, changed, 0, at);
-        added.copy(0, changed, at, added.size());
-        copy(at + removed, changed, at + added.size(), size() - at - removed);
-        return changed;
+    /** Gives each leg with its uses. */
+    synchronized void forEach(ObjIntConsumer<Leg> action) {
+        for (int slot = 0; slot < tags.length; slot++) {
+            if (tags[slot] != FREE) {
+                int at = slot * STRIDE;
+                var leg = Leg.of(
+                        heading, cells[at], cells[at + FAR_END], cells[at + AMOUNT], cells[at + TIME], cells[at + REF]);
+                action.accept(leg, uses[slot]);
+            }
+        }
     }
 
-    private void copy(int from, Shelf target, int to, int count) {
-        System.arraycopy(doubled, from, target.doubled, to, count);
-        System.arraycopy(legs, from * STRIDE, target.legs, to * STRIDE, count * STRIDE);
-        System.arraycopy(uses, from, target.uses, to, count);
+    private boolean place(Leg leg, long hash, int timesUsed) {
+        int alike = 0;
+        int leastAlike = -1;
+        int least = -1;
+        int step = 0;
+        int slot = home(hash);
+        for (; isTaken(step, slot); step++, slot = next(slot)) {
+            least = lessUsed(least, slot);
+            if (isAlike(slot, leg.from(heading), hash)) {
+                if (cells[slot * STRIDE + REF] == leg.ref()) {
+                    return false;
+                }
+                alike++;
+                leastAlike = lessUsed(leastAlike, slot);
+            }
+        }
+        boolean hasRoom =
+                step < Math.min(REACH, tags.length) && (timesUsed > 0 || size < tags.length - tags.length / 4);
+        if (hasRoom && alike < (timesUsed == 0 ? MAX_UNPROVEN : MAX_ALIKE)) {
+            size++;
+        } else if (timesUsed > 0 && least >= 0) {
+            slot = alike < MAX_ALIKE ? least : leastAlike;
+        } else {
+            return false;
+        }
+        put(slot, leg, hash, timesUsed);
+        return true;
+    }
+
+    private void put(int slot, Leg leg, long hash, int timesUsed) {
+        changes++;
+        tags[slot] = tag(hash);
+        uses[slot] = (byte) timesUsed;
+        int at = slot * STRIDE;
+        cells[at] = leg.from(heading);
+        cells[at + FAR_END] = leg.to(heading);
+        cells[at + AMOUNT] = leg.amount();
+        cells[at + TIME] = leg.timeMicros();
+        cells[at + REF] = leg.ref();
+    }
+
+    private void rebuild(int slots) {
+        var rebuilt = new Shelf(heading, slots);
+        rebuilt.tags = new short[slots];
+        rebuilt.cells = new long[slots * STRIDE];
+        rebuilt.uses = new byte[slots];
+        forEach((leg, timesUsed) -> {
+            if (Ref.position(leg.ref()) > forgottenThrough) {
+                rebuilt.place(leg, hash(leg, heading), timesUsed);
+            }
+        });
+        tags = rebuilt.tags;
+        cells = rebuilt.cells;
+        uses = rebuilt.uses;
+        size = rebuilt.size;
+    }
+
+    private int lessUsed(int slot, int other) {
+        return slot < 0 || uses[other] < uses[slot] ? other : slot;
+    }
+
+    private boolean isTaken(int step, int slot) {
+        return step < Math.min(REACH, tags.length) && tags[slot] != FREE;
+    }
+
+    private boolean isAlike(int slot, long account, long hash) {
+        return tags[slot] == tag(hash) && cells[slot * STRIDE] == account;
+    }
+
+    private int home(long hash) {
+        return (int) hash & (tags.length - 1);
+    }
+
+    private int next(int slot) {
+        return (slot + 1) & (tags.length - 1);
+    }
+
+    private static short tag(long hash) {
+        return (short) (hash >>> Integer.SIZE | 1);
     }
 }

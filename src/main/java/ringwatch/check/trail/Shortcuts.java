@@ -1,6 +1,9 @@
 package ringwatch.check.trail;
 
+import static ringwatch.graph.Edges.Slice.STRIDE;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +24,7 @@ final class Shortcuts {
     private final Scope scope;
     private final Half ahead;
     private final Half behind;
+    private final LongArrayList found = new LongArrayList();
     private Optional<Join> join = Optional.empty();
 
     Shortcuts(KnownLegs known, Scope scope, Side forward, Side backward) {
@@ -58,7 +62,7 @@ final class Shortcuts {
                     if (trail.stage != Trail.Stage.SEAM) {
                         join = opposite.join(trail);
                     }
-                    if (known.shelf(side.heading, trail.account).size() > 0) {
+                    if (known.isBusy(trail)) {
                         waiting.add(trail);
                     }
                 }
@@ -71,20 +75,17 @@ final class Shortcuts {
             if (trail == null || !side.allows(trail)) {
                 return 1;
             }
-            var shelf = known.shelf(side.heading, trail.account);
-            int from = shelf.from(trail.minAmount);
-            int end = shelf.from(trail.maxAmount + 1);
-            for (int i = from; i < end && join.isEmpty(); i++) {
-                long time = side.heading.time(shelf.timeMicros(i));
-                long next = shelf.farEnd(i);
-                if (time > trail.cursor
-                        && time <= trail.until
-                        && scope.sees(shelf.ref(i))
-                        && trail.mayEnter(next, scope)) {
-                    arrive(trail.then(next, shelf.amount(i), shelf.timeMicros(i), shelf.ref(i), scope), opposite);
+            found.clear();
+            known.findNext(trail, found);
+            long[] edges = found.elements();
+            for (int at = 0; at < found.size() && join.isEmpty(); at += STRIDE) {
+                if (trail.awaits(edges[at + 1], edges[at + 2])
+                        && scope.sees(edges[at + 3])
+                        && trail.mayEnter(edges[at], scope)) {
+                    arrive(trail.then(edges[at], edges[at + 1], edges[at + 2], edges[at + 3], scope), opposite);
                 }
             }
-            return 1 + end - from;
+            return 1 + found.size() / STRIDE;
         }
 
         private Optional<Join> join(Trail opposite) {

@@ -36,7 +36,7 @@ record Survey(Edges.Slice slice, BitSet followed) {
             then.accept(this);
             return;
         }
-        int end = Math.min(size, first + Reader.TURN_WORK / Probe.LOOKUP_WORK);
+        int end = Math.min(size, first + Probe.MAX_ROUND_WORK / Probe.LOOKUP_WORK);
         long[] edges = slice.edges();
         var wanted = new ArrayList<Shards.Wanted>();
         for (int at = first * STRIDE; at < end * STRIDE; at += STRIDE) {

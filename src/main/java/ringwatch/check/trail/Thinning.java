@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Keeps one hub's {@link ThinnedList} true as transfers are announced. Owned by the writer's thread. */
+/** Keeps one hub's {@link ThinnedList} true as transfers are announced. Guarded by the lock of {@link DeadEnds}. */
 final class Thinning {
     /** More dead ends than this at one payee are kept as if followed, so that no announcement has many to look through. */
     private static final int MAX_AT_ONE_PAYEE = 64;

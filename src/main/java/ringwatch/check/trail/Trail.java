@@ -118,6 +118,12 @@ final class Trail {
         return false;
     }
 
+    /** Whether a leg lies in the range that is still to be listed. */
+    boolean awaits(long nextAmount, long timeMicros) {
+        long nextTime = heading.time(timeMicros);
+        return nextAmount >= minAmount && nextAmount <= maxAmount && nextTime > cursor && nextTime <= until;
+    }
+
     boolean mayEnter(long other, Scope scope) {
         return !visits(other) && !scope.barred().contains(other);
     }
@@ -132,10 +138,7 @@ final class Trail {
     }
 
     Leg lastLeg() {
-        long from = shorter().account;
-        return heading == Heading.FORWARD
-                ? new Leg(from, account, amount, heading.time(time), ref)
-                : new Leg(account, from, amount, heading.time(time), ref);
+        return Leg.of(heading, shorter().account, account, amount, heading.time(time), ref);
     }
 
     /** In the order that money runs through them. */

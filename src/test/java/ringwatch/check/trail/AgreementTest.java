@@ -60,6 +60,20 @@ final class AgreementTest {
         assertThat(seen).containsKey("RING of 5 at 5");
     }
 
+    /** Peers and files may bring any leg that was ever announced: a later one, a forgotten one, one of an exempt account. */
+    @Test
+    void agreesWhenItHasBeenToldOfEveryLeg() {
+        IntStream.range(0, GRAPHS / 3).parallel().forEach(seed -> {
+            var trial = new Trial(seed, new Keys(seed, 4));
+            trial.keptPositions = 20L + seed % 160;
+            trial.addGraph(Stream.iterate(0, n -> n + 1).map(n -> "A" + n), true);
+            trial.tellOfEveryLeg();
+            trial.compare(_ -> true);
+        });
+
+        assertThat(seen).containsKey("RING of 5 at 5");
+    }
+
     @Test
     void agreesWhenAccountsShareKeysWithThoseOfAnotherGraph() {
         IntStream.range(0, GRAPHS / 6).parallel().forEach(seed -> {
@@ -133,6 +147,16 @@ final class AgreementTest {
                 if (subject.position() > keptPositions && random.nextInt(5) == 0) {
                     save(new Event.Forgot(
                             new Cutoff(subject.position() + 1, subject.position() - keptPositions, 0, 0, 0, 0, 0)));
+                }
+            }
+        }
+
+        void tellOfEveryLeg() {
+            for (var subject :
+                    subjects.stream().filter(one -> one.transfer().isLeg()).toList()) {
+                var leg = Leg.of(bank.graph.keys(), subject.position(), subject.transfer());
+                for (var heading : Heading.values()) {
+                    bank.rings.lore.add(List.of(new Lesson(false, heading, leg, 1), new Lesson(true, heading, leg, 1)));
                 }
             }
         }

@@ -22,7 +22,7 @@ final class Bank {
 
     final OneProcessGraph graph;
     final CountedEdges edges;
-    private final Check rings;
+    final RingCheck rings;
     private final Check flows;
     private long transfers;
 

@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.graph.MemoryDisk;
+import ringwatch.loop.ManualLoop;
+import ringwatch.loop.Nanos;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
@@ -21,6 +24,24 @@ final class DeadEndsTest {
     @Test
     void salariesThatLeadNowhereAreAskedAboutOnlyOnce() {
         var bank = payrollAfterItsSurvey();
+        long before = bank.work();
+
+        assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isEmpty();
+        assertThat(bank.work() - before).isLessThan(1000);
+    }
+
+    @Test
+    void nextStartSurveysTheHubBeforeAnySearchComes() {
+        var loop = new ManualLoop();
+        var disk = new MemoryDisk();
+        new LoreFiles(loop, disk, "cluster", payrollAfterItsSurvey().rings).start();
+        loop.runFor(Nanos.seconds(10));
+        var bank = payroll();
+        bank.graph.announce();
+
+        new LoreFiles(loop, disk, "cluster", bank.rings).start();
+        loop.runFor(0);
+        bank.graph.settle();
         long before = bank.work();
 
         assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isEmpty();
@@ -104,12 +125,17 @@ final class DeadEndsTest {
     }
 
     /** A payroll hub and a shop, each with a crowd of its own, and nothing between them. */
-    private static Bank payrollAfterItsSurvey() {
+    private static Bank payroll() {
         var bank = new Bank();
         for (int i = 0; i < EMPLOYEES; i++) {
             bank.pay("PAYROLL", "EMPLOYEE" + i, 1000, i);
             bank.pay("CUSTOMER" + i, "SHOP", 1000, 1000 + i / 2);
         }
+        return bank;
+    }
+
+    private static Bank payrollAfterItsSurvey() {
+        var bank = payroll();
         for (int notice = 0; notice < 12; notice++) {
             var subject = bank.pay("SHOP", "PAYROLL", 1000, NOW);
             assertThat(bank.ring(subject)).isEmpty();

@@ -2,26 +2,74 @@ package ringwatch.check.trail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import ringwatch.graph.Ref;
 
 class ShelfTest {
+    private static final int SLOTS = 256;
+
+    private final Shelf shelf = new Shelf(Heading.FORWARD, SLOTS);
+
     @Test
-    void legsThatHaveLeftTheGraphMakeRoomOnTheirShelf() {
-        var shelf = Shelf.EMPTY;
+    void legsThatHaveLeftTheGraphMakeRoomAndDoNotComeBack() {
         int position = 1;
-        for (; shelf.wantsUnproven(legAt(position)); position++) {
-            shelf = shelf.with(legAt(position), Heading.FORWARD);
+        while (add(leg(1, position), 0)) {
+            position++;
         }
 
-        var rest = shelf.above(position - 2L);
+        shelf.forgetThrough(position - 2L);
 
-        assertThat(rest.size()).isOne();
-        assertThat(rest.ref(0)).isEqualTo(legAt(position - 1).ref());
-        assertThat(rest.wantsUnproven(legAt(position))).isTrue();
+        assertThat(held()).containsExactly(leg(1, position - 1));
+        assertThat(add(leg(1, position), 0)).isTrue();
+        assertThat(add(leg(1, 1), 1)).isFalse();
     }
 
-    private static Leg legAt(int position) {
-        return new Leg(1, 2, 1000, position, Ref.of(position, 0));
+    @Test
+    void fullShelfKeepsItsMostUsedLegsAndStillTakesProvenOnes() {
+        var favourites = IntStream.range(0, 20).mapToObj(n -> leg(n, n + 1)).toList();
+        favourites.forEach(leg -> add(leg, 1));
+        favourites.forEach(leg -> shelf.use(leg, Shelf.hash(leg, Heading.FORWARD)));
+
+        for (int n = 100; n < 100 * SLOTS; n++) {
+            assertThat(add(leg(n, n), 1)).isTrue();
+        }
+
+        assertThat(held()).hasSize(SLOTS).containsAll(favourites);
+        assertThat(add(leg(99, 99), 0)).isFalse();
+    }
+
+    @Test
+    void oneAccountCannotFillTheShelfWithAlikeLegs() {
+        IntStream.range(1, SLOTS).forEach(position -> add(leg(1, position), 1));
+
+        assertThat(held()).hasSize(Shelf.MAX_ALIKE);
+    }
+
+    @Test
+    void findsOnlyTheLegsOfTheAccount() {
+        IntStream.range(1, 100).forEach(n -> add(leg(n, n), 0));
+        var edges = new LongArrayList();
+
+        shelf.find(7, Shelf.hash(leg(7, 7), Heading.FORWARD), edges);
+
+        assertThat(edges.toLongArray()).containsExactly(-7, 1000, 7, Ref.of(7, 0));
+    }
+
+    private boolean add(Leg leg, int uses) {
+        return shelf.add(leg, Shelf.hash(leg, Heading.FORWARD), uses);
+    }
+
+    private List<Leg> held() {
+        var legs = new ArrayList<Leg>();
+        shelf.forEach((leg, _) -> legs.add(leg));
+        return legs;
+    }
+
+    private static Leg leg(long payer, int position) {
+        return new Leg(payer, -payer, 1000, position, Ref.of(position, 0));
     }
 }
