@@ -43,9 +43,6 @@ public final class ApiServer implements AutoCloseable {
     /** The longest identifier takes over 6,000 characters in an address, where Vert.x would stop at 4,096. */
     private static final int REQUEST_LINE_CHARS = 8192;
 
-    /** HTTP/2's own 64 KiB for each round trip would hold a distant bank to a few thousand transfers a second. */
-    private static final int WINDOW_BYTES = 1 << 20;
-
     private final Vertx vertx = Vertx.vertx(new VertxOptions()
             .setPreferNativeTransport(true)
             .setEventLoopPoolSize(EVENT_LOOPS)
@@ -158,13 +155,11 @@ public final class ApiServer implements AutoCloseable {
                 .setIdleTimeout(Math.toIntExact(limits.idle().toMillis()))
                 .setIdleTimeoutUnit(TimeUnit.MILLISECONDS)
                 .setMaxInitialLineLength(REQUEST_LINE_CHARS)
-                .setHttp2ConnectionWindowSize(WINDOW_BYTES)
                 .setMaxChunkSize(Body.SMALL_BYTES)
                 .setPerFrameWebSocketCompressionSupported(false)
                 .setPerMessageWebSocketCompressionSupported(false);
         options.getInitialSettings()
                 .setMaxConcurrentStreams(STREAMS_PER_CONNECTION)
-                .setInitialWindowSize(WINDOW_BYTES)
                 .setMaxHeaderListSize(2L * REQUEST_LINE_CHARS);
         tls.ifPresent(credentials -> options.setSsl(true)
                 .setSslEngineOptions(new OpenSSLEngineOptions())
