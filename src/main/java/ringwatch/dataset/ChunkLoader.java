@@ -32,7 +32,6 @@ public final class ChunkLoader {
     public static final int CHUNK_EVENTS = 2000;
 
     private static final int MAX_PREPARING = 16;
-    private static final int MAX_UNDER_WAY = 32;
     private static final Codec<ImportChunk> CODEC = Codec.of(ImportChunk.class);
     private static final Hasher64 HASH = Hashing.komihash5_0();
 
@@ -61,6 +60,7 @@ public final class ChunkLoader {
     private final Deque<CompletableFuture<Prepared>> preparing = new ArrayDeque<>();
     private final Deque<UnderWay> underWay = new ArrayDeque<>();
     private final LongOpenHashSet keysUnderWay = new LongOpenHashSet();
+    private final ChunkWindow window = new ChunkWindow();
     private int nextNumber;
 
     /** Equal digests, SHA-256 in hex, must mean equal sequences of events. */
@@ -68,7 +68,7 @@ public final class ChunkLoader {
         this.client = client;
         path = "/v1/imports/" + Call.encode(digest);
         savedEarlier = Set.copyOf(numbers(client.get(path).join(), "chunks"));
-        askAgainFrom = savedEarlier.stream().max(Integer::compare).orElse(0) - MAX_UNDER_WAY;
+        askAgainFrom = savedEarlier.stream().max(Integer::compare).orElse(0) - ChunkWindow.WIDEST;
     }
 
     /**
@@ -114,7 +114,7 @@ public final class ChunkLoader {
     }
 
     private void send(Prepared chunk) {
-        while (underWay.size() >= MAX_UNDER_WAY
+        while (underWay.size() >= window.size()
                 || (!underWay.isEmpty() && underWay.getFirst().conflicts().isDone())) {
             settleOldest();
         }
@@ -124,11 +124,16 @@ public final class ChunkLoader {
             }
         }
         underWay.add(new UnderWay(
-                chunk,
-                chunk.body().length == 0
-                        ? CompletableFuture.completedFuture(List.of())
-                        : client.call(Call.put(path + "/" + chunk.number(), "application/octet-stream", chunk.body()))
-                                .thenApply(reply -> numbers(reply, "conflicts"))));
+                chunk, chunk.body().length == 0 ? CompletableFuture.completedFuture(List.of()) : put(chunk)));
+    }
+
+    private CompletableFuture<List<Integer>> put(Prepared chunk) {
+        long sentNanos = System.nanoTime();
+        return client.call(Call.put(path + "/" + chunk.number(), "application/octet-stream", chunk.body()))
+                .thenApply(reply -> {
+                    window.onAnswered(System.nanoTime() - sentNanos);
+                    return numbers(reply, "conflicts");
+                });
     }
 
     private void settleOldest() {

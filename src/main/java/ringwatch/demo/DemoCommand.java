@@ -34,7 +34,7 @@ public final class DemoCommand implements Callable<Integer> {
     private static final Duration WARM_UP = Duration.ofSeconds(8);
     private static final Duration STREAM_FOR = Duration.ofSeconds(12);
 
-    /** The data and the rate grow with the machine, so that the demo takes a minute or two on any. */
+    /** The data and the rate grow with the machine, so that the demo takes little time on any. */
     private static final int MOST_CORES = 10;
 
     private static final double SCALE_PER_CORE = 0.000_05;
@@ -42,6 +42,9 @@ public final class DemoCommand implements Callable<Integer> {
 
     /** Nodes that share cores can take little, so they need longer to meet some planted fraud. */
     private static final int CROWDED_RATE = 40;
+
+    /** A request costs three commits however many transfers it has, and those are most of what such nodes can do. */
+    private static final int CROWDED_LINES = 10;
 
     private static final Duration CROWDED_STREAM_FOR = Duration.ofSeconds(45);
 
@@ -65,7 +68,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        out().println("Ringwatch demo. It takes a minute or two, and Ctrl-C stops it and cleans up.");
+        out().println("Ringwatch demo. It takes one to three minutes, and Ctrl-C stops it and cleans up.");
         try (var cluster = new PassingCluster(out())) {
             heading("[1/4] Starting five nodes, each a process with its own port and disk folder");
             var folder = cluster.start();
@@ -99,7 +102,13 @@ public final class DemoCommand implements Callable<Integer> {
         boolean crowded = cores <= ClusterConfig.LOG_SEATS;
         int rate = crowded ? CROWDED_RATE : cores * RATE_PER_CORE;
         heading(String.format(Locale.ROOT, "[3/4] Streaming %,d transfers a second, with fraud planted in them", rate));
-        var schedule = new Schedule(0, Share.WHOLE, rate, 1, WARM_UP, crowded ? CROWDED_STREAM_FOR : STREAM_FOR);
+        if (crowded) {
+            out().printf(
+                            "  Five nodes share %d cores here, so each request carries %d, and some will time out%n",
+                            cores, CROWDED_LINES);
+        }
+        var schedule = new Schedule(
+                0, Share.WHOLE, rate, crowded ? CROWDED_LINES : 1, WARM_UP, crowded ? CROWDED_STREAM_FOR : STREAM_FOR);
         return new Trial(records, meridian, schedule)
                 .run(Duration.ZERO, APPROVALS_TO_CHECK, second -> out().println(second.line()));
     }

@@ -1,7 +1,5 @@
 package ringwatch.rehearsal;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
@@ -11,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Currency;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +31,7 @@ import ringwatch.client.RingwatchClient;
 import ringwatch.cluster.Transport;
 import ringwatch.config.ClusterConfig;
 import ringwatch.config.Credentials;
+import ringwatch.config.Tokens;
 import ringwatch.generate.Meridian;
 import ringwatch.generate.Rows;
 import ringwatch.ingest.Receipt;
@@ -41,7 +39,6 @@ import ringwatch.log.ratis.Drill;
 import ringwatch.loop.Nanos;
 import ringwatch.machine.RealMachine;
 import ringwatch.model.Chunk;
-import ringwatch.model.Digests;
 import ringwatch.model.Invariant;
 import ringwatch.model.Member;
 import ringwatch.node.Node;
@@ -104,7 +101,7 @@ public final class Rehearsal {
                 .mapToObj(
                         id -> new Member(id, real.host(), real.port() + firstPortOffset + id * portStep, id < HOLDERS))
                 .toList();
-        var tokenHash = HexFormat.of().formatHex(Digests.sha256().digest(token.getBytes(UTF_8)));
+        var tokenHash = Tokens.hash(token);
         return new ClusterConfig(
                 UUID.randomUUID(),
                 1,
