@@ -32,6 +32,7 @@ final class Admission {
     private long periodStartNanos;
     private boolean refused;
     private boolean paused;
+    private boolean hasLetIn;
     private int underWay;
     private int mostUnderWay;
     private double trusted;
@@ -87,7 +88,15 @@ final class Admission {
         paused = true;
     }
 
+    /** Senders wait for a cluster that is starting. Its code is still slow, so they get in only as answers make room. */
+    void onRefusedWhileAllStart() {
+        if (!hasLetIn) {
+            crowdedPeriodsLeft = PERIODS_TO_CALM;
+        }
+    }
+
     void onLetIn(String sender, int transfers) {
+        hasLetIn = true;
         underWay += transfers;
         unsaved += transfers;
         mostUnderWay = Math.max(mostUnderWay, underWay);

@@ -77,6 +77,10 @@ public final class Headroom {
         return presence.lastStatus(self).filter(own -> !own.ready()).map(NodeStatus::problem);
     }
 
+    boolean isAnyNodeReady() {
+        return presence.statuses().anyMatch(NodeStatus::ready);
+    }
+
     boolean isLeadPassing() {
         return intermission.isOn();
     }

@@ -177,6 +177,9 @@ public final class Ingest implements Intake {
     private void settle(Submission submission, Optional<String> refusal, long now) {
         if (refusal.isPresent()) {
             admission.onRefusedForWantOfHeadroom();
+            if (!headroom.isAnyNodeReady()) {
+                admission.onRefusedWhileAllStart();
+            }
             submission.refuseRest(refusal.get());
         } else if (!take(submission, now)) {
             submission.refuseRest(OVERLOADED);

@@ -72,6 +72,11 @@ public final class Rehearsal {
 
     private static final int OVERTIME = 2;
 
+    /** A node that serves real banks takes longer still, if that is what so many rounds need. */
+    private static final int FEWEST_TLS_ROUNDS = 200;
+
+    private static final int TLS_OVERTIME = 3;
+
     /** All that is asked of a node with one core, which others are likely to be waiting for. */
     private static final int FEWEST_ROUNDS = 12;
 
@@ -204,8 +209,14 @@ public final class Rehearsal {
 
     private boolean goesOn(int round, long spentNanos) {
         long timeNanos = tls.isPresent() ? TLS_TIME_NANOS : LOCAL_TIME_NANOS;
-        boolean hasOvertime = round < ENOUGH_ROUNDS && Runtime.getRuntime().availableProcessors() > 1;
-        return round < FEWEST_ROUNDS || (round < MOST_ROUNDS && spentNanos < timeNanos * (hasOvertime ? OVERTIME : 1));
+        return round < FEWEST_ROUNDS || (round < MOST_ROUNDS && spentNanos < timeNanos * overtime(round));
+    }
+
+    private int overtime(int round) {
+        if (round >= ENOUGH_ROUNDS || Runtime.getRuntime().availableProcessors() == 1) {
+            return 1;
+        }
+        return tls.isPresent() && round < FEWEST_TLS_ROUNDS ? TLS_OVERTIME : OVERTIME;
     }
 
     private RealMachine machine(int id) {

@@ -35,6 +35,15 @@ class AdmissionTest {
     }
 
     @Test
+    void sendersThatWaitedForAStartGetInOnlyAsAnswersMakeRoom() {
+        admission.onRefusedWhileAllStart();
+
+        run(1_000, Map.of("bank", 5), 1);
+
+        assertThat(tookMillis).hasSizeGreaterThan(500).allMatch(took -> took < 130);
+    }
+
+    @Test
     void underTenTimesTheLoadItStaysBusyAndInTimeAndThenRecovers() {
         overload(Map.of("bank", 100));
         assertThat(tookMillis).hasSizeGreaterThan(27_000).allMatch(took -> took < 130);

@@ -15,11 +15,11 @@ import ringwatch.config.ClusterConfig;
 import ringwatch.config.Credentials;
 
 /**
- * Runs a whole log of five in this process, passes its lead around, and then stops its leader. Otherwise a member would
+ * Runs a whole log of five in this process, passes its lead on, and then stops its leader. Otherwise a member would
  * load the code for elections and for leading only when transfers are waiting for it.
  */
 public final class Drill {
-    private static final int HAND_OVERS = 2;
+    private static final int TERMS = 3;
     private static final int ENTRIES_PER_TERM = 40;
     private static final int ENTRY_BYTES = 2000;
     private static final Duration PAUSE = Duration.ofMillis(2);
@@ -65,7 +65,7 @@ public final class Drill {
 
     private void play() {
         long term = 0;
-        while (terms <= HAND_OVERS + 1 && !failed.isDone() && !sinceStart.passed(LONGEST)) {
+        while (terms < TERMS && !failed.isDone() && !sinceStart.passed(LONGEST)) {
             LockSupport.parkNanos(PAUSE.toNanos());
             for (int node = 0; node < members.size(); node++) {
                 var state = members.get(node).state();
@@ -82,9 +82,9 @@ public final class Drill {
             leader.append(new byte[ENTRY_BYTES]);
             LockSupport.parkNanos(PAUSE.toNanos());
         }
-        if (++terms <= HAND_OVERS) {
+        if (++terms == 1) {
             leader.handOver();
-        } else {
+        } else if (terms < TERMS) {
             leader.close();
         }
     }

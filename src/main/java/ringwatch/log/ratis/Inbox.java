@@ -65,6 +65,9 @@ final class Inbox {
     private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto sent) throws IOException {
         hear(sent.getServerRequest());
         gate.admitLeader(sent.getLeaderTerm(), division().getInfo().getCurrentTerm());
+        if (sent.getEntriesCount() > 0 && context.vigil().shuns(sent.getLeaderTerm(), System.nanoTime())) {
+            throw new RaftException("This member backs another for the lead");
+        }
         context.vigil().onAppend(sent.getLeaderTerm(), sent.getLeaderCommit(), System.nanoTime());
         var request = withProvenCommit(sent);
         var reply = request.getEntriesCount() == 0 ? submit(request) : appendInOrder(request);

@@ -19,7 +19,7 @@ final class Leadership {
     /** A tick on which the leader's disk holds up commits adds this much, and any other takes one away. */
     private static final int SLOW_TICK = 3;
 
-    private static final int TOO_SLOW = 16 * SLOW_TICK;
+    private static final int TOO_SLOW = 10 * SLOW_TICK;
 
     /** Lets a new leader's node catch up and name the right seats, and keeps the lead from going round in circles. */
     private static final Duration SETTLE = Duration.ofSeconds(1);

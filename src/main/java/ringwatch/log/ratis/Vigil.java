@@ -81,6 +81,11 @@ final class Vigil {
         return true;
     }
 
+    /** More of the old leader's entries would make this member's log too long to vote for the one that it backs. */
+    synchronized boolean shuns(long leaderTerm, long nowNanos) {
+        return leaderTerm == term && isPledged(nowNanos);
+    }
+
     private boolean isPledged(long nowNanos) {
         return nowNanos - backedNanos < PLEDGE_NANOS;
     }

@@ -49,6 +49,16 @@ class VigilTest {
     }
 
     @Test
+    void aMemberTakesNoEntryFromTheOldLeaderWhileItBacksAnother() {
+        vigil.onAppend(1, 7, 0);
+        vigil.back(2, millis(100));
+
+        assertThat(vigil.shuns(1, millis(110))).isTrue();
+        assertThat(vigil.shuns(2, millis(110))).isFalse();
+        assertThat(vigil.shuns(1, millis(130))).isFalse();
+    }
+
+    @Test
     void aMemberBacksNobodyWhileItTrustsTheLeaderAndThenOneAtATime() {
         assertThat(vigil.back(1, millis(99))).isFalse();
 
