@@ -11,6 +11,7 @@ package ringwatch.cluster;
  * @param wholeShards those that it can answer for
  * @param durableShards those that its last checkpoint, at {@code checkpointIndex}, holds whole
  * @param shortage why it has no room for more, for people; empty if it has
+ * @param rehearsing its cores are busy with the warm-up
  */
 public record NodeStatus(
         int id,
@@ -27,7 +28,7 @@ public record NodeStatus(
         int[] wholeShards,
         int[] durableShards,
         long freeDiskBytes,
-        String shortage) {
+        String shortage, boolean rehearsing) {
     public boolean ready() {
         return problem.isEmpty();
     }

@@ -241,6 +241,6 @@ final class Parts {
                 storage.copies.whole().stream().toArray(),
                 durable.shards(),
                 storage.room.freeDiskBytes(),
-                storage.room.shortage());
+                storage.room.shortage(), !machine.isWarm());
     }
 }

@@ -16,8 +16,7 @@ import ringwatch.write.GraphWriter;
 final class Readiness {
     static final String OUT_OF_TOUCH = "This node is behind the log, or cannot reach three of its five members";
 
-    private static final String WARMING = "This node is warming up";
-    private static final long LONGEST_WAIT_NANOS = Nanos.seconds(15);
+    private static final long LONGEST_WAIT_NANOS = Nanos.seconds(20);
     private static final int BARRIERS_PER_CHECK_LOOP = 300;
 
     private final int id;
@@ -92,7 +91,7 @@ final class Readiness {
             checkpointer.hurry();
             return "This node is forcing its shards to disk";
         } else if (!hasBeenReady && !(machine.isWarm() && checks.stream().allMatch(Check::isWarm))) {
-            return WARMING;
+            return "This node is warming up";
         } else if (!hasBeenReady && waitsForOthers()) {
             return "This node waits for the others to warm up";
         }
@@ -108,6 +107,6 @@ final class Readiness {
         waitingSinceNanos = OptionalLong.of(waitingSinceNanos.orElse(now));
         return now - waitingSinceNanos.getAsLong() < LONGEST_WAIT_NANOS
                 && presence.statuses()
-                        .anyMatch(other -> other.id() != id && other.problem().equals(WARMING));
+                        .anyMatch(other -> other.id() != id && other.rehearsing());
     }
 }

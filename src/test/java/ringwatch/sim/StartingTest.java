@@ -25,7 +25,7 @@ class StartingTest {
     void oneThatStaysColdHoldsUpTheOthersOnlyForAWhile() {
         startAllWithOneCold();
 
-        cluster.runFor(ofSeconds(15));
+        cluster.runFor(ofSeconds(20));
 
         assertThat(cluster.hosts).filteredOn(host -> !host.isReady()).containsExactly(slow);
     }
