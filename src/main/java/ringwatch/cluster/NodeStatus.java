@@ -28,7 +28,8 @@ public record NodeStatus(
         int[] wholeShards,
         int[] durableShards,
         long freeDiskBytes,
-        String shortage, boolean rehearsing) {
+        String shortage,
+        boolean rehearsing) {
     public boolean ready() {
         return problem.isEmpty();
     }

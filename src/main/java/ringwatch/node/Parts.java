@@ -241,6 +241,7 @@ final class Parts {
                 storage.copies.whole().stream().toArray(),
                 durable.shards(),
                 storage.room.freeDiskBytes(),
-                storage.room.shortage(), !machine.isWarm());
+                storage.room.shortage(),
+                !machine.isWarm());
     }
 }

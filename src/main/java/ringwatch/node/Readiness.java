@@ -106,7 +106,6 @@ final class Readiness {
         long now = clock.getAsLong();
         waitingSinceNanos = OptionalLong.of(waitingSinceNanos.orElse(now));
         return now - waitingSinceNanos.getAsLong() < LONGEST_WAIT_NANOS
-                && presence.statuses()
-                        .anyMatch(other -> other.id() != id && other.rehearsing());
+                && presence.statuses().anyMatch(other -> other.id() != id && other.rehearsing());
     }
 }
