@@ -25,6 +25,12 @@ final class Admission {
     /** A request that waits for room keeps this much of its deadline, beside what the last answer took. */
     private static final long MARGIN_NANOS = Nanos.millis(35);
 
+    /** After a start of all, a crowd's bound rises from the first figure to the last in 6 s, and then only the window counts. */
+    private static final double FIRST_COLD_LIMIT = 2;
+
+    private static final double LAST_COLD_LIMIT = 40;
+    private static final double THAW = 1.05;
+
     private final int assumed;
     private final Senders senders = new Senders();
     private final Steering steering = new Steering(FLOOR);
@@ -33,6 +39,7 @@ final class Admission {
     private boolean refused;
     private boolean paused;
     private boolean hasLetIn;
+    private double coldLimit = Double.POSITIVE_INFINITY;
     private int underWay;
     private int mostUnderWay;
     private double trusted;
@@ -88,9 +95,10 @@ final class Admission {
         paused = true;
     }
 
-    /** Senders wait for a cluster that is starting. Its code is still slow, so they get in only as answers make room. */
+    /** Senders wait for a cluster that is starting. Its code is still slow, so they get in by degrees. */
     void onRefusedWhileAllStart() {
         if (!hasLetIn) {
+            coldLimit = FIRST_COLD_LIMIT;
             crowdedPeriodsLeft = PERIODS_TO_CALM;
         }
     }
@@ -134,6 +142,7 @@ final class Admission {
                     Math.max(2 * mostUnderWay, UNUSED_DECAY * steering.window()));
         }
         senders.age();
+        coldLimit = coldLimit < LAST_COLD_LIMIT ? coldLimit * THAW : Double.POSITIVE_INFINITY;
         periodStartNanos = nowNanos;
         mostUnderWay = underWay;
         refused = false;
@@ -146,7 +155,7 @@ final class Admission {
 
     /** A quiet sender gets in even at the bound, so that one bank's flood cannot starve the others. */
     private boolean hasRoomFor(String sender, int transfers) {
-        double limit = isCrowded() ? steering.window() : Math.max(steering.window(), trusted);
+        double limit = isCrowded() ? Math.min(steering.window(), coldLimit) : Math.max(steering.window(), trusted);
         int half = transfers / 2;
         return underWay == 0
                 || underWay + half < limit

@@ -35,12 +35,16 @@ class AdmissionTest {
     }
 
     @Test
-    void sendersThatWaitedForAStartGetInOnlyAsAnswersMakeRoom() {
+    void sendersThatWaitedForAStartGetInByDegrees() {
         admission.onRefusedWhileAllStart();
 
-        run(1_000, Map.of("bank", 5), 1);
+        run(2_000, Map.of("bank", 5), 1);
+        assertThat(tookMillis).hasSizeGreaterThan(200).allMatch(took -> took < 50);
 
-        assertThat(tookMillis).hasSizeGreaterThan(500).allMatch(took -> took < 130);
+        run(8_000, Map.of("bank", 5), CAPACITY_PER_MILLI);
+        refused.clear();
+        run(1_000, Map.of("bank", 5), CAPACITY_PER_MILLI);
+        assertThat(refused).isEmpty();
     }
 
     @Test
