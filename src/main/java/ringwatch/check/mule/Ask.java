@@ -22,8 +22,10 @@ final class Ask {
      *
      * @param beforeRef only transfers with a lower {@link Ref} are wanted
      * @param retries how often the answer was unsure. A retry pays for a step of the work that would make it sure
+     * @param patient the last answer said to wait
      */
-    record Probe(Name account, Goal goal, long position, long beforeRef, int retries) implements Question<Probed> {
+    record Probe(Name account, Goal goal, long position, long beforeRef, int retries, boolean patient)
+            implements Question<Probed> {
         private static final int QUICK_RETRIES = 16;
 
         /** The first lead is nearly always good, so the first answer is short. */
@@ -32,7 +34,7 @@ final class Ask {
         private static final int LATER_LEADS = 256;
 
         static Probe first(Name account, Goal goal, long position) {
-            return new Probe(account, goal, position, Ref.of(position + 1, 0), 0);
+            return new Probe(account, goal, position, Ref.of(position + 1, 0), 0, false);
         }
 
         int maxLeads() {
@@ -40,16 +42,17 @@ final class Ask {
         }
 
         /** A transfer with a mule itself goes first, because one step is better evidence than two. */
-        Leads leads(LongList toMule, LongList newestFirst, boolean sure) {
+        Leads leads(LongList toMule, LongList newestFirst, boolean sure, boolean awaitsHub) {
             long rest = newestFirst.size() < maxLeads() ? 0 : newestFirst.getLong(newestFirst.size() - 1);
             var refs = new LongArrayList(toMule);
             refs.addAll(newestFirst);
-            return new Leads(refs.toLongArray(), sure ? rest : beforeRef);
+            return new Leads(refs.toLongArray(), sure ? rest : beforeRef, awaitsHub);
         }
 
         Probe after(Leads leads) {
+            int tries = leads.beforeRef() == beforeRef ? retries + 1 : 0;
             return new Probe(
-                    account, goal, position, leads.beforeRef(), leads.beforeRef() == beforeRef ? retries + 1 : 0);
+                    account, goal, position, leads.beforeRef(), leads.awaitsHub() ? 1 : tries, leads.awaitsHub());
         }
 
         @Override
@@ -59,7 +62,7 @@ final class Ask {
 
         @Override
         public long delayNanos() {
-            return retries > 0 ? Nanos.micros(300) : 0;
+            return patient ? Nanos.millis(15) : retries > 0 ? Nanos.micros(300) : 0;
         }
     }
 
@@ -72,9 +75,10 @@ final class Ask {
      * Transfers worth reading.
      *
      * @param beforeRef where to go on: 0 if no lead is left, and unmoved if the node is unsure that it knows of all
+     * @param awaitsHub it is unsure until a hub's sketch comes. Most checks then wait, so they must not poll fast
      */
-    record Leads(long[] refs, long beforeRef) {
-        static final Leads NONE = new Leads(new long[0], 0);
+    record Leads(long[] refs, long beforeRef, boolean awaitsHub) {
+        static final Leads NONE = new Leads(new long[0], 0, false);
 
         boolean isNone() {
             return refs.length == 0 && beforeRef == 0;
@@ -147,5 +151,13 @@ final class Ask {
     record Refs(boolean isHub, long[] refs, EdgePage.@Nullable Cursor next) {}
 
     /** With no {@code parts}, the answer chooses how many there are. */
-    record KeysOf(long hub, int parts, int part, long position) implements Background<KeyPart> {}
+    record KeysOf(long hub, int parts, int part, long position) implements Background<KeyPart> {
+        /** Each takes a long scan, which must not keep any node waiting for its sketch. */
+        @Override
+        public long delayNanos() {
+            return Nanos.millis(300);
+        }
+    }
+
+    record SketchOf(long hub, long position) implements Background<Sketch> {}
 }

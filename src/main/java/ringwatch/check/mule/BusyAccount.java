@@ -71,7 +71,7 @@ final class BusyAccount {
         private final Long2LongSortedMap toNear = new Long2LongRBTreeMap(LongComparators.OPPOSITE_COMPARATOR);
         private int edgesSeen;
         private int arrivalsSeen;
-        private int partsSeen;
+        private int bulksSeen;
 
         private Sifted(NearKeys nearKeys) {
             this.nearKeys = nearKeys;
@@ -82,8 +82,8 @@ final class BusyAccount {
         boolean catchUp(int steps) {
             var arrivals = nearKeys.arrivals();
             // Going through all edges again may be the shorter way.
-            if (partsSeen < nearKeys.parts() || (arrivals.size() - arrivalsSeen > size() && edgesSeen == size())) {
-                partsSeen = nearKeys.parts();
+            if (bulksSeen < nearKeys.bulks() || (arrivals.size() - arrivalsSeen > size() && edgesSeen == size())) {
+                bulksSeen = nearKeys.bulks();
                 arrivalsSeen = arrivals.size();
                 edgesSeen = 0;
             }

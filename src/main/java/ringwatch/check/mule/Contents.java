@@ -160,11 +160,13 @@ final class Contents {
                 size += keys.length;
             }
             case Note.HubPart part -> onHubPart(part, part.part().index());
+            case Note.HubSketch(int circle, var sketch) ->
+                crowds.numbered(circle).keys.addSketch(sketch);
         }
     }
 
     private void onHubPart(Note.HubPart note, LongPredicate index) {
-        crowds.addHubPart(note.circle(), index, note.part().keys().length);
+        crowds.addHubPart(note.circle(), note.part(), index);
         size += note.part().keys().length;
     }
 

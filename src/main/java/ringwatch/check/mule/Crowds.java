@@ -73,7 +73,7 @@ final class Crowds {
         holderIdentifier.add(crowd.name);
         holderCustomer.add(customer);
         for (var hub : hubs.values()) {
-            if (hub.keys.mayReach(key, Goal.NEAR)) {
+            if (hub.keys.has(key)) {
                 addToBoth(hub, holderBefore.size() - 1);
             }
         }
@@ -87,12 +87,12 @@ final class Crowds {
         }
     }
 
-    void addHubPart(int number, LongPredicate part, int keys) {
+    void addHubPart(int number, KeyPart part, LongPredicate index) {
         var hub = numbered(number);
-        hub.keys.addPart(part);
-        hub.keysInParts += keys;
+        hub.keys.addPart(index, part.isLast());
+        hub.keysInParts += part.keys().length;
         for (int holder = 1; holder < holderKey.size(); holder++) {
-            if (part.test(holderKey.getLong(holder))) {
+            if (index.test(holderKey.getLong(holder))) {
                 addToBoth(hub, holder);
             }
         }

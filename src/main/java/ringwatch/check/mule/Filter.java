@@ -122,7 +122,13 @@ final class Filter implements Stages.Owner {
 
     /** Whether a wait for the accounts that are a step from a mule would be long. */
     boolean lagsOnNeighbours(long position) {
-        return stages.worker(Stage.NEIGHBOURS, 0).isLagging() || !allLive(position, crowd -> !lags(crowd, position));
+        return stages.worker(Stage.NEIGHBOURS, 0).isLagging() || !allLive(position, crowd -> !lags(crowd));
+    }
+
+    /** Whether the goal cannot be told from the rest until a hub's sketch has come. */
+    boolean awaitsHub(Goal goal, long position) {
+        return goal == Goal.NEAR
+                && !allLive(position, crowd -> !crowd.isHub || covers(Stage.NEIGHBOURS, crowd, position));
     }
 
     boolean mayReach(long key, Goal goal, long position) {
@@ -196,10 +202,8 @@ final class Filter implements Stages.Owner {
         return covers(Stage.NEIGHBOURS, wide, position) && covers(Stage.LINKS, position);
     }
 
-    private boolean lags(Crowd crowd, long position) {
-        return crowd.isHub
-                ? !covers(Stage.NEIGHBOURS, crowd, position)
-                : stages.worker(Stage.NEIGHBOURS, crowd.circle.number()).isLagging();
+    private boolean lags(Crowd crowd) {
+        return stages.worker(Stage.NEIGHBOURS, crowd.circle.number()).isLagging();
     }
 
     private boolean coversWideCrowds(long position) {

@@ -130,7 +130,7 @@ final class Growth {
     }
 
     private void addHubKey(Crowd hub, long key) {
-        if (!hub.keys.mayReach(key, Goal.NEAR)) {
+        if (!hub.keys.has(key)) {
             contents.add(new Note.HubKeys(hub.circle.number(), new long[] {key}));
             waste.addStale(isFormerMule(hub.name) ? 1 : 0);
         }

@@ -25,6 +25,10 @@ record KeyPart(int parts, int part, long[] keys) {
         return new KeyPart(parts, part, keys.toLongArray());
     }
 
+    boolean isLast() {
+        return part == parts - 1;
+    }
+
     /** Takes milliseconds, so it is made without the filters' lock. It never changes. */
     LongPredicate index() {
         var set = new LongOpenHashSet(keys);

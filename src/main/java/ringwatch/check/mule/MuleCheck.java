@@ -76,6 +76,7 @@ public final class MuleCheck implements Check {
         answers.serve(Ask.StateOf.class, AccountState.class, (_, q) -> reference.account(q.account(), q.span()));
         answers.serve(Ask.EdgesOf.class, Ask.Refs.class, (_, q) -> edgesOf(q));
         answers.serve(Ask.KeysOf.class, KeyPart.class, (_, q) -> keysOf(q));
+        answers.serve(Ask.SketchOf.class, Sketch.class, (_, q) -> Sketch.read(edges, q.hub(), q.position()));
     }
 
     @Override

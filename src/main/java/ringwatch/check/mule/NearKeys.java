@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The keys of a filter's mules and their ordinary neighbours, or those of one crowd, which is what edges are tested against. */
 final class NearKeys {
@@ -22,8 +23,12 @@ final class NearKeys {
     /** These are no arrivals. */
     private final List<LongPredicate> parts = new ArrayList<>(0);
 
+    private @Nullable Sketch sketch;
+    private boolean hasAllParts;
+    private int bulks;
+
     boolean mayReach(long key, Goal goal) {
-        return goal == Goal.NEAR ? near.get(key) > 0 || isInPart(key) : mules.contains(key);
+        return goal == Goal.NEAR ? has(key) || (sketch != null && sketch.mayHave(key)) : mules.contains(key);
     }
 
     /** Each key as it came to meet a goal, so that a kept answer can catch up with what is new. */
@@ -32,12 +37,25 @@ final class NearKeys {
     }
 
     /** It rises when keys have come in bulk. */
-    int parts() {
-        return parts.size();
+    int bulks() {
+        return bulks;
     }
 
-    void addPart(LongPredicate part) {
+    void addPart(LongPredicate part, boolean isLast) {
         parts.add(part);
+        bulks++;
+        hasAllParts |= isLast;
+        sketch = hasAllParts ? null : sketch;
+    }
+
+    void addSketch(Sketch ofAllParts) {
+        bulks++;
+        sketch = hasAllParts ? null : ofAllParts;
+    }
+
+    /** As {@link #mayReach}, but with no key that only the sketch lets through. */
+    boolean has(long key) {
+        return near.get(key) > 0 || isInPart(key);
     }
 
     void addMule(long key) {

@@ -31,4 +31,7 @@ sealed interface Note {
 
     /** Those of its earlier edges. */
     record HubPart(int circle, KeyPart part) implements Note {}
+
+    /** It stands in for the parts until the last has come. */
+    record HubSketch(int circle, Sketch sketch) implements Note {}
 }

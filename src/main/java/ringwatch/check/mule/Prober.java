@@ -42,7 +42,10 @@ final class Prober {
             return withLeads(stateOf(probe), () -> Leads.NONE);
         }
         long degree = EdgePage.degree(edges, key);
-        if (degree > limits.busyEdges()) {
+        if (probe.retries() > 0) {
+            // The first answer gave the account's standing.
+            return new Probed(false, null, degree > limits.busyEdges() ? fromKept(key, probe) : byScanning(key, probe));
+        } else if (degree > limits.busyEdges()) {
             return unlessExempt(key, probe, () -> fromKept(key, probe));
         } else if (degree > FEW_EDGES) {
             return unlessExempt(key, probe, () -> byScanning(key, probe));
@@ -106,7 +109,11 @@ final class Prober {
             // The first lead is nearly always good, so the crowds are left for a retry.
             sure &= (leads.isEmpty() || probe.retries() > 0) && addFromCrowds(filter, account, probe, steps, leads);
         }
-        return probe.leads(sifted.leads(Goal.MULE, probe.beforeRef(), 1), leads, sure);
+        return probe.leads(
+                sifted.leads(Goal.MULE, probe.beforeRef(), 1),
+                leads,
+                sure,
+                filter.awaitsHub(probe.goal(), probe.position()));
     }
 
     /** Returns whether every live crowd has been sifted to its end. */

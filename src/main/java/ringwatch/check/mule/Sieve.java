@@ -17,6 +17,7 @@ final class Sieve implements Edges.Visitor {
     private final LongArrayList found = new LongArrayList();
     private long toMule;
     private boolean sure = true;
+    private boolean awaitsHub;
 
     Sieve(Filters filters, Probe probe) {
         this.filters = filters;
@@ -37,7 +38,8 @@ final class Sieve implements Edges.Visitor {
 
     Leads leads() {
         siftBatch();
-        return probe.leads(toMule == 0 ? LongArrayList.of() : LongArrayList.of(toMule), found, sure);
+        return probe.leads(
+                toMule == 0 ? LongArrayList.of() : LongArrayList.of(toMule), found, sure, awaitsHub && !sure);
     }
 
     private void siftBatch() {
@@ -51,9 +53,10 @@ final class Sieve implements Edges.Visitor {
     /** Returns whether every edge that can matter got through. */
     private boolean sift(Filter filter) {
         boolean covered = filter.covers(Stage.toKnow(probe.goal()), probe.position());
-        // Rather than wait for a hub's neighbours to be read, let the search try each neighbour of this account.
+        // Rather than wait for thousands of reads, let the search try each neighbour of this account.
         boolean all =
                 !covered && filter.covers(Stage.MULES, probe.position()) && filter.lagsOnNeighbours(probe.position());
+        awaitsHub = !covered && filter.awaitsHub(probe.goal(), probe.position());
         for (int i = 0; i < refs.size(); i++) {
             if (all || filter.mayReach(others.getLong(i), probe.goal(), probe.position())) {
                 found.add(refs.getLong(i));

@@ -45,7 +45,7 @@ final class Survey {
             case NEIGHBOURS_CUSTOMER -> identifiersOf(name, contents.neighbourCircle);
             case IDENTIFIER -> fewHoldersOf(name, Role.LINKED_CUSTOMER);
             case LINKED_CUSTOMER -> accountsOf(name, growth::addLinked);
-            case HUB -> keysOf(contents.crowds.numbered(note.circle()), 0, 0);
+            case HUB -> hub(stage, contents.crowds.numbered(note.circle()));
             case WIDE -> crowdOf(name, note.circle(), null);
             case CROWDS_CUSTOMER -> customerIn(stage, name, contents.circle(note.circle()));
         }
@@ -105,13 +105,25 @@ final class Survey {
         });
     }
 
+    private void hub(Stage stage, Crowd hub) {
+        if (stage == Stage.LINKS) {
+            keysOf(hub, 0, 0);
+            return;
+        }
+        long key = contents.names.key(hub.name);
+        ask(
+                keys.shard(key),
+                span -> new Ask.SketchOf(key, span.through()),
+                sketch -> contents.add(new Note.HubSketch(hub.circle.number(), sketch)));
+    }
+
     private void keysOf(Crowd hub, int parts, int part) {
         long key = contents.names.key(hub.name);
         reads.accept(new Read<>(keys.shard(key), span -> new Ask.KeysOf(key, parts, part, span.through()), found -> {
             var index = found.index();
             return () -> {
                 growth.addHubPart(hub, found, index);
-                if (part + 1 < found.parts()) {
+                if (!found.isLast()) {
                     keysOf(hub, found.parts(), part + 1);
                 }
             };
