@@ -20,3 +20,16 @@ It turned out that there already was one. A node counts as in touch for 1.5 s af
 checked against that at each use, which costs one read of the clock, and a revocation waits 2 s for any member that it has not heard
 from. A clock would have to run a quarter slow, or stop with a paused machine, to reopen the gap. The price is that a node which is cut
 off shows its status only to the first admin token.
+
+## Replacing the first admin token
+
+That token's hash is in `cluster.json`, and at first nothing could take it back.
+
+| Option | Verdict |
+| --- | --- |
+| Revoke it through the log, like the others | `status` and `nodes lost` would then have no token that works while the log is down, which is when they are needed |
+| Keep its successor in the log | Whoever had stolen it could replace it first, and lock the operator out |
+| Write a new hash to `cluster.json`, and restart | Between the two, the folder's token would work on no node |
+| **The same, with nodes reading the file each second** | Chosen. Whoever controls the folder controls the cluster, as with its certificates |
+
+Only the last was built. The price is that on many machines the old token works on each until the file is copied there.
