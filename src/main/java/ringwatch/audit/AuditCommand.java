@@ -9,17 +9,16 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
 import ringwatch.command.DirOption;
 import ringwatch.command.Failure;
+import ringwatch.command.Printing;
 
 /** {@code ringwatch audit}. */
 @Command(name = "audit", description = "Checks a cluster's records against its promises. Exits 0 if they hold.")
-public final class AuditCommand implements Callable<Integer> {
+public final class AuditCommand extends Printing implements Callable<Integer> {
     private static final long READY_PATIENCE_SECONDS = 5;
     private static final Duration RETRY_FOR = Duration.ofSeconds(30);
 
@@ -37,9 +36,6 @@ public final class AuditCommand implements Callable<Integer> {
             description = "How long to wait for checks that are still owed. Default: ${DEFAULT-VALUE}.")
     private int waitSeconds = 30;
 
-    @Spec
-    private CommandSpec spec = CommandSpec.create();
-
     @Override
     public Integer call() {
         if (sample < 1) {
@@ -48,10 +44,9 @@ public final class AuditCommand implements Callable<Integer> {
         var nodes = readyNodes();
         try {
             var findings = new Audit(nodes, sample).run(Duration.ofSeconds(waitSeconds));
-            findings.forEach(
-                    finding -> finding.lines().forEach(spec.commandLine().getOut()::println));
+            findings.forEach(finding -> finding.lines().forEach(out()::println));
             boolean hold = findings.stream().allMatch(Finding::holds);
-            spec.commandLine().getOut().println(hold ? "The promises hold." : "The promises are BROKEN.");
+            out().println(hold ? "The promises hold." : "The promises are BROKEN.");
             return hold ? 0 : 1;
         } finally {
             nodes.values().forEach(node -> node.client().close());
@@ -68,7 +63,7 @@ public final class AuditCommand implements Callable<Integer> {
                 var client = new RingwatchClient(settings.withRetryFor(RETRY_FOR));
                 nodes.put(url, new Records(client, folder.config().currency()));
             } else {
-                spec.commandLine().getOut().println("skipped " + url + ", which is not ready");
+                out().println("skipped " + url + ", which is not ready");
             }
         }
         if (nodes.isEmpty()) {

@@ -1,9 +1,6 @@
 package ringwatch.casework;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -21,6 +18,7 @@ import ringwatch.model.Alert;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
 import ringwatch.model.Row;
+import ringwatch.sink.AlertSink;
 import ringwatch.sink.Results;
 import ringwatch.wire.Codec;
 
@@ -109,14 +107,11 @@ final class Archive {
 
     /** The first numbers of a case's alerts above one and through another. */
     List<Long> alertNumbers(int shard, String caseId, long after, long through, int limit) {
-        var text = caseId.getBytes(UTF_8);
-        var prefix = Arrays.copyOf(text, text.length + 1);
-        prefix[text.length] = -1;
         var numbers = new ArrayList<Long>();
         facts.scanNumbers(
                 shard,
                 Table.CASE_ALERTS,
-                prefix,
+                AlertSink.prefix(caseId),
                 after,
                 through,
                 (key, _) -> numbers.add(FactKey.number(key)) && numbers.size() < limit);

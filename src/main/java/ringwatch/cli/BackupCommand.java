@@ -11,6 +11,7 @@ import picocli.CommandLine.Parameters;
 import ringwatch.backup.Backup;
 import ringwatch.backup.Horizon;
 import ringwatch.command.DirOption;
+import ringwatch.command.Printing;
 
 @Command(name = "backup", description = "Writes a consistent backup of a running cluster. `up --restore` reads it.")
 final class BackupCommand extends Printing implements Callable<Integer> {

@@ -4,6 +4,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import ringwatch.command.DirOption;
+import ringwatch.command.Printing;
 
 @Command(name = "down", description = "Stops the nodes that run on this machine. The data stays.")
 final class DownCommand extends Printing implements Callable<Integer> {

@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import ringwatch.command.DirOption;
+import ringwatch.command.Printing;
 import ringwatch.dataset.Importer;
 import ringwatch.input.EventParser;
 

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import ringwatch.command.DirOption;
+import ringwatch.command.Printing;
 
 @Command(name = "init", description = "Writes the configuration and credentials of a cluster on many machines.")
 final class InitCommand extends Printing implements Callable<Integer> {

@@ -18,6 +18,7 @@ import ringwatch.client.RingwatchClient;
 import ringwatch.command.DirOption;
 import ringwatch.command.Failure;
 import ringwatch.command.NodeReport;
+import ringwatch.command.Printing;
 import ringwatch.command.Survey;
 import ringwatch.config.Blueprint;
 

@@ -12,6 +12,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import ringwatch.command.DirOption;
 import ringwatch.command.NodeReport;
+import ringwatch.command.Printing;
 import ringwatch.command.Survey;
 import tools.jackson.databind.json.JsonMapper;
 

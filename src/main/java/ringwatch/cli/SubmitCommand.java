@@ -9,6 +9,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import ringwatch.client.RingwatchClient;
 import ringwatch.command.DirOption;
+import ringwatch.command.Printing;
 import ringwatch.dataset.Submitter;
 
 @Command(name = "submit", description = "Submits a file of transfers in order, and prints one JSON line for each.")

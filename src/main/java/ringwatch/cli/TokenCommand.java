@@ -14,6 +14,7 @@ import ringwatch.client.Call;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import ringwatch.command.DirOption;
+import ringwatch.command.Printing;
 import ringwatch.command.Survey;
 import ringwatch.model.Grant;
 import tools.jackson.databind.json.JsonMapper;

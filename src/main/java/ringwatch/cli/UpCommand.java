@@ -15,6 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import ringwatch.command.DirOption;
 import ringwatch.command.Failure;
+import ringwatch.command.Printing;
 import ringwatch.config.Blueprint;
 import ringwatch.config.ClusterConfig;
 import ringwatch.model.Member;

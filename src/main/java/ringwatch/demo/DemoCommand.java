@@ -2,21 +2,19 @@ package ringwatch.demo;
 
 import java.io.Console;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import ringwatch.audit.Records;
 import ringwatch.bench.Report;
 import ringwatch.bench.Schedule;
 import ringwatch.bench.Trial;
 import ringwatch.client.RingwatchClient;
+import ringwatch.command.Printing;
 import ringwatch.config.ClusterConfig;
 import ringwatch.config.ClusterFolder;
 import ringwatch.generate.Loading;
@@ -28,7 +26,7 @@ import ringwatch.generate.Share;
 @Command(
         name = "demo",
         description = "Starts a cluster, loads generated data, streams transfers, and shows what was caught.")
-public final class DemoCommand implements Callable<Integer> {
+public final class DemoCommand extends Printing implements Callable<Integer> {
     private static final long SEED = 1;
     private static final int APPROVALS_TO_CHECK = 100;
     private static final Duration WARM_UP = Duration.ofSeconds(8);
@@ -59,9 +57,6 @@ public final class DemoCommand implements Callable<Integer> {
             negatable = true,
             description = "Keep the cluster and its console running afterwards, until Ctrl-C. Default: in a terminal.")
     private @Nullable Boolean keep;
-
-    @Spec
-    private CommandSpec spec = CommandSpec.create();
 
     private final int cores = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MOST_CORES);
     private final Meridian meridian = new Meridian(SEED, cores / Math.rint(1 / SCALE_PER_CORE));
@@ -151,9 +146,5 @@ public final class DemoCommand implements Callable<Integer> {
 
     private void heading(String text) {
         out().printf("%n%s%n", text);
-    }
-
-    private PrintWriter out() {
-        return spec.commandLine().getOut();
     }
 }

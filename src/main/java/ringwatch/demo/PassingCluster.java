@@ -12,11 +12,11 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.apache.ratis.util.FileUtils;
 import ringwatch.cli.LocalNodes;
 import ringwatch.command.Failure;
 import ringwatch.config.Blueprint;
@@ -99,10 +99,8 @@ final class PassingCluster implements AutoCloseable {
     }
 
     private static void delete(Path dir) {
-        try (var paths = Files.walk(dir)) {
-            for (var path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
+        try {
+            FileUtils.deleteFully(dir);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

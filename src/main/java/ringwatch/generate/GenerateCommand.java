@@ -12,13 +12,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import ringwatch.client.RingwatchClient;
 import ringwatch.command.Failure;
+import ringwatch.command.Printing;
 import ringwatch.config.Blueprint;
 import ringwatch.config.ClusterFolder;
 
@@ -27,7 +25,7 @@ import ringwatch.config.ClusterFolder;
         name = "generate",
         sortOptions = false,
         description = "Makes a data set with planted fraud: as files in FOLDER, or straight into the cluster at --dir.")
-public final class GenerateCommand implements Callable<Integer> {
+public final class GenerateCommand extends Printing implements Callable<Integer> {
     @Parameters(arity = "0..1", paramLabel = "FOLDER", description = "Where to write the CSV files.")
     private @Nullable Path folder;
 
@@ -50,20 +48,17 @@ public final class GenerateCommand implements Callable<Integer> {
             description = "Only some of high_risk, accounts, identifiers, flags, history, live and planted.")
     private List<String> only = List.of();
 
-    @Spec
-    private CommandSpec spec = CommandSpec.create();
-
     @Override
     public Integer call() throws IOException {
         if (live < 0) {
-            throw new ParameterException(spec.commandLine(), "--live cannot be negative");
+            throw mistake("--live cannot be negative");
         }
         if (folder != null && dir == null) {
             write(folder);
         } else if (dir != null && folder == null) {
             load(new ClusterFolder(dir));
         } else {
-            throw new ParameterException(spec.commandLine(), "Give either a FOLDER or --dir");
+            throw mistake("Give either a FOLDER or --dir");
         }
         return 0;
     }
@@ -81,7 +76,7 @@ public final class GenerateCommand implements Callable<Integer> {
             try (var out = Files.newBufferedWriter(file(into, sheet), CREATE_NEW)) {
                 sheet.write(workload.share(), out);
             }
-            spec.commandLine().getOut().println("Wrote " + file(into, sheet));
+            out().println("Wrote " + file(into, sheet));
         }
     }
 
@@ -90,12 +85,7 @@ public final class GenerateCommand implements Callable<Integer> {
         var meridian = workload.meridian();
         try (var client = new RingwatchClient(cluster)) {
             for (var part : parts) {
-                Loading.load(
-                        client,
-                        meridian,
-                        part,
-                        workload.share(),
-                        spec.commandLine().getOut());
+                Loading.load(client, meridian, part, workload.share(), out());
             }
         }
     }
@@ -103,7 +93,7 @@ public final class GenerateCommand implements Callable<Integer> {
     private <T> List<T> chosen(List<T> all, Function<T, String> name) {
         var names = all.stream().map(name).toList();
         if (!names.containsAll(only)) {
-            throw new ParameterException(spec.commandLine(), "--only takes " + names + " here, not " + only);
+            throw mistake("--only takes " + names + " here, not " + only);
         }
         return all.stream()
                 .filter(each -> only.isEmpty() || only.contains(name.apply(each)))

@@ -151,8 +151,8 @@ public final class AlertSink {
         return first[0];
     }
 
-    /** Ends in a byte that UTF-8 never has, so that no id is taken for the start of another. */
-    private static byte[] prefix(String caseId) {
+    /** Of the keys of a case's alerts. Ends in a byte that UTF-8 never has, so that no id is taken for the start of another. */
+    public static byte[] prefix(String caseId) {
         var text = caseId.getBytes(UTF_8);
         return ByteBuffer.allocate(text.length + 1).put(text).put((byte) -1).array();
     }

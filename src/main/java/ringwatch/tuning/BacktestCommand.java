@@ -10,14 +10,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Spec;
 import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
 import ringwatch.command.DirOption;
 import ringwatch.command.Failure;
+import ringwatch.command.Printing;
 import ringwatch.loop.Nanos;
 import tools.jackson.databind.JsonNode;
 
@@ -26,7 +24,7 @@ import tools.jackson.databind.JsonNode;
         name = "backtest",
         sortOptions = false,
         description = "Judges saved transfers under other rules, beside the rules in force. Changes nothing.")
-public final class BacktestCommand implements Callable<Integer> {
+public final class BacktestCommand extends Printing implements Callable<Integer> {
     private static final long RECENT_POSITIONS = 100_000;
     private static final long DEFAULT_SAMPLE = 2_000;
     private static final long PROGRESS_NANOS = Nanos.seconds(5);
@@ -64,9 +62,6 @@ public final class BacktestCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print one JSON object instead of a table.")
     private boolean json;
 
-    @Spec
-    private CommandSpec spec = CommandSpec.create();
-
     private long lastProgressNanos = System.nanoTime();
 
     @Override
@@ -85,15 +80,14 @@ public final class BacktestCommand implements Callable<Integer> {
                         + " to " + selection.to() + ". Choose others with --from and --to, or more with --sample");
             }
             var report = new Report(selection, tally, top);
-            (json ? List.of(report.json().toString()) : report.lines())
-                    .forEach(spec.commandLine().getOut()::println);
+            (json ? List.of(report.json().toString()) : report.lines()).forEach(out()::println);
             return 0;
         }
     }
 
     private void require(boolean holds, String mistake) {
         if (!holds) {
-            throw new ParameterException(spec.commandLine(), mistake);
+            throw mistake(mistake);
         }
     }
 
@@ -127,7 +121,7 @@ public final class BacktestCommand implements Callable<Integer> {
     private void showProgress(long transfers) {
         if (System.nanoTime() - lastProgressNanos >= PROGRESS_NANOS) {
             lastProgressNanos = System.nanoTime();
-            spec.commandLine().getErr().println(transfers + " transfers judged");
+            err().println(transfers + " transfers judged");
         }
     }
 }
