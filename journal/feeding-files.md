@@ -20,7 +20,7 @@ small set, and 80 to 570 for the large one, so the ratios are rough. Each ran on
 A second `submit` of the large file failed, while the machine was out of memory for seven minutes. `export`, `nodes` and `bench` were not timed.
 
 We also timed 45 HTTP calls, with 1,000 rows on the small cluster and 10,000 on the large. None grew faster than its input. The steepest was a page
-of cases, from 62 to 555 ms. Calls whose answer has a fixed size took at most 73 ms.
+of cases, from 62 to 555 ms. Calls whose answer has a fixed size took at most 102 ms.
 
 So nothing was quadratic, but one thing stood out. One request of 10,000 transfers took 0.6 to 2.8 s, and `submit` managed 750 to 2,100 a second.
 
