@@ -3,7 +3,7 @@
 # Usage: examples/curl.sh URL ADMIN_TOKEN_FILE
 # For a cluster with TLS, set CURL_CA_BUNDLE to its authority.pem.
 set -eu
-url=$1
+url=${1:?Usage: examples/curl.sh URL ADMIN_TOKEN_FILE}
 
 # The token goes in through a pipe, since other users can read a command line.
 call() {

@@ -17,6 +17,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Someone with a token and the JDK's HTTP client. It never retries, and holds every reply to the OpenAPI file. */
 record Caller(HttpClient client, URI node, String token) {
+    /** Five nodes on two cores let in little more than a hundred lines a second, and a request may have 10,000. */
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
     static final JsonMapper JSON = new JsonMapper();
 
     private static final HttpClient SHARED =
@@ -132,7 +135,7 @@ record Caller(HttpClient client, URI node, String token) {
 
     Got send(String method, String path, byte[] body, UnaryOperator<HttpRequest.Builder> more) {
         var request = HttpRequest.newBuilder(URI.create(node + path))
-                .timeout(Duration.ofSeconds(60))
+                .timeout(PATIENCE)
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
