@@ -27,6 +27,16 @@ public final class NodeJvm {
     private static final List<String> WHOLE_HEAP = List.of(
             "-XX:InitialRAMPercentage=" + 100 / HEAP_SHARE_DIVISOR, "-XX:MaxHeapFreeRatio=100", "-XX:+AlwaysPreTouch");
 
+    /**
+     * A sudden load makes much code hot at once, and compiling it takes a core from the transfers that wait. Java warns
+     * that it may need root, which is only for raising a priority.
+     */
+    private static final List<String> MEEK_COMPILERS =
+            List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=10");
+
+    /** With fewer, meek compilers might never get their turn. */
+    private static final int CORES_TO_SPARE = 4;
+
     private NodeJvm() {}
 
     /** Prints the flags for the launcher, given the arguments of {@code node}. */
@@ -100,6 +110,9 @@ public final class NodeJvm {
                 // Deleted edge files are unmapped by asking for a collection, which must not stop the node.
                 "-XX:+ExplicitGCInvokesConcurrent"));
         flags.addAll(sharing == 1 ? WHOLE_HEAP : List.of("-Xms" + heapMib / LEAST_HEAP_DIVISOR + "m"));
+        if (cores / sharing >= CORES_TO_SPARE) {
+            flags.addAll(MEEK_COMPILERS);
+        }
         if (sharing > 1 && sharing >= cores) {
             // So many optimising compilers would take the cores for minutes.
             flags.add("-XX:TieredStopAtLevel=1");
