@@ -68,6 +68,7 @@ final class Admission {
 
     /** While the others are quiet a node may use their trust too, which the checks owed in the ledger show. */
     void onLedger(int checkers, int owed) {
+        steering.onOwed(owed);
         boolean othersAreQuiet = owed - (underWay - unsaved) < trusted;
         trustedInCluster = othersAreQuiet ? trusted * checkers - owed : 0;
     }

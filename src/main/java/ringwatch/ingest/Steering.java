@@ -15,6 +15,9 @@ final class Steering {
     private static final double TAIL_PERCENTILE = 97;
     private static final double QUICK_MILLIS = 55;
 
+    /** A slower tail has timeouts behind it, however slow the machines usually are. */
+    private static final double SAFE_MILLIS = 95;
+
     /** A median of over this many times the usual one shows a queue, and one within half that margin shows none. */
     private static final double QUEUED = 1.2;
 
@@ -30,7 +33,7 @@ final class Steering {
 
     /** One period's answers. The times are 0 if there were none. */
     record Period(
-            long inTime, long late, int mostUnderWay, double quickestMillis, double medianMillis, double tailMillis) {
+            long inTime, long late, int mostInCluster, double quickestMillis, double medianMillis, double tailMillis) {
         boolean isEmpty() {
             return inTime + late == 0;
         }
@@ -42,6 +45,7 @@ final class Steering {
     private double window;
     private double recentTailMillis;
     private int mostUnderWay;
+    private int mostInCluster;
     private boolean wasAllLate;
 
     /** A timeout's check is still in the queue, so its place stays taken until an answer in time shows that it has gone. */
@@ -58,6 +62,11 @@ final class Steering {
 
     void keepWithin(double least, double most) {
         window = Math.max(floor, Math.max(least, Math.min(window, most)));
+    }
+
+    /** All nodes' transfers stand in the same queues. */
+    void onOwed(int inCluster) {
+        mostInCluster = Math.max(mostInCluster, inCluster);
     }
 
     Usual usual() {
@@ -87,16 +96,17 @@ final class Steering {
         var period = new Period(
                 tookMillis.getTotalCount() - late,
                 late,
-                mostUnderWay,
+                Math.max(mostUnderWay, mostInCluster),
                 percentile(0),
                 percentile(50),
                 percentile(TAIL_PERCENTILE));
         recentTailMillis = Math.max(period.tailMillis, recentTailMillis * TAIL_MEMORY);
         if (!period.isEmpty()) {
             usual.onPeriod(period, heldBack, excess(period) > 1, window <= floor);
+            double excess = Math.max(excess(period), heldBack ? period.tailMillis / SAFE_MILLIS : 0);
             // While a backlog drains, the late answers already keep the window shut.
-            if (excess(period) > 1 && !(wasAllLate && period.inTime == 0)) {
-                window = Math.max(floor, window / Math.sqrt(excess(period)));
+            if (excess > 1 && !(wasAllLate && period.inTime == 0)) {
+                window = Math.max(floor, window / Math.sqrt(excess));
             } else if (period.medianMillis <= UNQUEUED * usual.millis() && 2 * mostUnderWay >= window) {
                 window *= UNQUEUED_GROWTH;
             }
@@ -104,6 +114,7 @@ final class Steering {
         }
         tookMillis.reset();
         mostUnderWay = 0;
+        mostInCluster = 0;
         return period;
     }
 

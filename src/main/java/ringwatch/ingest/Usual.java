@@ -20,7 +20,7 @@ final class Usual {
     /** A median of over this many times what the log's trips would explain shows a queue. */
     private static final double SPREAD = 2;
 
-    /** If what is under way has shrunk to this part and answers are hardly quicker, it is not what makes them slow. */
+    /** If what the cluster has under way has shrunk to this part and answers are hardly quicker, it is not what makes them slow. */
     private static final double TELLING_SHRINK = 0.7;
 
     private static final double TELLING_GAIN = 0.9;
@@ -80,7 +80,7 @@ final class Usual {
 
     private boolean hasShrunkInVain(Steering.Period period) {
         return slowFrom != null
-                && period.mostUnderWay() <= TELLING_SHRINK * slowFrom.mostUnderWay()
+                && period.mostInCluster() <= TELLING_SHRINK * slowFrom.mostInCluster()
                 && period.medianMillis() >= TELLING_GAIN * slowFrom.medianMillis();
     }
 }
