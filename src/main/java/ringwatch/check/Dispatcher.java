@@ -142,11 +142,16 @@ public final class Dispatcher {
         long secondFrom = now - (isBacklog ? Arrears.DUE_NANOS : 0) - STUCK_NANOS;
         long[] mineThrough = {Long.MAX_VALUE, announced.at(secondFrom), announced.at(secondFrom - STUCK_NANOS)};
         var mine = new ArrayList<Subject>();
+        long run = -1;
+        int place = -1;
         for (var subject : overdue) {
-            var line = rota.line(subject.position());
-            int place = line.indexOf(self);
-            if (place > 0 && now - workedNanos.getOrDefault(line.getInt(0), now - OVERDUE_NANOS) >= OVERDUE_NANOS) {
-                presence.doubt(line.getInt(0));
+            if (rota.run(subject.position()) != run) {
+                run = rota.run(subject.position());
+                var line = rota.line(subject.position());
+                place = line.indexOf(self);
+                if (place > 0 && now - workedNanos.getOrDefault(line.getInt(0), now - OVERDUE_NANOS) >= OVERDUE_NANOS) {
+                    presence.doubt(line.getInt(0));
+                }
             }
             if (place >= 0 && subject.position() <= mineThrough[place] && !started.containsKey(subject.position())) {
                 mine.add(subject);

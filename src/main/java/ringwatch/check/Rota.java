@@ -32,7 +32,7 @@ final class Rota {
         prompt = new boolean[nodes.length];
         for (int i = 0; i < nodes.length; i++) {
             up[i] = presence.isUp(nodes[i]);
-            prompt[i] = presence.isPrompt(nodes[i]);
+            prompt[i] = presence.takesTurns(nodes[i]);
         }
     }
 
@@ -59,8 +59,13 @@ final class Rota {
         return line;
     }
 
+    /** The positions of one run have the same line. */
+    long run(long position) {
+        return position / runLength;
+    }
+
     private int turn(long position, int place) {
-        long run = position / runLength;
+        long run = run(position);
         long skip = place == 0 ? 0 : 1 + (run / nodes.length + place) % (nodes.length - 1);
         return (int) ((run + skip) % nodes.length);
     }

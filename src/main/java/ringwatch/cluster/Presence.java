@@ -114,6 +114,20 @@ public final class Presence {
         return isUp(node) && status != null && status.writerLagNanos() < patienceNanos;
     }
 
+    /**
+     * Whether it is prompt enough to run its own checks. This node gives up its turns only well after the others would take
+     * them, since their news of it is older, and a check that each leaves to the other times out.
+     */
+    public boolean takesTurns(int node) {
+        return node == mesh.self() ? isUp(node) && lagNanos(node) < 2 * patienceNanos : isPrompt(node);
+    }
+
+    /** How far its writer is behind. */
+    long lagNanos(int node) {
+        var status = peer(node).status;
+        return status == null ? 0 : status.writerLagNanos();
+    }
+
     /** How long questions have lately waited on it. */
     long strainNanos(int node) {
         var status = peer(node).status;

@@ -17,6 +17,8 @@ import ringwatch.loop.Nanos;
 public final class Shards {
     private static final long AWAY_NANOS = Nanos.millis(750);
 
+    private static final long STEP_NANOS = Nanos.millis(5);
+
     static final int LANES = Question.Lane.values().length;
 
     /** The loops that ask and answer. The front loop only asks. */
@@ -90,6 +92,15 @@ public final class Shards {
         return strain.update(front().loop().nowNanos(), writerLagNanos);
     }
 
+    int self() {
+        return mesh.self();
+    }
+
+    /** How long a step waits for its answers. With few nodes, questions share packets anyway. */
+    long stepNanos() {
+        return ledger.placement().members().size() < Placement.MIN_NODES_FOR_ZONES ? 0 : STEP_NANOS;
+    }
+
     Rooms rooms() {
         return rooms;
     }
@@ -133,7 +144,7 @@ public final class Shards {
         }
         if (tries < Placement.COPIES) {
             int prompt = firstOf(copies, start, node -> node != last && presence.isPrompt(node));
-            int chosen = prompt >= 0 ? prompt : firstOf(copies, start, node -> node != last && presence.isUp(node));
+            int chosen = prompt >= 0 ? prompt : leastBehind(copies, start, last);
             if (chosen >= 0) {
                 return tries == 0 ? relieved(shard, chosen, copies) : chosen;
             }
@@ -155,6 +166,18 @@ public final class Shards {
         }
         double lot = (HashCommon.murmurHash3((shard << 16) + mesh.self()) >>> 8) / (double) (1 << 24);
         return lot < Strain.shareToSpare(usualNanos, bestNanos) ? best : usual;
+    }
+
+    /** Of the copies that are up, or -1. Notices go at the pace of the quickest, so the others may be far behind it. */
+    private int leastBehind(int[] copies, int start, int but) {
+        int best = -1;
+        for (int i = 0; i < copies.length; i++) {
+            int node = copies[(start + i) % copies.length];
+            if (node != but && presence.isUp(node) && (best < 0 || presence.lagNanos(node) < presence.lagNanos(best))) {
+                best = node;
+            }
+        }
+        return best;
     }
 
     boolean hasPrompterCopy(int shard, int than) {
