@@ -4,12 +4,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.ingest.Outcome;
 import ringwatch.loop.Nanos;
+import ringwatch.model.Row;
 
-/** A busy cluster stands still for a moment. That costs the transfers of that moment, and few after it. */
+/** A busy cluster stands still for a moment, or a node falls behind. That costs the transfers of that moment, and few after it. */
 class StallTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
@@ -34,5 +36,21 @@ class StallTest {
         assertThat(late.subList(2000, 2400)).containsOnly(true);
         assertThat(late.subList(3000, late.size())).containsOnly(false);
         cluster.healAndCheck();
+    }
+
+    /** In these runs a writer's lag hovers about the patience, so that the nodes disagree on whose turn a check is. */
+    @ParameterizedTest
+    @ValueSource(longs = {5, 21, 23})
+    void noCheckIsLeftToEachOtherWhileAWriterFallsBehind(long seed) {
+        var cluster = SimulatedCluster.withSeed(seed);
+        cluster.limitCapacity(2000);
+
+        var sent = cluster.flood(20_000, ofSeconds(4));
+        cluster.runFor(ofSeconds(5));
+
+        var rows = sent.subList(sent.size() / 2, sent.size()).stream()
+                .flatMap(transfer -> cluster.clients.outcomes(transfer.id()).stream())
+                .flatMap(outcome -> outcome instanceof Outcome.Decided(var row) ? Stream.of(row) : Stream.empty());
+        assertThat(rows).hasSizeGreaterThan(2000).noneMatch(Row::timedOut);
     }
 }
