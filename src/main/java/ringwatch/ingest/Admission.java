@@ -143,7 +143,9 @@ final class Admission {
                     Math.max(2 * mostUnderWay, UNUSED_DECAY * steering.window()));
         }
         senders.age();
-        coldLimit = coldLimit < LAST_COLD_LIMIT ? coldLimit * THAW : Double.POSITIVE_INFINITY;
+        if (hasLetIn) {
+            coldLimit = coldLimit < LAST_COLD_LIMIT ? coldLimit * THAW : Double.POSITIVE_INFINITY;
+        }
         periodStartNanos = nowNanos;
         mostUnderWay = underWay;
         refused = false;

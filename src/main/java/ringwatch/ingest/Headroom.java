@@ -77,8 +77,12 @@ public final class Headroom {
         return presence.lastStatus(self).filter(own -> !own.ready()).map(NodeStatus::problem);
     }
 
-    boolean isAnyNodeReady() {
-        return presence.statuses().anyMatch(NodeStatus::ready);
+    /** A node that has heard from only a few cannot tell. */
+    boolean areAllStarting() {
+        var heard = presence.statuses().toList();
+        return heard.size() > Placement.COPIES
+                && heard.stream().noneMatch(NodeStatus::ready)
+                && heard.stream().anyMatch(NodeStatus::rehearsing);
     }
 
     boolean isLeadPassing() {

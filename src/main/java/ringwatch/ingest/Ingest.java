@@ -177,7 +177,7 @@ public final class Ingest implements Intake {
     private void settle(Submission submission, Optional<String> refusal, long now) {
         if (refusal.isPresent()) {
             admission.onRefusedForWantOfHeadroom();
-            if (!headroom.isAnyNodeReady()) {
+            if (headroom.areAllStarting()) {
                 admission.onRefusedWhileAllStart();
             }
             submission.refuseRest(refusal.get());
