@@ -153,6 +153,13 @@ final class Filter implements Stages.Owner {
                 : coversKin(position);
     }
 
+    /** False also if that is not known. */
+    boolean hasNoLegToMule(Name account, long key, long position) {
+        return covers(Stage.NEIGHBOURS, position)
+                && contents.witness(contents.names.find(account)) == null
+                && !contents.crowds.isInLiveCrowd(key, position);
+    }
+
     /** Whether a transfer of this account could matter. */
     boolean watches(long key) {
         return contents.nearKeys.mayReach(key, Goal.MULE);

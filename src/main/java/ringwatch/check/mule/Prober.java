@@ -88,17 +88,27 @@ final class Prober {
     }
 
     private Leads fromKept(long key, Probe probe) {
+        if (probe.goal() == Goal.MULE
+                && filters.at(
+                        probe.position(), filter -> filter.hasNoLegToMule(probe.account(), key, probe.position()))) {
+            return Leads.NONE;
+        }
         boolean slow = probe.lane() == Lane.SLOW;
         if (slow && filters.withBusy(busy -> busy.hasNoRoomFor(key))) {
             return byScanning(key, probe);
         }
         int steps = slow ? limits.pageEdges() : Math.ceilDiv(limits.pageEdges(), QUICK_DIVISOR);
         // Only a search that has run out of leads reads on, so an account that is near a mule is seldom read whole.
-        if (probe.retries() > 0) {
+        if (probe.retries() > 0 && (slow || isStillSmall(key))) {
             filters.withBusy(busy -> busy.nextPage(key)).ifPresent(unread -> readPage(key, unread, steps));
         }
         return filters.at(
                 probe.position(), filter -> sift(filter, filters.withBusy(busy -> busy.get(key)), probe, 2 * steps));
+    }
+
+    /** Many searches may want one account at once. In the quick lane they would all read the same pages, beside the checks. */
+    private boolean isStillSmall(long key) {
+        return filters.withBusy(busy -> busy.get(key).size()) < (long) QUICK_DIVISOR * limits.pageEdges();
     }
 
     private static Leads sift(Filter filter, BusyAccount account, Probe probe, int steps) {

@@ -198,6 +198,7 @@ class MuleCheckTest {
         graph.save(new Event.Flagged(Name.of("HUB"), Flag.MULE, true));
 
         assertThat(questionsToJudge(pay("A", "P"), false)).isOne();
+        assertThat(questionsToJudge(pay("A", "HUB8"), false)).isLessThanOrEqualTo(3);
     }
 
     @Test
