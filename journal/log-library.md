@@ -85,3 +85,4 @@ Five cold JVMs pinned to two cores, which other work shared, went through two te
 second, which we logged, a new leader needed over 300 ms to get its first heartbeat out. Once one held, no election
 followed in 40 s, though threads woke up to 165 ms late. At a load of about 100 there were elections under traffic too.
 Longer time-outs would cure that and break the half second for a real failover, so we kept these.
+They are now only the fallback for [our own watch on the leader](replacing-a-leader.md).

@@ -23,11 +23,11 @@ The machine's load average was between 35 and 160 on 32 cores. Seconds with no r
 the second, so these runs cannot show whether the rest come from the handover. A refused transfer comes back after a second and gets its true decision, where a
 timeout is a `review` for good. That is why the slower answers were accepted.
 
-Not tried: having each node lead a throwaway Ratis group while it warms up. That should shorten both this pause and the one after a crash.
+Having each node lead a throwaway Ratis group while it warms up [came later](replacing-a-leader.md).
 
 ## The first trip of a new leader
 
 Later runs at 300 to 500 a second, on a machine with a load of 50 to 100, had nine hand-overs. Six had no timeout. One, ten seconds after a cold
 start, had 17. The other two had 1 and 3, all sent in the last moments of the intermission: they had waited up to 60 ms, and then met a leader that was still
 loading about 400 classes. So a node now holds transfers until a barrier has come back through the new leader, and for 45 ms at most.
-Refusals lasted 0.12 to 0.42 s. The throwaway group is still untried; it would shorten them.
+Refusals lasted 0.12 to 0.42 s. With the throwaway group, the pause on eight machines fell from 0.34 and 0.39 s to 0.18 s.

@@ -41,3 +41,24 @@ Five nodes on 32 cores with a load average of 45 to 60 got 1,000 transfers a sec
 | After | 11, 12, 13 | 0, 7, 474 | 0, 0, 0 |
 
 With a load of about 20, at 300 a second, neither had a timeout.
+
+## When all start together
+
+On eight machines, after a power loss on all, about 3,000 transfers were waiting to be sent again. Each row is one run with two such starts.
+
+| Change | Timeouts after the first node was ready |
+| --- | --- |
+| None. The quickest node was ready 8 s before the slowest, and leant on nodes whose cores were busy rehearsing | 3,038 and 2,580, some of them resends |
+| Nodes wait for each other, and the rehearsal adds HTTP/1.1, reads and reference data | Over 1,500 after each |
+| Slow machines rehearse longer, and a node that refused during the start begins as if crowded | 88 and 24 |
+| Its bound also rises over 6 s, from 2 transfers to 40 | 0 and 3, by the promise check's own count |
+
+We had expected the waiting to be enough. But the cold cluster decided only about 1,500 a second, against 30,000 later, and let the whole crowd in on trust.
+The slowest machine had rehearsed 1,640 transfers when its time ran out, since it was also replaying the log and drilling elections. A node with TLS now takes
+up to 21 s to reach 8,000. The price is time: all were ready about 34 s after the start, where the first had been after 17 s and the last after 25.
+
+Two mistakes: nodes first waited only for peers whose stated problem was warming up, and a peer may state another while it rehearses. And the slow start first
+applied whenever no node was ready, so the simulator's warm nodes refused a calm load in 25 of 3,000 seeds.
+
+The wider rehearsal came from a trace of the first burst of real traffic, which had about 150 timeouts even half a minute after the start. Its nodes loaded the
+code for reads and reference data, and three paused for 35 to 52 ms to clean out compiled code. The rehearsal now ends with a collection. The next runs had none there.

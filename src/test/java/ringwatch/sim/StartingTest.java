@@ -5,6 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.model.Row;
 
 class StartingTest {
     private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
@@ -19,6 +22,24 @@ class StartingTest {
         cluster.runFor(ofMillis(50));
 
         assertThat(cluster.hosts).allMatch(Host::isReady);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLoadIsLetInByDegreesOnlyIfSendersWaitedForTheStart(boolean waited) {
+        startAllWithOneCold();
+        if (waited) {
+            cluster.flood(4000, ofMillis(200));
+        }
+        cluster.runFor(ofMillis(250));
+        slow.isCold = false;
+        cluster.runFor(ofMillis(50));
+
+        var sent = cluster.flood(4000, ofMillis(500));
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(cluster.rows()).isNotEmpty().noneMatch(Row::timedOut);
+        assertThat(cluster.rows().size() < sent.size()).as("some were refused").isEqualTo(waited);
     }
 
     @Test
