@@ -1,40 +1,80 @@
-"""Clients that misbehave. They run in a process of their own, so that they do not slow the recorder's clock."""
+"""Clients that misbehave. They run in processes of their own, so that they do not slow the recorder's clock."""
 
 import asyncio
 import itertools
+import multiprocessing
 import time
 from contextlib import suppress
+from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
-from record import CallLog
+from record import Call, CallLog
 from wire import Connection, Target, Wire
 
 FLOOD_CONNECTIONS = 600
+FLOOD_PROCESSES = 3
+START_SECONDS = 60
 STUCK_PER_NODE = 60
 
+BATCH = "".join(
+    f'{{"id":"@{i}","payer":"@{i}","payee":"@{(i + 1) % 3 if i < 3 else i + 100}","amount":"9.00"}}\n'
+    for i in range(100)
+)
 
-async def flood(cluster: Path, folder: Path, prefix: str, seconds: float) -> None:
-    """Keeps 60,000 transfers in flight and ignores Retry-After. Each 100 hold a ring."""
-    log = CallLog(folder, f"flood-{time.time_ns()}")
-    wire = Wire(Target(cluster), log.add)
-    batches = (f"{prefix}F{time.time_ns() % 10**6}N{number}X" for number in itertools.count())
+
+def flood(cluster: Path, folder: Path, prefix: str, seconds: float) -> None:
+    """Keeps 60,000 transfers in flight and ignores Retry-After. Each 100 hold a ring.
+
+    A reply that waits for a busy sender counts as the cluster's latency. So several processes share the connections,
+    write their records only afterwards, and say how late their own timers ran.
+    """
+    together = multiprocessing.Barrier(FLOOD_PROCESSES, timeout=START_SECONDS)
+    name = f"{prefix}F{time.time_ns() % 10**6}"
+    senders = [
+        multiprocessing.Process(target=_send, args=(cluster, folder, name, share, seconds, together))
+        for share in range(FLOOD_PROCESSES)
+    ]
+    for sender in senders:
+        sender.start()
+    for sender in senders:
+        sender.join()
+    if any(sender.exitcode for sender in senders):
+        raise SystemExit("a sender of the flood failed")
+
+
+def _send(cluster: Path, folder: Path, prefix: str, share: int, seconds: float, together: Barrier) -> None:
+    calls: list[Call] = []
+    wire = Wire(Target(cluster), calls.append)
+    batches = (BATCH.replace("@", f"{prefix}N{number}X") for number in itertools.count(share, FLOOD_PROCESSES))
+    nodes = sorted(itertools.islice(itertools.cycle(wire.nodes), FLOOD_CONNECTIONS))[share::FLOOD_PROCESSES]
 
     async def press(node: int, until: float) -> None:
         while time.monotonic() < until:
-            name = next(batches)
-            body = "".join(
-                f'{{"id":"{name}{i}","payer":"{name}{i}","payee":"{name}{(i + 1) % 3 if i < 3 else i + 100}",'
-                '"amount":"9.00"}\n'
-                for i in range(100)
-            )
+            body = next(batches)
             while (await wire.call(node, "/v1/transfers", body)).status != 200 and time.monotonic() < until:
                 await asyncio.sleep(0.1)
 
-    nodes = list(itertools.islice(itertools.cycle(wire.nodes), FLOOD_CONNECTIONS))
-    await asyncio.gather(*(wire.call(node, "/healthz") for node in nodes))
-    await asyncio.gather(*(press(node, time.monotonic() + seconds) for node in nodes))
-    wire.close()
+    async def run() -> None:
+        await asyncio.gather(*(wire.call(node, "/healthz") for node in nodes))
+        together.wait()
+        until = time.monotonic() + seconds
+        await asyncio.gather(_report_own_lag(until), *(press(node, until) for node in nodes))
+        wire.close()
+
+    asyncio.run(run())
+    log = CallLog(folder, f"flood-{time.time_ns()}-{share}")
+    for call in calls:
+        log.add(call)
     log.close()
+
+
+async def _report_own_lag(until: float) -> None:
+    lags = [0.0]
+    while (due := time.monotonic() + 0.005) < until:
+        await asyncio.sleep(0.005)
+        lags.append(time.monotonic() - due)
+    p99 = sorted(lags)[len(lags) * 99 // 100]
+    print(f"A sender of the flood ran {p99 * 1000:.0f} ms late at its p99, and {max(lags) * 1000:.0f} ms at most")
 
 
 async def stall(cluster: Path, seconds: float) -> None:

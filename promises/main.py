@@ -74,7 +74,7 @@ def main() -> int:
             load = options.seed, options.rate or RATE, options.seconds
             asyncio.run(recorder.record(options.dir, options.record, options.prefix, *load))
         case "flood":
-            asyncio.run(crush.flood(options.dir, options.record, options.prefix, options.seconds))
+            crush.flood(options.dir, options.record, options.prefix, options.seconds)
         case "stall":
             asyncio.run(crush.stall(options.dir, options.seconds))
         case command:

@@ -11,8 +11,8 @@ from safety import Check
 P99_SECONDS = 0.150
 TIMEOUT_SHARE = 0.001
 ALERT_SECONDS = 5.0
-# "About half a second" and "tens of milliseconds", each at its most generous.
-LEADER_GAP_SECONDS = 1.0
+# "Tens of milliseconds" at its most generous, and for a leader the half second of a second election on top.
+LEADER_GAP_SECONDS = 0.6
 FOLLOWER_GAP_SECONDS = 0.1
 JUST_READY_SECONDS = 15.0
 
