@@ -116,11 +116,11 @@ final class Schedule {
         return Math.clamp(limit, Probe.FIRST_LIMIT, MAX_FIRST_LIMIT);
     }
 
-    /** Spends half on first probes and half on further slices, oldest first. What one half leaves, the other gets. */
+    /** Spends a quarter on first probes and the rest on further slices, oldest first. What one part leaves, the other gets. */
     private void share(List<Trail> open, long allowance) {
         var busy = open.stream().filter(Trail::isProbed).toList();
         long forFirsts = Math.max(
-                allowance / 2,
+                allowance / 4,
                 allowance - busy.stream().mapToLong(Probe::workLeft).sum());
         long first = firstLimit(allowance, Math.min(open.size(), forFirsts / Probe.LOOKUP_WORK));
         long left = allowance;

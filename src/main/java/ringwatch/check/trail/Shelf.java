@@ -81,12 +81,13 @@ final class Shelf {
         return false;
     }
 
-    /** Returns whether it took the leg. One with no uses never displaces another. */
+    /** Returns whether it took the leg. One with no uses never displaces another, and leaves a quarter of the slots free. */
     synchronized boolean add(Leg leg, long hash, int timesUsed) {
         if (size >= tags.length / 2 && tags.length < maxSlots) {
             rebuild(Math.max(FIRST_SLOTS, 2 * tags.length));
         }
-        return Ref.position(leg.ref()) > forgottenThrough && place(leg, hash, timesUsed);
+        boolean mayFit = timesUsed > 0 || size < tags.length - tags.length / 4;
+        return mayFit && Ref.position(leg.ref()) > forgottenThrough && place(leg, hash, timesUsed);
     }
 
     synchronized void forgetThrough(long position) {
@@ -124,8 +125,7 @@ final class Shelf {
                 leastAlike = lessUsed(leastAlike, slot);
             }
         }
-        boolean hasRoom =
-                step < Math.min(REACH, tags.length) && (timesUsed > 0 || size < tags.length - tags.length / 4);
+        boolean hasRoom = step < Math.min(REACH, tags.length);
         if (hasRoom && alike < (timesUsed == 0 ? MAX_UNPROVEN : MAX_ALIKE)) {
             size++;
         } else if (timesUsed > 0 && least >= 0) {
