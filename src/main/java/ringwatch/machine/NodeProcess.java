@@ -118,7 +118,7 @@ public final class NodeProcess {
                 node.introduce(added);
                 node.start();
                 windDown = () -> stop(node, api);
-                logReadiness(node, damage);
+                keepChronicle(node, damage);
                 return damage.join();
             }
         } catch (Damaged damaged) {
@@ -154,14 +154,11 @@ public final class NodeProcess {
                 .join();
     }
 
-    private void logReadiness(Node node, CompletableFuture<?> until) {
-        String logged = null;
+    private void keepChronicle(Node node, CompletableFuture<?> until) {
+        var chronicle = new Chronicle(
+                config.rebuildAfter(), (level, text) -> LOG.atLevel(level).log(text));
         while (!until.isDone()) {
-            var problem = node.status().problem();
-            if (!problem.equals(logged)) {
-                LOG.info("Node {} is {}", self.id(), problem.isEmpty() ? "ready" : "not ready: " + problem);
-                logged = problem;
-            }
+            chronicle.note(node.status(), node.peers(), node.placement().staying());
             LockSupport.parkNanos(WATCH_NANOS);
         }
     }
