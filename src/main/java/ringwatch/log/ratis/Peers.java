@@ -35,6 +35,14 @@ import ringwatch.wire.Codec;
  * takes. A connection that fails is dropped, because gRPC would back off for minutes and elections would be lost meanwhile.
  */
 final class Peers implements AutoCloseable {
+    /** Ratis's copy of gRPC writes to standard error through this. The field keeps its level from being collected. */
+    private static final java.util.logging.Logger GRPC_LOG =
+            java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty");
+
+    static {
+        GRPC_LOG.setLevel(java.util.logging.Level.SEVERE);
+    }
+
     private final Context context;
     private final MethodDescriptor<Question, Report> ask;
     private final MethodDescriptor<Hail, Answer> hail;

@@ -28,10 +28,6 @@ import ringwatch.log.ReplicatedLog;
 
 /** A running Ratis server and its copy of the log. Any thread may call. */
 final class Replica implements AutoCloseable {
-    /** Ratis's copy of gRPC writes to standard error through this. The field keeps its level from being collected. */
-    private static final java.util.logging.Logger GRPC_LOG =
-            java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty");
-
     private final Context context;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -47,7 +43,6 @@ final class Replica implements AutoCloseable {
     static Replica start(Context context, Seat self, Gate gate, Peers peers) throws IOException {
         // Otherwise a port in use ends the process from inside Ratis.
         ExitUtils.disableSystemExit();
-        GRPC_LOG.setLevel(java.util.logging.Level.SEVERE);
         Inspection.repair(context.folder());
         var first = Seating.first(context.config());
         // A spare starts with no members, and learns them from the log.
