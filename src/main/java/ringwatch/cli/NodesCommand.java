@@ -103,6 +103,7 @@ final class NodesCommand extends Printing {
             @Parameters(paramLabel = "I", arity = "1..*", description = "A node's number.") List<Integer> ids)
             throws IOException, InterruptedException {
         try (var roster = new Roster(dir, err())) {
+            roster.requireRemovable(ids);
             for (int id : ids) {
                 roster.remove(id);
                 err().println("Node " + id + " is leaving");

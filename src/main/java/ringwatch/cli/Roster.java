@@ -3,12 +3,17 @@ package ringwatch.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.stream.IntStream;
+import ringwatch.announce.Resize;
 import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
 import ringwatch.command.DirOption;
+import ringwatch.command.Failure;
 import ringwatch.command.NodeClaim;
 import ringwatch.config.Blueprint;
 import ringwatch.config.ClusterFolder;
+import ringwatch.ledger.Placement;
 import ringwatch.model.Member;
 import tools.jackson.databind.JsonNode;
 
@@ -40,6 +45,30 @@ final class Roster implements AutoCloseable {
         }
         adopt(Call.put("/v1/nodes/" + id + "?host=" + Call.encode(host) + "&port=" + port, Call.JSON, new byte[0]));
         return member;
+    }
+
+    /** The cluster takes one node at a time and never takes it back, so a list is tried out as a whole first. */
+    void requireRemovable(List<Integer> ids) throws IOException, InterruptedException {
+        var answer = refresh();
+        var staying = answer.required("items")
+                .valueStream()
+                .filter(item -> !item.path("leaving").asBoolean())
+                .map(item -> item.required("id").asInt())
+                .toList();
+        var retired = IntStream.range(0, answer.required("next_id").asInt())
+                .boxed()
+                .filter(id -> !staying.contains(id))
+                .toList();
+        var placement = new Placement(0, folder.members(), List.of(), List.of(), retired);
+        for (int id : ids) {
+            var removal = new Resize.Remove(id);
+            if (!removal.isMetBy(placement)) {
+                removal.objection(placement).ifPresent(objection -> {
+                    throw new Failure(objection + ". Nothing was changed");
+                });
+                placement = removal.applyTo(placement);
+            }
+        }
     }
 
     void remove(int id) throws IOException, InterruptedException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.command.NodeReport;
 import ringwatch.config.Blueprint;
 
 class ResizingIT {
@@ -19,6 +20,8 @@ class ResizingIT {
             try (load) {
                 cluster.run("nodes add").succeeded();
                 cluster.await("even shares", () -> cluster.status().stream().allMatch(node -> node.shards() == 30));
+                assertThat(cluster.run("nodes remove", 4, 5).err()).contains("Five nodes must stay");
+                assertThat(cluster.status()).hasSize(6).noneMatch(NodeReport::leaving);
                 long pid = cluster.pid(leader);
 
                 cluster.run("nodes remove", leader).succeeded();
