@@ -7,6 +7,7 @@ import org.slf4j.LoggerFactory;
 import ringwatch.cluster.Intermission;
 import ringwatch.cluster.Presence;
 import ringwatch.config.ClusterConfig;
+import ringwatch.ledger.Ledger;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
@@ -45,6 +46,7 @@ public final class HandOver {
     private final Presence presence;
     private final Intermission intermission;
     private final BooleanSupplier isBackedUp;
+    private final Ledger ledger;
     private Step step = Step.NONE;
     private boolean stopping;
     private long beganNanos;
@@ -53,6 +55,7 @@ public final class HandOver {
             Loop loop,
             int self,
             ReplicatedLog log,
+            Ledger ledger,
             Sequencer sequencer,
             Presence presence,
             Intermission intermission,
@@ -62,6 +65,7 @@ public final class HandOver {
         this.loop = loop;
         this.self = self;
         this.log = log;
+        this.ledger = ledger;
         this.sequencer = sequencer;
         this.presence = presence;
         this.beganNanos = loop.nowNanos() - REST_NANOS;
@@ -78,11 +82,17 @@ public final class HandOver {
         return sequencer.leads() && hasSuccessors(presence::isUp);
     }
 
+    /** Whether the lead is being passed on, or will be at the next tick. */
+    public boolean isUnderWay() {
+        return step != Step.NONE || isWanted(loop.nowNanos());
+    }
+
     public void tick() {
         long now = loop.nowNanos();
         if (step == Step.NONE && isWanted(now)) {
             LOG.info(
-                    "Giving up the lead, since {}", stopping ? "this node is stopping" : "this node's writer is stuck");
+                    "Giving up the lead, since this node{}",
+                    stopping ? " is stopping" : isLeaving() ? " is leaving" : "'s writer is stuck");
             beganNanos = now;
             intermission.call(log.state().term());
             moveTo(Step.DRAINING);
@@ -106,12 +116,18 @@ public final class HandOver {
     private boolean isWanted(long now) {
         if (stopping) {
             return isOwed();
+        } else if (isLeaving()) {
+            return now - beganNanos > REST_NANOS && isOwed();
         }
         long allowedLagNanos = isBackedUp.getAsBoolean() ? BACKED_UP_NANOS : STUCK_WRITER_NANOS;
         return presence.lastStatus(self).orElseThrow().writerLagNanos() > allowedLagNanos
                 && now - beganNanos > REST_NANOS
                 && sequencer.leads()
                 && hasSuccessors(presence::isPrompt);
+    }
+
+    private boolean isLeaving() {
+        return ledger.placement().retired().contains(self);
     }
 
     /** Enough to make a majority without this node. */

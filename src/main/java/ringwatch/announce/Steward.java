@@ -34,17 +34,25 @@ public final class Steward {
     private final Ledger ledger;
     private final Presence presence;
     private final Sequencer sequencer;
+    private final HandOver handOver;
     private final long rebuildAfterNanos;
     private final Map<Integer, Long> logBytesWhenHeard = new HashMap<>();
     private final Set<Integer> declaredLost = ConcurrentHashMap.newKeySet();
     private long logBytes;
     private int roundsLed;
 
-    public Steward(Loop loop, Ledger ledger, Presence presence, Sequencer sequencer, Duration rebuildAfter) {
+    public Steward(
+            Loop loop,
+            Ledger ledger,
+            Presence presence,
+            Sequencer sequencer,
+            HandOver handOver,
+            Duration rebuildAfter) {
         this.loop = loop;
         this.ledger = ledger;
         this.presence = presence;
         this.sequencer = sequencer;
+        this.handOver = handOver;
         this.rebuildAfterNanos = rebuildAfter.toNanos();
     }
 
@@ -65,7 +73,8 @@ public final class Steward {
         presence.statuses().forEach(status -> declaredLost.remove(status.id()));
         presence.statuses().forEach(status -> logBytesWhenHeard.put(status.id(), logBytes));
         roundsLed = sequencer.leads() ? roundsLed + 1 : 0;
-        if (roundsLed <= ROUNDS_TO_SETTLE) {
+        // A leader that moved its own seat away would lose the lead with transfers under way.
+        if (roundsLed <= ROUNDS_TO_SETTLE || handOver.isUnderWay()) {
             return;
         }
         long trimPoint = trimPoint();

@@ -146,8 +146,9 @@ final class Parts {
                 leadership,
                 machine.maxBacklogBytes(),
                 feed);
-        handOver = new HandOver(front, id, machine.log(), sequencer, presence, intermission, follower::isBackedUp);
-        steward = new Steward(front, ledger, presence, sequencer, config.rebuildAfter());
+        handOver =
+                new HandOver(front, id, machine.log(), ledger, sequencer, presence, intermission, follower::isBackedUp);
+        steward = new Steward(front, ledger, presence, sequencer, handOver, config.rebuildAfter());
 
         var writeLoops = new Rebuilder.Loops(storage.writeLoop, storage.upkeepLoop, shards.query());
         var writerEvents = new WriterEvents(reporter, checks, shards.slow(), stores.cutoffs(), this::onHoldingsChanged);

@@ -15,17 +15,19 @@ final class Health {
     private final List<Host> hosts;
     private final SimulatedNetwork network;
     private final SimulatedLog log;
+    private final Witness witness;
     private final long[] upSince;
     private long servingSince = NEVER;
     private long calmSince = NEVER;
     private long term;
     private long floodedUntil;
 
-    Health(Scheduler scheduler, List<Host> hosts, SimulatedNetwork network, SimulatedLog log) {
+    Health(Scheduler scheduler, List<Host> hosts, SimulatedNetwork network, SimulatedLog log, Witness witness) {
         this.scheduler = scheduler;
         this.hosts = hosts;
         this.network = network;
         this.log = log;
+        this.witness = witness;
         this.upSince = hosts.stream().mapToLong(_ -> NEVER).toArray();
     }
 
@@ -68,7 +70,10 @@ final class Health {
             }
         }
         boolean sound = !network.isDegraded() && log.loss == 0;
-        boolean calm = sound && down == 0 && stalledWriters <= 1 && term == log.term() && now >= floodedUntil;
+        // A change of leader begins with the word to leave, as it does with the signal to stop.
+        boolean keepsLeader =
+                term == log.term() && !witness.placement().retired().contains(log.leader());
+        boolean calm = sound && down == 0 && stalledWriters <= 1 && keepsLeader && now >= floodedUntil;
         servingSince = sound && down + stalledWriters <= 2 ? Math.min(servingSince, now) : NEVER;
         calmSince = calm ? Math.min(calmSince, now + AFTERMATH_NANOS) : NEVER;
         term = log.term();

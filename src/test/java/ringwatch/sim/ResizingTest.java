@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.announce.Resize;
 import ringwatch.model.Reason;
 import ringwatch.model.Row;
@@ -71,6 +73,21 @@ class ResizingTest {
                 .get()
                 .asString()
                 .contains("never used again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void removingTheLeaderTimesNothingOut(long seed) {
+        var cluster = SimulatedCluster.withSeed(seed, new Shape(6, 0, 20, ofMillis(500), Duration.ofMinutes(10)));
+        var operator = new Operator(cluster);
+        cluster.flood(400, ofSeconds(8));
+        cluster.runFor(ofSeconds(3));
+
+        operator.remove(cluster.leader().id);
+        cluster.runUntil("it has left", operator::isSatisfied);
+        cluster.healAndCheck();
+
+        assertThat(cluster.rows()).hasSizeGreaterThan(2_000).noneMatch(Row::timedOut);
     }
 
     @Test

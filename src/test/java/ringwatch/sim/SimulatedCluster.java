@@ -61,7 +61,7 @@ final class SimulatedCluster {
         hosts = IntStream.range(0, shape.nodes())
                 .mapToObj(id -> new Host(id, scheduler, shape, config, network, log))
                 .toList();
-        health = new Health(scheduler, hosts, network, log);
+        health = new Health(scheduler, hosts, network, log, witness);
         faults = new Faults(scheduler, hosts, network, log, health);
         world = new World(scheduler, backup == null ? "" : "new-");
         clients = new Clients(scheduler, hosts, this::onSeen);
