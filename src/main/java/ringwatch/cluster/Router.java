@@ -25,14 +25,7 @@ public final class Router {
     /** A node that answers others is busy, not gone, and asking twice would only add to the load. It gets this many times longer. */
     private static final int BUSY_FACTOR = 16;
 
-    /** Unless it is later than the patience by this many usual answers: then it alone is slow, and few questions go twice. */
-    private static final int STRAGGLER_FACTOR = 2;
-
-    /** How many answers the usual time is a mean of. */
-    private static final int USUAL_ANSWERS = 256;
-
     private static final int MAX_BACKOFF_DOUBLINGS = 3;
-    private static final Lane[] LANES = Lane.values();
 
     private static final class Pending {
         final Ask ask;
@@ -58,7 +51,6 @@ public final class Router {
         List<Ask> asks = new ArrayList<>();
         long index;
         long heardNanos;
-        boolean isAwaited;
     }
 
     private final Loop loop;
@@ -69,14 +61,6 @@ public final class Router {
     private final List<Line> lines = new ArrayList<>();
     private final Coalescer flushing;
     private boolean sweeping;
-
-    /** How many other nodes have yet to answer the last step's quick questions. */
-    private int awaited;
-
-    private long usualAnswerNanos;
-    private long stepEndNanos;
-    private boolean isStepTimed;
-
     private long nextId;
 
     Router(Loop loop, Asker asker, Shards shards, Mishaps mishaps) {
@@ -132,22 +116,13 @@ public final class Router {
         if (!message.asker().equals(asker)) {
             return;
         }
-        var line = line(from, message.lane());
-        line.heardNanos = loop.nowNanos();
-        if (line.isAwaited) {
-            line.isAwaited = false;
-            awaited--;
-            flushing.request();
-        }
+        line(from, message.lane()).heardNanos = loop.nowNanos();
         for (var reply : message.replies()) {
             var waiting = reply.answer() == null ? pending.get(reply.id()) : pending.remove(reply.id());
             if (waiting == null || waiting.job.isCalledOff()) {
                 continue;
             }
             if (reply.answer() != null) {
-                if (waiting.lane == Lane.QUICK) {
-                    usualAnswerNanos += (line.heardNanos - waiting.sentNanos - usualAnswerNanos) / USUAL_ANSWERS;
-                }
                 waiting.job.step(waiting.then, reply.answer(), mishaps);
             } else if (waiting.node == from && waiting.tries < Placement.COPIES) {
                 send(waiting);
@@ -177,36 +152,14 @@ public final class Router {
         }
     }
 
-    /**
-     * Quick questions to other nodes go in steps: each waits a moment for the answers to the last. A large search needs
-     * all of those anyway, and the small ones then share its packets.
-     */
     private void flush() {
-        long now = loop.nowNanos();
-        boolean isNewStep = awaited == 0 || now - stepEndNanos >= 0;
-        if (isNewStep) {
-            awaited = 0;
-            stepEndNanos = now + shards.stepNanos();
-        }
+        var lanes = Lane.values();
         for (int i = 0; i < lines.size(); i++) {
             var line = lines.get(i);
-            int node = i / Shards.LANES;
-            var lane = LANES[i % Shards.LANES];
-            boolean steps = lane == Lane.QUICK && node != shards.self();
-            if (steps && isNewStep) {
-                line.isAwaited = !line.asks.isEmpty() && shards.stepNanos() > 0;
-                awaited += line.isAwaited ? 1 : 0;
-            }
-            if (!line.asks.isEmpty() && (isNewStep || !steps)) {
-                shards.send(node, new Asks(asker, lane, line.index, line.asks));
+            if (!line.asks.isEmpty()) {
+                shards.send(i / lanes.length, new Asks(asker, lanes[i % lanes.length], line.index, line.asks));
                 line.asks = new ArrayList<>();
                 line.index = 0;
-            } else if (!line.asks.isEmpty() && !isStepTimed) {
-                isStepTimed = true;
-                loop.after(stepEndNanos - now, () -> {
-                    isStepTimed = false;
-                    flush();
-                });
             }
         }
     }
@@ -251,9 +204,6 @@ public final class Router {
         }
         return waiting.turnedAway
                 || now - line(waiting.node, waiting.lane).heardNanos >= patience
-                || (waiting.lane == Lane.QUICK
-                        && waiting.tries == 1
-                        && waited >= patience + STRAGGLER_FACTOR * usualAnswerNanos)
                 || waited >= BUSY_FACTOR * patience;
     }
 

@@ -17,8 +17,6 @@ import ringwatch.loop.Nanos;
 public final class Shards {
     private static final long AWAY_NANOS = Nanos.millis(750);
 
-    private static final long STEP_NANOS = Nanos.millis(5);
-
     static final int LANES = Question.Lane.values().length;
 
     /** The loops that ask and answer. The front loop only asks. */
@@ -90,15 +88,6 @@ public final class Shards {
     /** On the front loop: how long questions have lately waited on this node. */
     public long strainNanos(long writerLagNanos) {
         return strain.update(front().loop().nowNanos(), writerLagNanos);
-    }
-
-    int self() {
-        return mesh.self();
-    }
-
-    /** How long a step waits for its answers. With few nodes, questions share packets anyway. */
-    long stepNanos() {
-        return ledger.placement().members().size() < Placement.MIN_NODES_FOR_ZONES ? 0 : STEP_NANOS;
     }
 
     Rooms rooms() {

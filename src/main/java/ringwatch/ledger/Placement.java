@@ -18,7 +18,7 @@ public record Placement(
     public static final int COPIES = 3;
 
     /** With fewer nodes than this, zones would be too uneven, and a search has few peers anyway. */
-    public static final int MIN_NODES_FOR_ZONES = 9;
+    private static final int MIN_NODES_FOR_ZONES = 9;
 
     public static Placement first(ClusterConfig config) {
         var holders = holders(config.members());

@@ -40,7 +40,7 @@ class StallTest {
 
     /** In these runs a writer's lag hovers about the patience, so that the nodes disagree on whose turn a check is. */
     @ParameterizedTest
-    @ValueSource(longs = {5, 21, 23})
+    @ValueSource(longs = {10, 20, 34})
     void noCheckIsLeftToEachOtherWhileAWriterFallsBehind(long seed) {
         var cluster = SimulatedCluster.withSeed(seed);
         cluster.limitCapacity(2000);
