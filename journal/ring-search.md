@@ -101,6 +101,69 @@ What I got wrong:
 
 Still missed: the p99.9 of CPU at full size is 24 ms, not 20. In a profile at scale 0.4, 61% was in the edge store's slices.
 
+## Learning once for the whole cluster
+
+At full size on 32 nodes, checks were dear for about ten million transfers after every start, because each node had to meet the hard
+rings itself. Nodes now send each other what they learn, copy a peer's legs when they start, and keep them in files (38c1004). For that the
+legs moved into hash tables of fixed size, where a leg that closes a ring displaces the least used, in place of being forgotten all at once.
+
+I hoped that pooled learning would also shorten the tail. It hardly does. On seed 9 at full size, one process that judged every second
+transfer stood in for a cluster that shares:
+
+| Checks | Legs known at the end | Probes, mean / p99.9 | Questions, mean |
+| --- | --- | --- | --- |
+| Before: a node alone, 150,000 after its first 30,000 | | 23.6 / 2,576 | 14.0 |
+| The first 30,000 | 0.66 million | 105 / 15,252 | 25.7 |
+| The next 150,000 | 1.58 million | 45.9 / 4,882 | 16.6 |
+| The next 300,000 | 1.62 million | 23.0 / 2,534 | 13.7 |
+| The next 300,000 | 1.65 million | 22.2 / 2,498 | 13.4 |
+
+So sharing brings the plateau sooner, and leaves it where it was. The early rows are worse than a lone node's. That run had a tenth as many notices for
+its checks, and I put it down to the payroll hub's survey, which took one step for each notice. Each step now starts the next, and the
+hubs worth a survey are stored too. The time to warm up has not been measured on a real cluster here.
+
+Storing a leg makes it a fact that outlives the process, and the confirming read checks only that names meet. Review found one way for it
+to be false: a restored cluster keeps the old keys and gives later positions to other transfers, so a file carried over could cite a
+transfer that is not there. Each file now names its cluster. Dead ends are not stored, since a stale "no" would hide a ring.
+
+## The last fifth of the tail
+
+Still 22 ms at p99.9, on a shared machine, where the old code once measured 52 for the work that takes 24 on a quiet one. Checks over 15 ms have 6 to 8 rounds,
+and half find no ring. In checks of over 1,000 probes, about three quarters of the probes go to lists of under 64 edges, and over 90% of those come
+back empty. A profile gave 54% to the store's slices, 19% to the hunt along known legs, 7% to learning them, and 6% to the codecs.
+
+These were switches in a working copy, and the losers were never committed. Seed 9 at full size, 100,000 checks after 200,000. Each variant had its own copy of the
+known legs, and they took turns in blocks of 5,000 checks so as to share the noise. The unchanged code ran twice.
+
+| Change | Questions, mean | Probes, p99.9 | Over 6 rounds | CPU in ms, mean / p99.9 |
+| --- | --- | --- | --- | --- |
+| None | 13.45 | 2,448 | 0.55% | 0.283 / 22.5 and 0.287 / 22.8 |
+| A full shelf turns an unproven leg down at once (kept) | 13.45 | 2,448 | 0.55% | 0.273 / 21.4 |
+| A probe's new trails in order of time (kept) | 13.09 | 2,434 | 0.51% | 0.282 / 22.8 |
+| By amount, furthest from the judged one first | 13.62 | 2,518 | 0.59% | 0.302 / 25.7 |
+| By amount, nearest first | 13.73 | 2,617 | 0.58% | 0.308 / 27.1 |
+| A quarter of the budget on first probes, not half (kept) | 12.69 | 2,404 | 0.54% | 0.283 / 23.2 |
+| Three quarters | 14.31 | 2,891 | 0.59% | 0.295 / 25.6 |
+| Touching directories and filters for a whole question first, so that cache misses overlap | 13.45 | 2,448 | 0.55% | 0.286 / 23.0 |
+| And the lists' first and last entries | 13.45 | 2,448 | 0.55% | 0.279 / 21.8 |
+| An eight-way search in a list, for the same reason | 13.45 | 2,448 | 0.55% | 0.292 / 23.6 |
+| A quarter of the hunt | 14.11 | 2,448 | 0.55% | 0.263 / 22.5 |
+| Hunting from the second round | 13.39 | 2,448 | 0.55% | 0.300 / 23.2 |
+| A side counts as lopsided at 16 times, not 4 | 13.47 | 2,467 | 0.55% | 0.286 / 23.0 |
+| Further slices for 32 trails at once, not 8 | 13.45 | 2,448 | 0.55% | 0.283 / 23.1 |
+
+The three that were kept (0f1828e) did not run together at full size. On a new seed at scale 0.1 they save 7% of the questions, and the CPU
+is the same within the noise.
+
+- I expected overlapping the cache misses to be the large gain. It gave 3% for a second way through the store, and was dropped. A
+  question in the tail has only about three probes to overlap.
+- Choosing first probes from a quarter or a sixteenth of the shards should have packed them into fewer questions. It saved none, and raised the p99.9 of probes
+  by a quarter. That the order mattered so much is what led to sorting by time.
+- In that run the variants shared one set of known legs and judged the same transfers, so each found the rings that another had just learnt. It
+  showed 19 ms at p99.9, which is no result. It does show that with those rings known, about 1,850 probes remain at p99.9.
+- Sampling only legs into accounts with at least 32, 256 or 2,048 next legs gave 13.34, 13.05 and 13.29 questions against 13.55, with the
+  same p99.9 of probes within 2%. It needs a second set of marks, and was dropped.
+
 ## Two unconnected regions: not solved
 
 `RegionsBenchmark` pays from one copy of the graph into another. At 75 million transfers each, 43 of 300 checks were still
@@ -114,6 +177,21 @@ What I changed is the behaviour at the memory bound. The first version went on b
 a hub again for every trail that reaches it. Now it keeps dominance at busy accounts and forgets only quiet ones. The limit
 is stated in docs/search.md, with the one remedy that was measured to work: a window of a day brought all 300 under 1 s.
 
+Later I did measure three ideas, as switches that were never committed: 100 checks on seed 31, with 150 million transfers in each copy.
+
+| Idea | Over 1 s | Stopped at 10 s |
+| --- | --- | --- |
+| None | 8 | 7 |
+| A first pass that ignores distinct accounts: any earlier trail may cover a later one | 8 | 6 |
+| Late in a search, only the shortest open trails of the cheaper side, so that the limit of eight legs ends it from both ends | 8 | 7 |
+| Ten times the trails before one side stands still | 9 | 7 |
+| The last two together | 8 | 7 |
+| All three | 8 | 6 |
+
+The checks fall into two heaps, under 0.1 s and over 10 s, with little between. None of the ideas moves more than one
+check across, though stopping at 10 s hides any gain beyond that. I think what is left is not reading the region at all, which would take an
+index of reachability kept by the writers.
+
 ## Colliding keys
 
 A false join is caught by name and leads to a second search on names. The opposite case, two accounts of one ring with one
@@ -125,6 +203,14 @@ key, looks like a repeated account and is missed. I looked twice for a way to cl
 | Give each account a key of its own when it is first written | The payer's shard needs the payee's key, which another shard rules on. That is a read across shards in every write, before the notice |
 | Only detect collisions, at the writer, and search by name where there is one | It needs a record of each key's name, and a read of it for both ends of every transfer on all three copies |
 | Keys of 128 bits | A third more bytes in every edge, and still a chance |
+
+The case of exempt accounts looks easier, since a shard knows the exempt names under a key. But it has to know that no *other* name
+has edges under that key, and an account that only transfers have mentioned is recorded nowhere by key.
+
+| Option | Why not |
+| --- | --- |
+| List exempt accounts' edges after all, and screen rings by name | Sound, but every search then goes through the hubs that the operator exempted, and each ring through one starts it again |
+| Read the transfers of an exempt key's edges once, then watch the names in notices | Sound, and needs no new format. It is 2 million reads across shards for one hub, after each flag and each start, and searches must list the hub until then. It leaves the other case open |
 
 None was built. The docs state the chance, 2^-64 for a pair.
 
