@@ -93,6 +93,38 @@ What failed on the way:
 On five real nodes that shared a busy machine, the flood's first second had no timeout and the second had 69, where the second design timed out
 3,708 of its first 3,709. Later seconds followed the other tenants' load, and showed nothing.
 
+## Floods on eight machines
+
+On eight four-core machines a flood of requests of 100 still timed out 1 to 7 percent. We guessed that parsing what is then refused took the
+cores, and began to design a refusal before parsing. A profile gave parsing 2.4 percent of the node's time, and the compilers 25: a node that has
+seen 250 transfers a second compiles for all of an eight-second flood. A log of the window showed two more faults. A node took the other nodes'
+queue for slow machines, since its own share had shrunk in vain, and its usual time jumped from 30 to 81 ms. And the window grew by a fifth in
+each period while the tail stood at 105 to 120 ms, because the median looked usual.
+
+Each row is one flood of 8 s on a fresh cluster. A profiler ran on one node during the first.
+
+| Change | Decided | Timeouts |
+| --- | ---: | ---: |
+| None | 110,500 | 6.8% |
+| Compilers at a low priority, a fixed heap, and no search for dead code in markings | 243,800 | 0.82% |
+| The first two of those; "shrunk in vain" by what the whole cluster owes; narrowing whenever the tail is over 95 ms | 145,900 | 0.077% |
+
+In the model of slow machines a cap of 88 ms collapsed, and 90 missed its bar. Letting the usual time rise by steps, not at once, left a flooded
+idle cluster at 19 to 57 percent of its capacity.
+
+## The flood that failed one run in ten
+
+The simulator's flood timed out a few late transfers on about one seed in ten, and we had put that down to the window. It was the rota. Under a
+flood the slower writers fall behind, and a node that lags gives up its turns. It knew its own lag at once, and the others up to 250 ms later, so
+for that long each left the check to the other. A node now keeps its turns until it lags twice as much as makes the others take them.
+
+| Seeds with late timeouts, of 72 | |
+| --- | ---: |
+| Asking a slow copy's twin, and the least lagging copy when none is prompt | 6 |
+| The same for second tries | 7 or more |
+| Without the twin, and with the old rota | 8 |
+| With the new rota | 0 |
+
 ## Large requests
 
 Lines of a request of over 100 are not refused but wait, and their deadline starts when they are let in. They have a window of their
