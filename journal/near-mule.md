@@ -13,7 +13,7 @@ never a verdict. The figures below come from `MuleBenchmark` (see docs/mules.md)
 of questions and rounds should be trusted closely.
 
 The first plan sent the filter's changes through the log, with a watermark of their own. It was not built. Every node already
-sees every event, so it can keep its own filter with nothing stored, and flagging a hub cannot hold up the notices. The price
+sees every event, so it can keep its own filter with nothing stored ([that changed](storing-the-mule-filter.md)), and flagging a hub cannot hold up the notices. The price
 is that each node repeats the same background reads.
 
 A second, unfiltered search for checks older than the filter was not built either. Reads take a range of positions instead,
@@ -63,7 +63,7 @@ With a round of 5 ms, the slowest ordinary checks were those over two identifier
 always comes. Asking the next step's questions along with the link took the p99.9 from 7 rounds to 5, with as many questions. The
 answers wait in a map under their question, so the order in which steps are confirmed did not change.
 
-## A crowd under load: not solved
+## A crowd under load: the first try
 
 The benchmark had shown that flagging a holder of a wide identifier costs every check 20 questions for a while, and I had read its
 rounds and not its sum. On a real cluster at 8,000 transfers a second that was an overload: alerts came 13 s late, and ingest refused.
@@ -71,7 +71,7 @@ rounds and not its sum. On a real cluster at 8,000 transfers a second that was a
 I guessed that the checks starved the filter's own reads. So I rationed the leads that no filter picked, and made the other checks wait
 with a growing delay (11c8801). At 2,500 a second on a busy machine, that gave 4.8% timeouts and refusals, where the old way gave 0.04%
 and none. I took it back without having run it at 8,000. Either way the checks need the crowd's accounts, and reading those takes
-seconds. Holding the flag back until the filters have read them would avoid that, and was not built.
+seconds. Holding the flag back until the filters have read them would avoid that, and was not built. [Crowds](mule-crowds.md) has what was.
 
 ## Still open
 

@@ -85,6 +85,7 @@ public final class MuleBenchmark {
         start(Limits.DEFAULT);
         load();
         measure("right after import", _ -> {});
+        graph.settle();
         measure("steady", _ -> {});
         check.save();
         System.out.printf(
@@ -97,7 +98,7 @@ public final class MuleBenchmark {
         everyday();
         hardCases();
         System.out.println("With no files, so that the wide identifier is not foreseen:");
-        restart(Limits.DEFAULT);
+        restart(limits(Limits.DEFAULT.busyEdges(), Limits.DEFAULT.hubEdges()));
         flag(Name.of("S1"), Flag.MULE, true);
         measure("a sharer flagged", _ -> paySharer());
         flag(Name.of("S1"), Flag.MULE, false);
@@ -137,7 +138,9 @@ public final class MuleBenchmark {
         flag(Name.of("S0"), Flag.MULE, false);
         measure("that flag removed", _ -> paySharer());
         flag(BUSY, Flag.MULE, true);
-        measure("busy payee flagged", _ -> pay(true, Name.of("B" + random.nextInt(scaled(2_000_000)))));
+        IntConsumer payPayer = _ -> pay(true, Name.of("B" + random.nextInt(scaled(2_000_000))));
+        measure("busy payee flagged", payPayer);
+        measure("it stays flagged", payPayer);
         flag(BUSY, Flag.MULE, false);
         measure("that flag removed", _ -> pay(true, BUSY));
         var hub = meridian.account(1);
@@ -313,6 +316,7 @@ public final class MuleBenchmark {
         return (int) (full * Math.min(1, meridian.scale() / FULL_CROWD_SCALE));
     }
 
+    /** With a floor at the start, so that no earlier flag is in the filter. */
     private static Limits limits(int busyEdges, int hubEdges) {
         var usual = Limits.DEFAULT;
         return new Limits(
@@ -322,7 +326,7 @@ public final class MuleBenchmark {
                 usual.crowdHolders(),
                 usual.pageEdges(),
                 usual.waveReads(),
-                usual.lateness(),
+                0,
                 usual.staleSlack(),
                 usual.idleNotices(),
                 usual.misledQuestions(),
