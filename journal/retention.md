@@ -67,7 +67,7 @@ would have kept their places for ever, being once much used.
   The C heap held 382 MB in use and 570 MB free, and a trim gave back 301 MB. A trim takes 60 to 80 ms, so it runs only every five minutes.
 - With 70 MB of facts kept for ten minutes, a node's RocksDB wrote 565 MB in five: 16 rewrites a retention, for about 5 percent of
   the node's CPU. Dropping whole files would spare that, and was not tried. Erasing has not been measured at full size.
-- With the trim, the hour's soak held about 1.8 GB from its tenth minute on, rising 2 percent between the last two thirds.
+- With the trim, the hour's soak held about 1.8 GB from its tenth minute on, rising 2 percent between the last two thirds. But it stalled the nodes, and [has been replaced](stalls.md).
 - Five nodes on one disk of 800 MB were forecast to refuse in 87 s, and did so after 100 to 120 s, with 183 MB free at the lowest look.
   The audit passed, and 10 s after a retention was set they took transfers again. Before this work nothing refused when edges outgrew
   memory; with room for 256 MiB of them, an import stopped at 11.8 million entries a node, and a retention freed it as quickly.
