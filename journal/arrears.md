@@ -25,7 +25,7 @@ In the simulator, at 1,000 a second, all writers stall for 600 ms. These are the
 | | Timeouts | Refusals |
 | --- | --- | --- |
 | All at once | 448, 656, 409 | 0, 100, 0 |
-| Spread over 2 s, at least 8 to a lot | 171, 222, 257 | none |
+| Spread over 2 s, at least 8 to a lot | 171, 226, 257 | none |
 | Spread over 2 s | 58, 91, 61 | none |
 | Spread over 1.5 s | 54, 110, 75 | none |
 

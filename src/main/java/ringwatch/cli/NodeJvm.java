@@ -97,7 +97,7 @@ public final class NodeJvm {
                 "-XX:+PerfDisableSharedMem",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=20",
-                // The mule filter is millions of small objects, and G1 would move them in pauses of 80 ms.
+                // Old regions are emptied a few at a time, since moving many small objects at once paused for 80 ms.
                 "-XX:G1MixedGCCountTarget=64",
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:G1MixedGCLiveThresholdPercent=60",
