@@ -15,8 +15,11 @@ final class Steering {
     private static final double TAIL_PERCENTILE = 97;
     private static final double QUICK_MILLIS = 55;
 
-    /** A slower tail has timeouts behind it, however slow the machines usually are. */
-    private static final double SAFE_MILLIS = 95;
+    /** A slower tail has timeouts behind it, even if the median looks usual. */
+    static final double SAFE_MILLIS = 95;
+
+    /** Unless it is within this many times the usual tail, which refusing cannot cure. */
+    private static final double TAIL_MARGIN = 1.15;
 
     /** A median of over this many times the usual one shows a queue, and one within half that margin shows none. */
     private static final double QUEUED = 1.2;
@@ -44,6 +47,7 @@ final class Steering {
     private final Usual usual = new Usual();
     private double window;
     private double recentTailMillis;
+
     private int mostUnderWay;
     private int mostInCluster;
     private boolean wasAllLate;
@@ -102,8 +106,10 @@ final class Steering {
                 percentile(TAIL_PERCENTILE));
         recentTailMillis = Math.max(period.tailMillis, recentTailMillis * TAIL_MEMORY);
         if (!period.isEmpty()) {
-            usual.onPeriod(period, heldBack, excess(period) > 1, window <= floor);
-            double excess = Math.max(excess(period), heldBack ? period.tailMillis / SAFE_MILLIS : 0);
+            usual.onPeriod(period, heldBack, excess(period) > 1, window / floor);
+
+            double safeMillis = Math.max(SAFE_MILLIS, TAIL_MARGIN * usual.tailMillis());
+            double excess = Math.max(excess(period), heldBack ? period.tailMillis / safeMillis : 0);
             // While a backlog drains, the late answers already keep the window shut.
             if (excess > 1 && !(wasAllLate && period.inTime == 0)) {
                 window = Math.max(floor, window / Math.sqrt(excess));

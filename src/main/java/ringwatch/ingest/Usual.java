@@ -12,7 +12,7 @@ final class Usual {
     private static final double RISE = 0.05;
 
     /** Slower machines leave no time for a check, and are not worth keeping busy. */
-    private static final double MOST_MILLIS = 85;
+    private static final double MOST_MILLIS = 100;
 
     /** A decision takes three trips through the log, and its search about as long as a fourth. */
     private static final int TRIPS_PER_DECISION = 4;
@@ -30,6 +30,10 @@ final class Usual {
 
     private static final double LATE_PART = 0.005;
 
+    private static final double TAIL_GAIN = 0.1;
+    private static final int NEAR_FLOOR = 4;
+
+    private double tailMillis;
     private int latePeriods;
     private double millis;
     private double expectedMillis = MOST_MILLIS;
@@ -51,9 +55,20 @@ final class Usual {
         return expectedMillis;
     }
 
+    /** The 97th percentile when nothing is kept out, or nearly everything is. */
+    double tailMillis() {
+        return tailMillis;
+    }
+
     /** {@code heldBack} says whether any work was kept out, and {@code isSlow} whether the window shrinks. */
-    void onPeriod(Steering.Period period, boolean heldBack, boolean isSlow, boolean isAtFloor) {
-        latePeriods = period.late() > LATE_PART * period.inTime() ? latePeriods + 1 : 0;
+    void onPeriod(Steering.Period period, boolean heldBack, boolean isSlow, double windowInFloors) {
+        boolean isAtFloor = windowInFloors <= 1;
+        if ((!heldBack || windowInFloors <= NEAR_FLOOR) && period.inTime() > period.late()) {
+            tailMillis += (period.tailMillis() - tailMillis) * TAIL_GAIN;
+        }
+        // Machines with so slow a tail time some out at any load.
+        boolean isTelling = tailMillis <= Steering.SAFE_MILLIS;
+        latePeriods = isTelling && period.late() > LATE_PART * period.inTime() ? latePeriods + 1 : 0;
         if (heldBack && latePeriods > STALL_PERIODS) {
             millis *= 1 - FALL;
         }

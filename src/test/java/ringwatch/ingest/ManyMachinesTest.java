@@ -36,6 +36,7 @@ class ManyMachinesTest {
         double owed;
         long refused;
         long inTime;
+        long stragglerMillis;
 
         Run(long seed, int lines) {
             this.random = new SplittableRandom(seed);
@@ -82,7 +83,7 @@ class ManyMachinesTest {
                 return;
             }
             admission.onLetIn("bank", lines);
-            long way = random.nextLong(50, 91);
+            long way = random.nextLong(50, 91) + (stragglerMillis > 0 && random.nextInt(8) == 0 ? stragglerMillis : 0);
             for (int i = 0; i < lines; i++) {
                 busyUntil = Math.max(busyUntil, (double) Math.max(now, stalledUntil)) + 1 / CAPACITY_PER_MILLI;
                 underWay.add(new Answer(Math.min((long) busyUntil + way, now + 150), now));
@@ -107,6 +108,24 @@ class ManyMachinesTest {
                         .mapToLong(seed -> refusedOfSteadyLoad(seed, 3, 100))
                         .sum())
                 .isLessThanOrEqualTo(100);
+    }
+
+    /** One answer in eight is slow with no queue at all. Refusing cannot cure that. From idle the aim is 30,000 too, and this holds a known limit to its size. */
+    @ParameterizedTest
+    @CsvSource({"3, 30000", "0, 15000"})
+    void machinesWithASlowTailAreKeptBusyAndRecover(int perMilliBefore, int leastInTime) {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var run = new Run(seed, 1);
+            run.stragglerMillis = 30;
+            run.offer(0, perMilliBefore, 10_000);
+            run.offer(10, 10, 10_000);
+            run.offer(10, 10, 10_000);
+            assertThat(run.inTime).as("in time with seed %d", seed).isGreaterThan(leastInTime);
+
+            run.offer(3, 3, 3_000);
+            run.offer(3, 3, 20_000);
+            assertThat(run.refused).as("refused with seed %d", seed).isZero();
+        }
     }
 
     private static long refusedOfSteadyLoad(long seed, int perMilli, int lines) {
