@@ -20,10 +20,10 @@ public final class Folders {
         return folder;
     }
 
-    /** Forces the names that were made, changed or deleted in a folder. */
-    public static void force(Path folder) throws IOException {
-        try (var names = FileChannel.open(folder)) {
-            names.force(true);
+    /** Forces the names that were made, changed or deleted in a folder, or the bytes of a file. */
+    public static void force(Path path) throws IOException {
+        try (var channel = FileChannel.open(path)) {
+            channel.force(true);
         }
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import ringwatch.files.Folders;
 
 /**
  * One node's permission to help start a new log. The command that creates a cluster leaves a marker file for each node.
@@ -27,7 +28,7 @@ public final class Founding {
 
     void end() throws IOException {
         if (Files.deleteIfExists(marker)) {
-            LogFolder.sync(Objects.requireNonNull(marker.getParent()));
+            Folders.force(Objects.requireNonNull(marker.getParent()));
         }
     }
 }

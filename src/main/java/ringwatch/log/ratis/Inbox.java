@@ -21,6 +21,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
+import ringwatch.files.Folders;
 
 /**
  * Every message from another member passes here on its way into Ratis.
@@ -129,8 +130,8 @@ final class Inbox {
                 }
                 var reply = server.installSnapshot(request);
                 try {
-                    LogFolder.sync(context.folder().group());
-                    LogFolder.sync(context.folder().segments());
+                    Folders.force(context.folder().group());
+                    Folders.force(context.folder().segments());
                     trimPoint.load();
                 } catch (IOException e) {
                     context.fatal().accept(e);
@@ -233,7 +234,7 @@ final class Inbox {
             var entry = log.getTermIndex(index);
             var point = trimPoint.getLatestSnapshot();
             if (entry != null && (point == null || point.getIndex() < index)) {
-                LogFolder.sync(context.folder().segments());
+                Folders.force(context.folder().segments());
                 trimPoint.advance(Place.of(entry));
                 log.updateSnapshotIndex(index);
                 var _ = log.purge(index).whenComplete((_, failure) -> stopIfDiskFailed(failure));

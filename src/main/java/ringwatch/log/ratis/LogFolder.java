@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import ringwatch.files.Folders;
 
 /** One member's files: Ratis's folder for the cluster, a lock, and whatever was last found damaged. */
 final class LogFolder implements AutoCloseable {
@@ -73,7 +74,7 @@ final class LogFolder implements AutoCloseable {
     /** After a crash Ratis takes all that it can read for durable, though the last of it may only be in memory. */
     void syncAll() throws IOException {
         syncTree(root);
-        sync(Objects.requireNonNull(root.getParent()));
+        Folders.force(Objects.requireNonNull(root.getParent()));
     }
 
     /** Ratis never syncs a folder, so a new segment could vanish with its entries. This costs two stats otherwise. */
@@ -81,7 +82,7 @@ final class LogFolder implements AutoCloseable {
         if (synced != null && synced.isStillOpen()) {
             return;
         }
-        sync(segments());
+        Folders.force(segments());
         for (var file : list(segments())) {
             if (file.getFileName().toString().startsWith("log_inprogress_")) {
                 synced = OpenSegment.at(file);
@@ -98,13 +99,7 @@ final class LogFolder implements AutoCloseable {
                 }
             }
         }
-        sync(path);
-    }
-
-    static void sync(Path path) throws IOException {
-        try (var channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
+        Folders.force(path);
     }
 
     /** The children of a folder that may not exist yet. */

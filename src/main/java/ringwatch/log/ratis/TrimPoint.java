@@ -17,6 +17,7 @@ import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.jspecify.annotations.Nullable;
+import ringwatch.files.Folders;
 
 /**
  * What Ratis takes for a snapshot: a file that only names the last entry that was trimmed. A member that needs older
@@ -51,10 +52,10 @@ final class TrimPoint implements StateMachineStorage {
     synchronized void advance(Place place) throws IOException {
         var older = LogFolder.list(Files.createDirectories(folder));
         var draft = Files.write(folder.resolve("draft"), content(place));
-        LogFolder.sync(draft);
+        Folders.force(draft);
         Files.move(draft, file(place), StandardCopyOption.ATOMIC_MOVE);
-        LogFolder.sync(folder);
-        LogFolder.sync(Objects.requireNonNull(folder.getParent()));
+        Folders.force(folder);
+        Folders.force(Objects.requireNonNull(folder.getParent()));
         show(place);
         for (var file : older) {
             Files.deleteIfExists(file);
