@@ -38,7 +38,7 @@ On a shared machine at a load of 150, four in five transfers timed out, and ever
 
 No run gave a wrong decision, alert or lookup. The check did find:
 
-- Two bugs in the fifth run on eight machines, whose figures are in [the manual](../docs/promise-check.md#eight-machines). Nodes 2 and
+- Two bugs in the fifth run on eight machines, on `640313c`. Nodes 2 and
   3 were cut off while 2 led. Node 2 was ready 0.2 s after the heal, and node 3 only 24 s later, just after the next election. Its
   writer kept up all the while, but its status named leader 2 in the term in which the others named 1. The cut of 4 and 5 fell into
   that time, and notices stopped, since eight shards lived on 3, 4 and 5. That showed the second bug: five ready nodes ended the feed
@@ -71,6 +71,42 @@ first second. On `f71d2fb` both had moved. Nothing timed out after the last node
 The flood began without timeouts, and had 2,193 in its last second, when what was let in had grown from 60,000 to 74,000 a second.
 Four faults that spared the leader paused decisions for 0.10 to 0.15 s. The restarts caused no timeout.
 
+The later runs all had those 25 faults. From `6b01365` on the schedule lasts 627 s in place of 547, because a start takes longer. The
+clients had 4 cores again, and from `cc70975` on the flood comes from three processes.
+
+| Commit | Transfers | Ordinary p99, ms | Ordinary timeouts | Flood p99, ms | Flood timeouts | Leader's pause, s | Checks failed |
+| --- | ---: | ---: | ---: | ---: | ---: | --- | ---: |
+| `640313c` | 530,746 | 164 | 230 of 83,840 | 212 | 5,680 of 416,007 | 0.27 to 0.98 | 8 |
+| `6b01365` | 452,557 | 105 | 40 of 104,008 | 190 | 1,253 of 326,520 | 0.15 to 0.41 | 4 |
+| `cc70975` | 281,999 | 133 | 128 of 97,737 | 162 | 627 of 160,623 | 0.16 to 0.42 | 4 |
+
+- `640313c` met the two bugs above: a cut stopped all decisions for 5.06 s, 28 alerts took up to 6.2 s, and 127 pages were wrongly empty.
+  Two other pauses were 0.15 and 0.16 s, one restart had 2 timeouts, and 7 of 2,867 timed out after a power loss on all.
+- `6b01365` failed only checks of time. Five faults that spared the leader paused decisions for 0.10 to 0.14 s, and 3 of 5,674 timed out
+  after a power loss on all.
+- `cc70975` failed only checks of time. One pause was 0.11 s, and 33 of 5,376 and 28 of 4,695 timed out after the two power losses on all,
+  most of them 1 to 6 s after the nodes were ready. Those are half of the ordinary load's timeouts.
+
+## Was the flood measuring itself?
+
+The flood's 429s took tens of milliseconds, though a refusal costs a node almost nothing. One Python process held all 600 connections,
+and compressed each 8 KB request into its record between replies. Against a stand-in server on loopback, which answered one request in eight
+after 100 ms and refused the rest at once, that sender measured a p99 of 127 ms, and of 67 ms for refusals. Three processes that write
+their records afterwards measured 115 and 13 ms. Then both flooded the eight machines on `cc70975` for 8 s, in this order:
+
+| Senders | Requests of 100 | Median 429, ms | p99 of decisions, ms | Timeouts |
+| --- | ---: | ---: | ---: | ---: |
+| One | 35,255 | 20 | 151 | 0 of 267,100 |
+| Three | 45,981 | 4 | 156 | 766 of 351,200 |
+| Three | 46,153 | 4 | 156 | 393 of 557,800 |
+| One | 37,765 | 14 | 173 | 584 of 413,200 |
+| One | 35,072 | 18 | 191 | 158 of 515,200 |
+| Three | 45,975 | 4 | 162 | 2,652 of 453,600 |
+
+So the sender's queue was in the figure, with 10 to 16 ms at the median, and it held back a fifth of the load. It was not why the limit was
+missed: the three senders' timers ran 2 ms late at their p99, the cluster still took over 150 ms, and more transfers timed out.
+Connections, requests, the pause after a refusal and the limits are unchanged.
+
 ## Earlier long runs
 
 | Commit | Machine | Outcome |
@@ -79,6 +115,7 @@ Four faults that spared the leader paused decisions for 0.10 to 0.15 s. The rest
 | `5f53e02` | 32 shared cores, at a load of 25 to 60 | Passed all 41 faults in the gentler form, with 404,377 transfers on five nodes. Ordinary load had a p99 of 194 ms, and 1.1 percent timed out |
 | `f71d2fb` | 32 shared cores, at a load of 120 to 200 | Recovered from all 46 faults, and gave no wrong answer in 135,706 transfers. In two faults every new decision was a timeout, which fails the strict form below. Nine in ten were timing out in the 3 s before each |
 | `640313c` | 32 shared cores, at a load of up to 160 | Passed all 46 faults, with 603,547 transfers, and met neither bug of the fifth run on eight machines. On five nodes ordinary load had a p99 of 271 ms, and 8.9 percent timed out. The rolling restart had no timeout |
+| `7f9a714` | 32 shared cores, at a load of 83 to 135 | Passed all 46 faults, split over four clusters, with 124,967 transfers. Alerts took at most 2.6 s. Ordinary load had a p99 of 198 to 287 ms, and 2.9 percent timed out; the flood had 308 ms and 3.7 percent. A leader that heard nothing cost 1.37 s, and a rolling restart 7 timeouts. After a kill of all with two empty disks, 1,883 of 2,219 timed out |
 
 ## A second look at the changes to the check
 
@@ -93,6 +130,20 @@ Three changes followed failures, so they were reviewed apart from their author.
 The first two were then undone for machines with 8 cores or more, and under `--timed`. There the load is 15 stories a second and 25 in
 the calm run, the optimising compiler is on, and a fault ends by the clock. The price showed in the next run: a large machine that is
 busy with other work can fail the rule that decisions go on.
+
+The changes to tests after `3b3ee3d` were reviewed in the same way. No limit of a promise was raised, and the leader's pause fell from 1 s to 0.6 s.
+
+| Change | As strict? |
+| --- | --- |
+| `8e9c8ed`: the API tests wait 5 minutes for a reply, not 60 s | No. One paced request of 10,000 lines needed it, but it holds for every call. No assertion changed |
+| `bc4893b`: the simulator is not calm while its leader is being removed | No: random runs now excuse timeouts from the word to leave until the lead has passed, however long that takes. A new directed story allows none |
+| `5ff34d5`: a cold node may hold up the others for 20 s, not 15 | No, but it matches the documented wait |
+| `6b01365`: after a cold start, over 200 answers in 2 s, not 500 in 1 s | No for the rate. Stricter for latency, 50 ms for 130, and it now asks for no refusals later |
+| `2a20efb`: a mule check near a crowd may ask two questions, not one | No. It bounds cost, not answers |
+| `cc70975`: the stored cluster was made again | It covers the mule filter's file, but no longer a cluster stored without one |
+| `8b84694`: three other seeds for the story of a lagging writer | Yes. The three old seeds pass too, on `232aeec` |
+| Random runs also spoil the mule filter | Nearly. Old disks are as frequent, and the other faults fall from 92 to 86 percent of the draws |
+| On eight machines, 80 s more calm after starts | Stricter for a node just started, whose 15 s were cut short. Ordinary load has about a seventh more calm transfers to dilute its timeouts |
 
 ## When a node counts as just started
 
