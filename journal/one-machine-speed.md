@@ -73,7 +73,7 @@ The five nodes used 19 cores in the passing run at 20,000 JSON requests a second
 
 The busiest thread was a writer, at 65% of a core. An import is limited by the writers, which then run at over 90%.
 
-## What is left
+## What was left then
 
 - **A cold node is slow.** After 24 s of load the compilers of five nodes still took three to four cores. That spoiled most of
   our short runs, and is why `bench/one-machine` warms first.
@@ -82,3 +82,25 @@ The busiest thread was a writer, at 65% of a core. An import is limited by the w
 - **Hedges followed overload.** At 14,000 a second, mostly under 0.1% of questions were asked twice. In overload it reached
   hundreds of thousands in 3 s at worst. We did not change them.
 - **The writer is the busiest thread,** and its largest cost is RocksDB's memtable. We did not change it.
+
+## Long runs that missed
+
+These were on quiet 32-core machines at scale 0.05, each once. At `935b113`, on seed 21, 8,000 a second for 240 s had a p99 of 43 ms and a
+slowest alert of 0.73 s. But 0.148% timed out, all within two seconds, and we did not find the cause.
+
+At `614c1fa`, on seed 4271, which loaded in 269 s, no rate was sustained. The nodes were restarted and warmed before each JSON run.
+
+| Request | Rate a second | Seconds | p50 ms | p99 ms | Timeouts | Refusals | Slowest alert, s | Result |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| JSON | 20,000 | stopped after 7 | | | 0.39% | 56,467 | | miss, cause not traced |
+| JSON | 14,000 | stopped after 209 | | | 0.52% | 28,422 | | miss, in one stall |
+| JSON | **10,000** | **600** | 26 | 57 | 0.18% | 0 | 1.2 | miss, by the timeouts |
+| NDJSON of 100 | 20,000 | 30 | 51 | 123 | 0.013% | 0 | 0.3 | pass |
+| NDJSON of 100 | 28,000 | 20 | 55 | 138 | 0.041% | 0 | 0.5 | pass |
+
+Of the long run's 10,800 timeouts, 10,618 fell in three seconds in which all five nodes were due to trim their C heaps, as did the stall
+at 14,000. [Stalls](stalls.md) takes it from there.
+
+At `ac0f72d` the first attempt at 20,000 a second held for ten minutes: see [performance](../docs/performance.md#one-machine). Much changed
+between the two commits, so no one change can take the credit. NDJSON at 28,000 did no better than before: 0.102% timed out in 30 s, against
+0.041% in 20 s. The seeds differed, and the later graph held 20 million live transfers by then.
