@@ -7,9 +7,23 @@ import ringwatch.ingest.Outcome;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Row;
 
-/** While nothing is wrong but one stalled writer, every transfer is decided within 150 ms, with no timeout or refusal. */
-record CalmIsPrompt(Scheduler scheduler, Witness witness, Health health) implements Checker {
+/**
+ * While nothing is wrong but one stalled writer, every transfer is decided within 150 ms, with no timeout or refusal.
+ * A leader that was told to leave may cause one spell of refusals, no longer than that, while it drains.
+ */
+final class CalmIsPrompt implements Checker {
     private static final long DEADLINE_NANOS = Nanos.millis(150);
+
+    private final Scheduler scheduler;
+    private final Witness witness;
+    private final Health health;
+    private long refusingSince = Long.MIN_VALUE;
+
+    CalmIsPrompt(Scheduler scheduler, Witness witness, Health health) {
+        this.scheduler = scheduler;
+        this.witness = witness;
+        this.health = health;
+    }
 
     @Override
     public void on(Seen seen) {
@@ -37,8 +51,17 @@ record CalmIsPrompt(Scheduler scheduler, Witness witness, Health health) impleme
             case Outcome.Unknown _ ->
                 witness.usesSince(answered.sentNanos(), answered.transfer().id())
                         .anyMatch(witness::isForgotten);
-            case Outcome.Undecided _, Outcome.Refused _ -> false;
+            case Outcome.Refused _ -> isDraining();
+            case Outcome.Undecided _ -> false;
         };
+    }
+
+    /** The spell begins with the first refusal of this calm, and the next term ends the calm. */
+    private boolean isDraining() {
+        if (refusingSince < health.calmSince()) {
+            refusingSince = scheduler.now();
+        }
+        return health.leaderIsLeaving() && scheduler.now() - refusingSince <= DEADLINE_NANOS;
     }
 
     private long savedAtNanos(Row row) {

@@ -46,6 +46,11 @@ final class Health {
         return calmSince;
     }
 
+    /** Whether the leader has been told to leave, and so has to pass the lead on. */
+    boolean leaderIsLeaving() {
+        return witness.placement().retired().contains(log.leader());
+    }
+
     void onFlood(long untilNanos) {
         floodedUntil = Math.max(floodedUntil, untilNanos);
     }
@@ -70,10 +75,7 @@ final class Health {
             }
         }
         boolean sound = !network.isDegraded() && log.loss == 0;
-        // A change of leader begins with the word to leave, as it does with the signal to stop.
-        boolean keepsLeader =
-                term == log.term() && !witness.placement().retired().contains(log.leader());
-        boolean calm = sound && down == 0 && stalledWriters <= 1 && keepsLeader && now >= floodedUntil;
+        boolean calm = sound && down == 0 && stalledWriters <= 1 && term == log.term() && now >= floodedUntil;
         servingSince = sound && down + stalledWriters <= 2 ? Math.min(servingSince, now) : NEVER;
         calmSince = calm ? Math.min(calmSince, now + AFTERMATH_NANOS) : NEVER;
         term = log.term();

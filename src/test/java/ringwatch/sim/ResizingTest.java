@@ -80,14 +80,40 @@ class ResizingTest {
     void removingTheLeaderTimesNothingOut(long seed) {
         var cluster = SimulatedCluster.withSeed(seed, new Shape(6, 0, 20, ofMillis(500), Duration.ofMinutes(10)));
         var operator = new Operator(cluster);
-        cluster.flood(400, ofSeconds(8));
+        var sent = cluster.flood(400, ofSeconds(8));
         cluster.runFor(ofSeconds(3));
 
         operator.remove(cluster.leader().id);
         cluster.runUntil("it has left", operator::isSatisfied);
         cluster.healAndCheck();
 
-        assertThat(cluster.rows()).hasSizeGreaterThan(2_000).noneMatch(Row::timedOut);
+        assertThat(cluster.rows()).noneMatch(Row::timedOut);
+        assertThat(sent.size() - cluster.rows().size())
+                .as("refusals last 150 ms at most")
+                .isBetween(0, 60);
+    }
+
+    /** A flood ends the calm, so these transfers come one by one, and {@link CalmIsPrompt} judges the drain. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aCalmClusterRefusesOnlyBrieflyWhileItsLeaderLeaves(long seed) {
+        var cluster = SimulatedCluster.withSeed(seed, new Shape(6, 0, 20, ofMillis(500), Duration.ofMinutes(10)));
+        var operator = new Operator(cluster);
+        var leader = cluster.leader();
+        var follower = cluster.hosts.get((leader.id + 1) % 6);
+        cluster.runFor(ofSeconds(6));
+        cluster.runUntilCalm();
+
+        operator.remove(leader.id);
+        int sent = 1_000;
+        for (int i = 0; i < sent; i++) {
+            cluster.clients.submitOnce(follower, List.of(cluster.world.harmless()), _ -> {});
+            cluster.runFor(ofMillis(2));
+        }
+        assertThat(cluster.leader()).isNotEqualTo(leader);
+        cluster.healAndCheck();
+
+        assertThat(cluster.rows()).hasSizeBetween(sent - 75, sent).noneMatch(Row::timedOut);
     }
 
     @Test
