@@ -158,7 +158,7 @@ class ApiIT {
 
     @Test
     void aFullRequestIsSavedInOrderAndItsRowsAreInTheFeedOnce() {
-        var rows = admin.submitLines(IntStream.range(0, 10_000)
+        var rows = admin.submitPaced(IntStream.range(0, 10_000)
                         .mapToObj(i -> transfer("bulk-" + i, "P" + i, "Q" + i, "1"))
                         .toArray(String[]::new))
                 .lines();

@@ -18,7 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Someone with a token and the JDK's HTTP client. It never retries, and holds every reply to the OpenAPI file. */
 record Caller(HttpClient client, URI node, String token) {
     /** Five nodes on two cores let in little more than a hundred lines a second, and a request may have 10,000. */
-    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    private static final Duration PACED_PATIENCE = Duration.ofMinutes(5);
 
     static final JsonMapper JSON = new JsonMapper();
 
@@ -125,6 +125,15 @@ record Caller(HttpClient client, URI node, String token) {
         return post("/v1/transfers", Reply.NDJSON, String.join("\n", lines));
     }
 
+    /** For so many lines that a real cluster takes long to let them in. */
+    Got submitPaced(String... lines) {
+        return send(
+                "POST",
+                "/v1/transfers",
+                String.join("\n", lines).getBytes(UTF_8),
+                request -> request.header("Content-Type", Reply.NDJSON).timeout(PACED_PATIENCE));
+    }
+
     Got submitXml(String message, String accept) {
         return send(
                 "POST",
@@ -135,7 +144,7 @@ record Caller(HttpClient client, URI node, String token) {
 
     Got send(String method, String path, byte[] body, UnaryOperator<HttpRequest.Builder> more) {
         var request = HttpRequest.newBuilder(URI.create(node + path))
-                .timeout(PATIENCE)
+                .timeout(Duration.ofSeconds(60))
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
