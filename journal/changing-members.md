@@ -22,7 +22,7 @@ A node that starts empty knows only the members that the cluster was created wit
 
 - Removing the leader timed out 74 transfers at 400 a second. The steward moved the leader's seat at once, and the log then passed the lead with no
   [intermission](passing-the-lead.md). The simulator had excused that as a change of term. A leader that is told to leave now drains first (bc4893b), and three
-  removals gave no timeout, with 89, 30 and 37 refusals. In 4 of 3,000 seeds such a refusal came before the term changed, so `CalmIsPrompt` now dates the
-  change from the word to leave, as it does for a stop. A story that allows no timeout failed on all four of its seeds before the fix.
+  removals gave no timeout, with 89, 30 and 37 refusals. In 4 of 3,000 seeds such a refusal came before the term changed, so `CalmIsPrompt` first dated the
+  change from the word to leave. That excused timeouts too, and a review narrowed it to one spell of refusals of 150 ms (d1c2637). A story that allows no timeout failed on all four of its seeds before the fix.
 - `nodes remove 2 3` on six nodes ended in an error, but node 2 had been told to leave for good. The list is now tried out as a whole first.
 - When a node was killed, the others logged only a closed connection, and none logged that it refused for want of room. They now say both, and what to do.

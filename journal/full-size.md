@@ -117,12 +117,14 @@ of their node, which refused such requests. A pause is no overload, so they now 
 ## The second run
 
 Seed 31, on new machines. Their hosts grew busier as it went on: they took up to 0.7 of a core from a member of the log, a ping under load took
-4 to 6 ms, and the median at 100 transfers a second went from about 42 ms to 65. So it cannot be compared with the first, and we had no time to
-run the old build in turns with the new. Each kind of thread, the tunnels' too, took about a quarter more for each transfer than before.
+4 to 6 ms, and the median at 100 transfers a second went from about 42 ms to 65. So it cannot be compared with the first. We did not
+run the old build in turns with the new. But at the end the old one, `3b3ee3d`, on the same machines with next to no data, had a median of 68 to 88 ms
+at 2,000 a second, so the hosts alone can explain it. Which member led mattered too: the median at 20,000 was 95 ms under one and 125 under another. Each kind of thread, the tunnels' too, took about a quarter more for each transfer than before.
 
 The stored mule filter and the shared legs did what they were for. With both at hand, all nodes were ready half a minute after a kill of all, and
 the first minute of traffic was as good as the seventh. On the first start, with neither, 18,000 a second collapsed, as did 24,000 with
-settings changed under it.
+settings changed under it. With timers and three check threads, 22,000 a second ran for seven minutes with a p99 of 138 ms, 0.39 percent timeouts,
+no refusal and no stall. A quarter of an hour later 20,000 timed out 1.07 percent, and 24,000 timed out 3.8, while we tried settings.
 
 ### Asking in steps
 
@@ -160,5 +162,6 @@ under twice its capacity, it decides 71 percent of the capacity or more, against
 - Each of a decision's three trips through the log has five hops. The leader could tell nodes of a commit in the acknowledgements that it sends
   them anyway, if followers passed entries on before the commit. That would save three hops of the fifteen.
 - A new leader is slow for about two seconds at full size. We think that it is compiling, since the drill at its start has no 32 senders.
+- The lead stays with a member whose host starves it.
 - A strained node is spared questions, but still gets its full share of checks.
 - A copy that answers some questions is given 16 times the usual patience, so one that its host starves holds up checks until its strain is known.
