@@ -87,6 +87,18 @@ clients had 4 cores again, and from `cc70975` on the flood comes from three proc
 - `cc70975` failed only checks of time. One pause was 0.11 s, and 33 of 5,376 and 28 of 4,695 timed out after the two power losses on all,
   most of them 1 to 6 s after the nodes were ready. Those are half of the ordinary load's timeouts.
 
+The run on `b12c76f`, 22 minutes after `cc70975` on the same machines, is in [the manual](../docs/promise-check.md#eight-machines). It was
+made because admission and the forcing of files had changed, and was worse: its flood got a third as many decisions. One run of each
+cannot tell the code from the machines' changing speed.
+
+## A new leader that stood still
+
+On one 4-core machine, the short suite passed on `cc70975`, but "the leader is not heard" paused decisions for 3.45 s. Seven more runs of
+`promises/run --only 'follower$|not heard'`, made to find the cause, gave 0.36, 2.01, 1.78, 1.11, 0.53, 0.54 and 0.48 s. That light load
+has gaps of half a second by itself. In the runs with 2.01 and 1.78 s, a follower stood within 0.4 s, and the others named it as leader
+about 0.1 s later. The new leader logged its own lead only 1.3 to 1.6 s after they did, about when the connections to the old leader
+were closed. All five nodes stopped being ready meanwhile. The cause inside the node is not known.
+
 ## Was the flood measuring itself?
 
 The flood's 429s took tens of milliseconds, though a refusal costs a node almost nothing. One Python process held all 600 connections,
@@ -135,8 +147,8 @@ The changes to tests after `3b3ee3d` were reviewed in the same way. No limit of 
 
 | Change | As strict? |
 | --- | --- |
-| `8e9c8ed`: the API tests wait 5 minutes for a reply, not 60 s | No. One paced request of 10,000 lines needed it, but it holds for every call. No assertion changed |
-| `bc4893b`: the simulator is not calm while its leader is being removed | No: random runs now excuse timeouts from the word to leave until the lead has passed, however long that takes. A new directed story allows none |
+| `8e9c8ed`: the API tests wait 5 minutes for a reply, not 60 s | No. One paced request of 10,000 lines needed it, but it held for every call. Since `a7b28b4` only that request has it |
+| `bc4893b`: the simulator is not calm while its leader is being removed | No: random runs excused timeouts until the lead had passed, however long that took. Since `d1c2637` they excuse only 150 ms of refusals |
 | `5ff34d5`: a cold node may hold up the others for 20 s, not 15 | No, but it matches the documented wait |
 | `6b01365`: after a cold start, over 200 answers in 2 s, not 500 in 1 s | No for the rate. Stricter for latency, 50 ms for 130, and it now asks for no refusals later |
 | `2a20efb`: a mule check near a crowd may ask two questions, not one | No. It bounds cost, not answers |
