@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,7 +20,7 @@ import ringwatch.ledger.Envelope;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.LedgerState;
 import ringwatch.log.ReplicatedLog;
-import ringwatch.loop.Loop;
+import ringwatch.loop.ManualLoop;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Grant;
 import ringwatch.model.Member;
@@ -34,29 +33,11 @@ class FollowerTest {
     /** What a member has beyond the follower, and how many bytes it says that is. */
     private record News(ReplicatedLog.Span span, int bytes) {}
 
-    private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
+    private final ManualLoop loop = new ManualLoop();
     private final Map<Integer, Transport.Receiver> receivers = new HashMap<>();
     private final Map<Integer, News> news = new HashMap<>();
     private final List<Mesh> meshes = new ArrayList<>();
-    private long nowNanos;
     private long confirmed;
-
-    private final Loop loop = new Loop() {
-        @Override
-        public void execute(Runnable task) {
-            after(0, task);
-        }
-
-        @Override
-        public void after(long delayNanos, Runnable task) {
-            tasks.computeIfAbsent(nowNanos + delayNanos, _ -> new ArrayList<>()).add(task);
-        }
-
-        @Override
-        public long nowNanos() {
-            return nowNanos;
-        }
-    };
 
     FollowerTest() {
         IntStream.range(0, SELF).forEach(this::startMember);
@@ -68,7 +49,7 @@ class FollowerTest {
         followMember(0);
 
         news.put(1, new News(through(9), LARGEST_SPAN_BYTES));
-        runFor(Nanos.seconds(3));
+        loop.runFor(Nanos.seconds(3));
 
         assertThat(confirmed).isEqualTo(9);
     }
@@ -80,7 +61,7 @@ class FollowerTest {
         for (long index = 6; index < 100; index++) {
             news.put(1, new News(through(index + 1000), 100));
             meshes.get(0).send(SELF, new FeedServer.Fetched(index - 1, through(index), 1, 4));
-            runFor(Nanos.millis(5));
+            loop.runFor(Nanos.millis(5));
         }
 
         assertThat(confirmed).isGreaterThan(1000);
@@ -92,7 +73,7 @@ class FollowerTest {
 
         IntStream.range(0, SELF).forEach(member -> news.put(member, new News(new ReplicatedLog.Trimmed(), 0)));
         news.put(3, new News(through(9), FeedServer.SPAN_BYTES));
-        runFor(Nanos.seconds(1));
+        loop.runFor(Nanos.seconds(1));
 
         assertThat(confirmed).isEqualTo(9);
     }
@@ -103,26 +84,17 @@ class FollowerTest {
 
         IntStream.range(0, SELF).forEach(member -> news.put(member, new News(new ReplicatedLog.Trimmed(), 0)));
 
-        assertThatThrownBy(() -> runFor(Nanos.seconds(1))).isInstanceOf(Damaged.class);
+        assertThatThrownBy(() -> loop.runFor(Nanos.seconds(1))).isInstanceOf(Damaged.class);
     }
 
     private void followMember(int member) {
         news.put(member, new News(through(5), 100));
-        runFor(Nanos.millis(200));
+        loop.runFor(Nanos.millis(200));
         assertThat(confirmed).isEqualTo(5);
     }
 
     private static ReplicatedLog.Span through(long index) {
         return new ReplicatedLog.Entries(List.of(), index);
-    }
-
-    private void runFor(long nanos) {
-        long end = nowNanos + nanos;
-        while (tasks.firstKey() <= end) {
-            var due = tasks.pollFirstEntry();
-            nowNanos = due.getKey();
-            due.getValue().forEach(Runnable::run);
-        }
     }
 
     private void startMember(int id) {
