@@ -21,7 +21,7 @@ public final class Reporter {
         this.loop = loop;
         this.ledger = ledger;
         this.uplink = uplink;
-        this.resend = new Resend(loop.nowNanos(), uplink.term());
+        this.resend = new Resend(loop.nowNanos(), uplink.leader());
         uplink.addSource(this::offer);
     }
 
@@ -32,7 +32,7 @@ public final class Reporter {
     }
 
     public void tick() {
-        if (unannounced().isPresent() && resend.isDue(loop.nowNanos(), uplink.term())) {
+        if (unannounced().isPresent() && resend.isDue(loop.nowNanos(), uplink.leader())) {
             wake();
         }
     }
@@ -45,7 +45,7 @@ public final class Reporter {
     private void offer() {
         if (isDue.getAndSet(false)) {
             unannounced().ifPresent(uplink::offer);
-            resend.restart(loop.nowNanos(), uplink.term());
+            resend.restart(loop.nowNanos(), uplink.leader());
         }
     }
 

@@ -12,9 +12,9 @@ import ringwatch.model.Subject;
  * Checks that timed out before they began. Only their alerts are still due, so they are spread over the time that those
  * allow. Run at once, the backlog of a stall would make the transfers behind it time out too. Owned by the front loop.
  */
-final class Arrears {
+public final class Arrears {
     /** Each begins at most this long after its transfer was saved. */
-    static final long DUE_NANOS = Nanos.seconds(2);
+    public static final long DUE_NANOS = Nanos.seconds(2);
 
     /** Shorter, since a transfer may have waited a while for its notice. */
     private static final long SPREAD_NANOS = Nanos.millis(1500);

@@ -216,12 +216,12 @@ public final class Dispatcher {
                 verdicts.add(finished.remove());
             }
             uplink.offer(Proposal.CODEC.encode(new Proposal.Verdicts(self, verdicts)));
-            offered.add(new Offered(verdicts, new Resend(loop.nowNanos(), uplink.term())));
+            offered.add(new Offered(verdicts, new Resend(loop.nowNanos(), uplink.leader())));
         }
     }
 
     private void offerAgain(long now) {
-        while (!offered.isEmpty() && offered.element().resend.isDue(now, uplink.term())) {
+        while (!offered.isEmpty() && offered.element().resend.isDue(now, uplink.leader())) {
             offered.remove().verdicts.stream()
                     .filter(verdict -> ledger.owed().contains(verdict.position()))
                     .forEach(this::onVerdict);

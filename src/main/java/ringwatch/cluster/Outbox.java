@@ -83,7 +83,7 @@ public final class Outbox {
                 bytes,
                 deadlineNanos,
                 now,
-                new Resend(now + (chunk == null ? 0 : CHUNK_GRACE_NANOS), uplink.term()),
+                new Resend(now + (chunk == null ? 0 : CHUNK_GRACE_NANOS), uplink.leader()),
                 then);
         unsaved.add(sent);
         unsent.add(sent);
@@ -126,9 +126,9 @@ public final class Outbox {
             if (!confirmed || now - confirmedNanos >= PROBE_NANOS) {
                 barrier(() -> {});
             }
-        } else if (unsaved.stream().anyMatch(sent -> sent.resend.isDue(now, uplink.term()))) {
+        } else if (unsaved.stream().anyMatch(sent -> sent.resend.isDue(now, uplink.leader()))) {
             // The log takes no batch out of turn, so all behind a lost one go again too.
-            unsaved.forEach(sent -> sent.resend.onResent(now, uplink.term()));
+            unsaved.forEach(sent -> sent.resend.onResent(now, uplink.leader()));
             unsent.clear();
             unsent.addAll(unsaved);
             uplink.wake();

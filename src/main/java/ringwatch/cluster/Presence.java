@@ -110,8 +110,7 @@ public final class Presence {
 
     /** It is up, and its writer keeps pace. */
     public boolean isPrompt(int node) {
-        var status = peer(node).status;
-        return isUp(node) && status != null && status.writerLagNanos() < patienceNanos;
+        return isUp(node) && lagNanos(node) < patienceNanos;
     }
 
     /**

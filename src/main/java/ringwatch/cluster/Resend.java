@@ -1,34 +1,38 @@
 package ringwatch.cluster;
 
+import ringwatch.cluster.Leadership.Leader;
 import ringwatch.loop.Nanos;
 
-/** Says when to offer something to the leader again: at once under a new leader, else after a wait that doubles. */
+/**
+ * Says when to offer something to the leader again: at once under a new leader, else after a wait that doubles. A leader
+ * that has just claimed the lead counts as new, since what reached it earlier was not taken.
+ */
 public final class Resend {
     private static final long FIRST_WAIT_NANOS = Nanos.millis(50);
     private static final long LONGEST_WAIT_NANOS = Nanos.millis(400);
 
-    private long term;
+    private Leader sentTo;
     private long sentNanos;
     private long waitNanos = FIRST_WAIT_NANOS;
 
-    public Resend(long nowNanos, long term) {
+    public Resend(long nowNanos, Leader leader) {
         this.sentNanos = nowNanos;
-        this.term = term;
+        this.sentTo = leader;
     }
 
-    public boolean isDue(long nowNanos, long currentTerm) {
-        return currentTerm != term || nowNanos - sentNanos >= waitNanos;
+    public boolean isDue(long nowNanos, Leader leader) {
+        return !leader.equals(sentTo) || nowNanos - sentNanos >= waitNanos;
     }
 
-    public void onResent(long nowNanos, long currentTerm) {
-        waitNanos = currentTerm != term ? FIRST_WAIT_NANOS : Math.min(2 * waitNanos, LONGEST_WAIT_NANOS);
+    public void onResent(long nowNanos, Leader leader) {
+        waitNanos = leader.equals(sentTo) ? Math.min(2 * waitNanos, LONGEST_WAIT_NANOS) : FIRST_WAIT_NANOS;
         sentNanos = nowNanos;
-        term = currentTerm;
+        sentTo = leader;
     }
 
     /** Something new was offered. */
-    public void restart(long nowNanos, long currentTerm) {
-        onResent(nowNanos, currentTerm);
+    public void restart(long nowNanos, Leader leader) {
+        onResent(nowNanos, leader);
         waitNanos = FIRST_WAIT_NANOS;
     }
 }

@@ -55,10 +55,9 @@ public final class Uplink {
         sending.request();
     }
 
-    /** Changes whenever offers may have been lost with a leader, or have reached it before it could take them. */
-    public long term() {
-        var leader = leadership.current();
-        return 2 * leader.term() + (leader.claimed() ? 1 : 0);
+    /** Where offers go now. */
+    public Leadership.Leader leader() {
+        return leadership.current();
     }
 
     /** Only from a source, as are the other offers. */
@@ -76,7 +75,7 @@ public final class Uplink {
 
     private void send() {
         sources.forEach(Runnable::run);
-        int leader = leadership.current().node();
+        int leader = leader().node();
         if (leader != ReplicatedLog.NOBODY && (!proposals.isEmpty() || held != null)) {
             mesh.send(leader, new Message(proposals, budgets, held));
         }

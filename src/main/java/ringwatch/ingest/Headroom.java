@@ -3,6 +3,7 @@ package ringwatch.ingest;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import ringwatch.check.Arrears;
 import ringwatch.cluster.Intermission;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.cluster.Outbox;
@@ -17,8 +18,8 @@ public final class Headroom {
     /** Alerts are due within five seconds. Work that is this old is a warning that they may not be. */
     private static final long OVERDUE_NANOS = Nanos.seconds(1);
 
-    /** A stall's checks are spread over up to two seconds, so only older ones show that checks have backed up. */
-    private static final long BACKED_UP_NANOS = Nanos.millis(2500);
+    /** A stall's checks may be put off, so only older ones show that checks have backed up. */
+    private static final long BACKED_UP_NANOS = Arrears.DUE_NANOS + Nanos.millis(500);
 
     /** A few searches that run very long must not stop the banks. */
     private static final int MAX_OVERDUE_CHECKS = 256;
@@ -45,6 +46,7 @@ public final class Headroom {
     private final RecentPast saved = new RecentPast();
     private final RecentPast live = new RecentPast();
     private @Nullable String refusal = "This node is starting";
+    private boolean areAllStarting;
     private boolean writersLag;
     private boolean hasLiveTraffic;
 
@@ -77,8 +79,12 @@ public final class Headroom {
         return presence.lastStatus(self).filter(own -> !own.ready()).map(NodeStatus::problem);
     }
 
-    /** A node that has heard from only a few cannot tell. */
     boolean areAllStarting() {
+        return areAllStarting;
+    }
+
+    /** A node that has heard from only a few cannot tell. */
+    private boolean hearsAllStart() {
         var heard = presence.statuses().toList();
         return heard.size() > Placement.COPIES
                 && heard.stream().noneMatch(NodeStatus::ready)
@@ -104,6 +110,7 @@ public final class Headroom {
         long allowedLagNanos = hasLiveTraffic ? IMPORT_LAG_NANOS : loneImportLagNanos;
         writersLag =
                 presence.statuses().anyMatch(status -> status.ready() && status.writerLagNanos() > allowedLagNanos);
+        areAllStarting = hearsAllStart();
         heapRoomNanos = isHeapNearlyFull.getAsBoolean() ? heapRoomNanos : nowNanos;
         // A heap is often nearly full just before a collection, so it counts only if it stays so.
         refusal = nowNanos - heapRoomNanos > OVERDUE_NANOS ? "Memory is nearly full" : findRefusal(nowNanos);
