@@ -3,7 +3,6 @@ package ringwatch.cli;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import ringwatch.dataset.Importer;
 
@@ -24,14 +23,11 @@ final class ImportProgress implements Importer.Listener {
     }
 
     @Override
-    public void started(Path file, long bytes, List<String> ignoredColumns) {
+    public void started(Path file, long bytes) {
         name = String.valueOf(file.getFileName());
         fileBytes = bytes;
         startNanos = System.nanoTime();
         shownNanos = startNanos;
-        if (!ignoredColumns.isEmpty()) {
-            err.println(name + ": ignoring the columns " + String.join(", ", ignoredColumns));
-        }
     }
 
     @Override

@@ -30,7 +30,7 @@ public final class Importer {
 
     /** Hears how an import goes, on the thread that runs it. */
     public interface Listener {
-        void started(Path file, long bytes, List<String> ignoredColumns);
+        void started(Path file, long bytes);
 
         void progress(Tally soFar, long readBytes);
 
@@ -100,7 +100,8 @@ public final class Importer {
     private void load(Table table) throws IOException {
         var path = table.file().path();
         tally = new Tally(0, 0, 0);
-        listener.started(path, Files.size(path), table.ignoredColumns());
+        listener.started(path, Files.size(path));
+        table.ignoredColumnsNote().ifPresent(listener::problem);
         var loader = new ChunkLoader(client, digest(table));
         var chunk = new ArrayList<Table.Row>();
         String stopped = null;

@@ -28,7 +28,7 @@ public final class Submitter {
     public interface Listener {
         void answers(List<String> lines);
 
-        /** A transfer that is not saved, with its place in the file. */
+        /** What is not saved: a transfer, with its place in the file, or whole columns. */
         void problem(String message);
     }
 
@@ -48,7 +48,7 @@ public final class Submitter {
     /** Tells whether every transfer was saved. */
     public boolean submit(ReadOptions options) {
         try {
-            new TransferReader(file, this::add).read(options);
+            new TransferReader(file, this::add, listener::problem).read(options);
         } catch (BadInput e) {
             flush();
             throw e;

@@ -3,8 +3,8 @@ package ringwatch.dataset;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import ringwatch.input.BadInput;
 import ringwatch.input.Fields;
@@ -53,8 +53,12 @@ final class Table {
         return kind;
     }
 
-    List<String> ignoredColumns() {
-        return header.ignored();
+    /** An optional column under another name, such as {@code timestamp}, would otherwise be dropped without a word. */
+    Optional<String> ignoredColumnsNote() {
+        var ignored = header.ignored();
+        return ignored.isEmpty()
+                ? Optional.empty()
+                : Optional.of(file.path().getFileName() + ": ignoring the columns " + String.join(", ", ignored));
     }
 
     /** All that decides what the file's bytes mean. */

@@ -28,10 +28,12 @@ final class TransferReader {
 
     private final DataFile file;
     private final Consumer<Entry> each;
+    private final Consumer<String> notes;
 
-    TransferReader(DataFile file, Consumer<Entry> each) {
+    TransferReader(DataFile file, Consumer<Entry> each, Consumer<String> notes) {
         this.file = file;
         this.each = each;
+        this.notes = notes;
     }
 
     /** Throws {@link BadInput} where the file cannot be read on. */
@@ -62,6 +64,7 @@ final class TransferReader {
     private void readTable(ReadOptions options) throws IOException {
         var table = new Table(file, FileKind.LIVE, options);
         Table.requireMapped(options.columns(), List.of(table));
+        table.ignoredColumnsNote().ifPresent(notes);
         try (var rows = table.rows()) {
             for (var row = rows.next(); row != null; row = rows.next()) {
                 each.accept(entry(file.at(row.line()), row));

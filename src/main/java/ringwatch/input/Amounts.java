@@ -2,12 +2,14 @@ package ringwatch.input;
 
 import java.math.BigDecimal;
 import java.util.Currency;
+import java.util.regex.Pattern;
 
 /** Amounts as text and as minor units, exactly. */
 public final class Amounts {
     static final String AN_AMOUNT = "a positive decimal below 10^15, such as 120.50";
 
     private static final long WHOLE_LIMIT = 1_000_000_000_000_000L;
+    private static final Pattern EXPONENT = Pattern.compile("[\\d.,]+[eE][+-]?\\d+");
 
     private Amounts() {}
 
@@ -33,10 +35,12 @@ public final class Amounts {
         for (int i = wholeEnd + 1; i <= wholeEnd + decimals; i++) {
             minor = minor * 10 + (i < number.length() ? digit(number, i) : 0);
         }
+        boolean surplus = false;
         for (int i = wholeEnd + decimals + 1; i < number.length(); i++) {
-            if (digit(number, i) != 0) {
-                throw new BadInput("amount", text, "at most " + decimals + " decimals in " + currency);
-            }
+            surplus |= digit(number, i) != 0;
+        }
+        if (surplus) {
+            throw new BadInput("amount", text, "at most " + decimals + " decimals in " + currency);
         }
         if (minor == 0) {
             throw new BadInput("amount", text, AN_AMOUNT);
@@ -47,7 +51,8 @@ public final class Amounts {
     private static int digit(String number, int index) {
         int digit = number.charAt(index) - '0';
         if (digit < 0 || digit > 9) {
-            throw new BadInput("amount", number, AN_AMOUNT);
+            boolean exponent = EXPONENT.matcher(number).matches();
+            throw new BadInput("amount", number, exponent ? "all of its digits, with no exponent" : AN_AMOUNT);
         }
         return digit;
     }
