@@ -38,6 +38,9 @@ final class Vigil {
 
     /** A mere heartbeat is no sign of life, since a leader that is deaf or has a stuck disk sends those too. */
     synchronized void onAppend(long leaderTerm, long leaderCommit, long nowNanos) {
+        if (leaderTerm > term) {
+            backedNanos = nowNanos - PLEDGE_NANOS;
+        }
         if (leaderTerm > term || (leaderTerm == term && leaderCommit > commit)) {
             term = leaderTerm;
             commit = leaderCommit;

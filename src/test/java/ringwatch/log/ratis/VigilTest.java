@@ -59,6 +59,15 @@ class VigilTest {
     }
 
     @Test
+    void theWinnersEntriesAreTakenAlsoWhenItsHeartbeatComesFirst() {
+        vigil.onAppend(1, 7, 0);
+        vigil.back(2, millis(100));
+        vigil.onAppend(2, 7, millis(110));
+
+        assertThat(vigil.shuns(2, millis(111))).isFalse();
+    }
+
+    @Test
     void aMemberBacksNobodyWhileItTrustsTheLeaderAndThenOneAtATime() {
         assertThat(vigil.back(1, millis(99))).isFalse();
 
