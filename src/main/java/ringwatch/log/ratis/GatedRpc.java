@@ -39,6 +39,7 @@ final class GatedRpc implements RaftServerRpc {
     private final Peers peers;
     private final Inbox inbox;
     private final GrpcServicesImpl grpc;
+    private final Lines lines;
     private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
     private final Map<RaftPeerId, Appender> appenders = new ConcurrentHashMap<>();
 
@@ -74,6 +75,7 @@ final class GatedRpc implements RaftServerRpc {
 
         @Override
         public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+            of(division).lines.beforeStreamTo(follower.getId());
             var appender = new Appender(division, leader, follower, context.fatal());
             of(division).appenders.put(follower.getId(), appender);
             return appender;
@@ -89,6 +91,7 @@ final class GatedRpc implements RaftServerRpc {
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters, (server, _) -> server.addService(peers.answeredBy(inbox)));
         grpc = (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(inbox.asServer());
+        lines = new Lines(grpc.getProxies());
     }
 
     static GatedRpc of(RaftServer.Division division) {
@@ -101,6 +104,10 @@ final class GatedRpc implements RaftServerRpc {
 
     GrpcServicesImpl grpc() {
         return grpc;
+    }
+
+    Lines lines() {
+        return lines;
     }
 
     /** The members that this one is sending entries to, if it leads. */
@@ -126,10 +133,9 @@ final class GatedRpc implements RaftServerRpc {
         gate.admitVote(request);
         var address =
                 addresses.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+        var reply = Ballot.await(() -> peers.requestVote(Objects.requireNonNull(address), request), inbox::isCandidate);
         // Ratis would close a member that is told it has no seat. The guard finds that out, and keeps it ready for one.
-        return peers.requestVote(Objects.requireNonNull(address), request).toBuilder()
-                .setShouldShutdown(false)
-                .build();
+        return reply.toBuilder().setShouldShutdown(false).build();
     }
 
     @Override

@@ -11,6 +11,11 @@ interface Hazards {
         return true;
     }
 
+    /** Where a member listens, given where the others call it. */
+    default int listeningPort(int calledPort) {
+        return calledPort;
+    }
+
     /** Runs on the thread that is about to force entries to disk. */
     default void beforeSync() throws IOException {}
 }

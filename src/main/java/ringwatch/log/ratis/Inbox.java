@@ -166,6 +166,10 @@ final class Inbox {
                 .getSuccess();
     }
 
+    boolean isCandidate() throws IOException {
+        return division().getInfo().isCandidate();
+    }
+
     boolean leadsWell(Peers.Hail hail) throws IOException {
         hear(hail.from());
         var division = division();

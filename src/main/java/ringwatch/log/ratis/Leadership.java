@@ -24,16 +24,9 @@ final class Leadership {
     /** Lets a new leader's node catch up and name the right seats, and keeps the lead from going round in circles. */
     private static final Duration SETTLE = Duration.ofSeconds(1);
 
-    /** After a cut, TCP waits about as long again before it tries an old connection, so a silent one is replaced. */
-    private static final Duration SILENCE = Duration.ofMillis(600);
-
-    /** Long enough for a cold JVM to finish a handshake. */
-    private static final Duration REDIAL = Duration.ofMillis(1500);
-
     private final int node;
     private final Logger logger;
     private final Stopwatch sinceChange = new Stopwatch();
-    private final Stopwatch sinceRedial = new Stopwatch();
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
     private long onThreeOthers = RaftLog.INVALID_LOG_INDEX;
     private int slowness;
@@ -52,7 +45,7 @@ final class Leadership {
         }
         var followers = replica.rpc().followers();
         watchDisk(replica);
-        redial(replica, followers);
+        followers.forEach(follower -> replica.rpc().lines().watch(follower, replica.leads()));
         if (askedToHandOver) {
             handOver(replica, followers, named, "it was asked to");
         } else if (sinceChange.passed(SETTLE) && change.isDone()) {
@@ -73,23 +66,9 @@ final class Leadership {
         onThreeOthers = replica.rpc().onThreeOthers();
     }
 
-    private void redial(Replica replica, List<FollowerInfo> followers) {
-        if (!sinceRedial.passed(REDIAL)) {
-            return;
-        }
-
-        for (var follower : followers) {
-            if (silentFor(follower, SILENCE)) {
-                sinceRedial.reset();
-                // Closing the old connection takes seconds.
-                Thread.ofVirtual().start(() -> replica.rpc().grpc().getProxies().resetProxy(follower.getId()));
-            }
-        }
-    }
-
     private void handOver(Replica replica, List<FollowerInfo> followers, List<Seat> named, String why) {
         followers.stream()
-                .filter(follower -> !silentFor(follower, Settings.ELECTION_MAX))
+                .filter(follower -> !Lines.isSilent(follower, Settings.ELECTION_MAX))
                 .filter(follower -> Seat.among(replica.seating().current(), Seat.node(follower.getId())))
                 .filter(follower -> named.isEmpty() || Seat.among(named, Seat.node(follower.getId())))
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
@@ -130,9 +109,5 @@ final class Leadership {
         } catch (IOException e) {
             logger.info("The change was refused: {}", e.toString());
         }
-    }
-
-    private static boolean silentFor(FollowerInfo follower, Duration duration) {
-        return follower.getLastRpcResponseTime().elapsedTimeMs() > duration.toMillis();
     }
 }

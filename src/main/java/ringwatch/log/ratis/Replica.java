@@ -53,7 +53,10 @@ final class Replica implements AutoCloseable {
                 .setGroup(RaftGroup.valueOf(
                         context.group(), members.stream().map(Seat::peer).toList()))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(Settings.of(self, context.folder().root()))
+                .setProperties(Settings.of(
+                        self.host(),
+                        context.hazards().listeningPort(self.port()),
+                        context.folder().root()))
                 .setParameters(new GatedRpc.Factory(context, gate, peers, trimPoint).asParameters())
                 .setStateMachine(new Hooks(context, trimPoint))
                 .build();

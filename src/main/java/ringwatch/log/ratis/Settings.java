@@ -31,10 +31,10 @@ final class Settings {
 
     private Settings() {}
 
-    static RaftProperties of(Seat self, Path folder) {
+    static RaftProperties of(String host, int port, Path folder) {
         var properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
-        network(properties, self);
+        network(properties, host, port);
         elections(properties);
         disk(properties);
         // Nobody retries a proposal through Ratis, so remembering its replies only costs memory.
@@ -42,10 +42,10 @@ final class Settings {
         return properties;
     }
 
-    private static void network(RaftProperties properties, Seat self) {
+    private static void network(RaftProperties properties, String host, int port) {
         RaftConfigKeys.Rpc.setType(properties, new GatedRpc.Type());
-        GrpcConfigKeys.Server.setHost(properties, self.host());
-        GrpcConfigKeys.Server.setPort(properties, self.port());
+        GrpcConfigKeys.Server.setHost(properties, host);
+        GrpcConfigKeys.Server.setPort(properties, port);
 
         GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf("8MB"));
         GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("4MB"));

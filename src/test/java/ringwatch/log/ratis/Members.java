@@ -51,6 +51,7 @@ final class Members implements AutoCloseable {
     private final Map<Integer, Credentials> credentials = new ConcurrentHashMap<>();
     private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Hazards> disks = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> diverted = new ConcurrentHashMap<>();
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
     Members(Path root) throws IOException {
@@ -112,6 +113,12 @@ final class Members implements AutoCloseable {
         credentials.put(node, files);
     }
 
+    void callThrough(Switchboard switchboard) throws IOException {
+        for (var member : config.members()) {
+            diverted.put(member.logPort(), switchboard.divert(member.logPort()));
+        }
+    }
+
     /** Starts a new log on the five, and returns them with the leader first. */
     List<Integer> found() {
         start(FIVE);
@@ -133,6 +140,11 @@ final class Members implements AutoCloseable {
             @Override
             public boolean hears(int from) {
                 return !cuts.contains(List.of(from, node));
+            }
+
+            @Override
+            public int listeningPort(int calledPort) {
+                return diverted.getOrDefault(calledPort, calledPort);
             }
 
             @Override
@@ -231,6 +243,19 @@ final class Members implements AutoCloseable {
         var leaders = new ArrayList<Integer>();
         await("one of " + among + " leads", () -> leaders.addAll(leaders(among)));
         return leaders.getFirst();
+    }
+
+    /** Returns the next leader. */
+    int handOver() {
+        int leader = leader(FIVE);
+        var others = FIVE.stream().filter(node -> node != leader).toList();
+        var next = new ArrayList<Integer>();
+        await("node " + leader + " has handed over", () -> {
+            log(leader).handOver();
+            pause(Settings.ELECTION_MAX);
+            return next.addAll(leaders(others));
+        });
+        return next.getFirst();
     }
 
     void commit(String text, List<Integer> readers) {
