@@ -19,6 +19,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import ringwatch.files.Folders;
@@ -31,6 +32,9 @@ import ringwatch.files.Folders;
  * end takes one lock here. Nothing holds it while waiting for entries to be synced.
  */
 final class Inbox {
+    /** A member that has restarted knows of no commit, and must not ask for the whole log again. */
+    static final int LONGEST_STEP_BACK = 64;
+
     private final Context context;
     private final Gate gate;
     private final TrimPoint trimPoint;
@@ -72,10 +76,29 @@ final class Inbox {
         context.vigil().onAppend(sent.getLeaderTerm(), sent.getLeaderCommit(), System.nanoTime());
         var request = withProvenCommit(sent);
         var reply = request.getEntriesCount() == 0 ? submit(request) : appendInOrder(request);
-        return reply.whenComplete((_, failure) -> {
-            stopIfDiskFailed(failure);
-            context.changed().run();
-        });
+        var log = division().getRaftLog();
+        return reply.thenApply(answer -> pastDisputedEntries(log, request, answer))
+                .whenComplete((_, failure) -> {
+                    stopIfDiskFailed(failure);
+                    context.changed().run();
+                });
+    }
+
+    /**
+     * Where two logs differ, Ratis goes back by one entry for each round trip, and soon pauses between the trips. A leader
+     * that was cut off leaves dozens of such entries. The logs are sure to agree through this member's last commit.
+     */
+    private static AppendEntriesReplyProto pastDisputedEntries(
+            RaftLog log, AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
+        long next = reply.getNextIndex();
+        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+                || next != request.getPreviousLog().getIndex()
+                || next >= log.getNextIndex()) {
+            return reply;
+        }
+        return reply.toBuilder()
+                .setNextIndex(Math.min(next, Math.max(reply.getFollowerCommit() + 1, next - LONGEST_STEP_BACK)))
+                .build();
     }
 
     /** Ratis acknowledges a resent entry at once, though its first copy may still be waiting for the disk. */

@@ -44,6 +44,50 @@ class RatisLogTest extends OnMembers {
     }
 
     @Test
+    void aMemberPassesOverADeposedLeadersEntriesManyAtATime() {
+        var agreed = end(c);
+        members.drop(FIVE, FIVE);
+        long lost = agreed.term() + 1;
+        long next = lost + 1;
+        try (var deposed = members.script(Members.SPARE, c);
+                var successor = members.script(Members.SPARE, c)) {
+            var last = agreed;
+            for (int i = 0; i < 100; i++) {
+                assertThat(deposed.append(lost, last).join()).isTrue();
+                last = new Place(lost, last.index() + 1);
+            }
+
+            long from = successor.asksFrom(next, new Place(next, last.index()));
+            assertThat(from).isEqualTo(last.index() - Inbox.LONGEST_STEP_BACK);
+            assertThat(successor.asksFrom(next, new Place(next, from - 1))).isEqualTo(agreed.index() + 1);
+        }
+    }
+
+    @Test
+    void aMemberWithADeposedLeadersEntriesCatchesUpThoughTheLogIsTrimmedToWhereTheyBegin() {
+        members.commit("trimmed", FIVE);
+        long point = members.tip(a);
+        members.commit("kept", FIVE);
+        members.cutOff(List.of(a, b));
+        IntStream.range(0, 20).forEach(i -> members.log(a).append(("unsaved " + i).getBytes(UTF_8)));
+        var rest = List.of(c, d, e);
+        members.commit("saved", rest);
+        members.stop(List.of(a, b));
+        for (int node : rest) {
+            members.log(node).trim(point);
+            members.await("it is trimmed", () -> members.log(node).read(0, 1) instanceof ReplicatedLog.Trimmed);
+        }
+        members.heal();
+        members.start(List.of(a, b));
+        members.commit("later", FIVE);
+        members.stop(List.of(d, e));
+
+        members.commit("last", List.of(a, b, c));
+        assertThat(members.texts(a)).endsWith("kept", "saved", "later", "last");
+        assertThat(members.texts(b)).endsWith("kept", "saved", "later", "last");
+    }
+
+    @Test
     void theListenerHearsOfCommitsAndOfAHandOver() {
         var heard = new CopyOnWriteArrayList<ReplicatedLog.State>();
         var told = new AtomicBoolean();

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -22,9 +23,13 @@ import ringwatch.config.ClusterConfig;
 
 /** Sends one member's messages by hand, for the orders of arrival that a live cluster only hits by chance. */
 final class Script implements AutoCloseable {
+    private static final AppendEntriesReplyProto REFUSED = AppendEntriesReplyProto.newBuilder()
+            .setResult(AppendResult.NOT_LEADER)
+            .build();
+
     private final ManagedChannel channel;
     private final RaftRpcRequestProto header;
-    private final Map<Long, CompletableFuture<Boolean>> replies = new ConcurrentHashMap<>();
+    private final Map<Long, CompletableFuture<AppendEntriesReplyProto>> replies = new ConcurrentHashMap<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final StreamObserver<AppendEntriesRequestProto> stream;
 
@@ -42,8 +47,7 @@ final class Script implements AutoCloseable {
         stream = RaftServerProtocolServiceGrpc.newStub(channel).appendEntries(new StreamObserver<>() {
             @Override
             public void onNext(AppendEntriesReplyProto reply) {
-                replies.get(reply.getServerReply().getCallId())
-                        .complete(reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS);
+                replies.get(reply.getServerReply().getCallId()).complete(reply);
             }
 
             @Override
@@ -87,10 +91,21 @@ final class Script implements AutoCloseable {
         }
     }
 
+    /** Where the member wants the entries from, when a leader's log has this place. */
+    long asksFrom(long term, Place previous) {
+        return call(AppendEntriesRequestProto.newBuilder().setLeaderTerm(term).setPreviousLog(proto(previous)))
+                .join()
+                .getNextIndex();
+    }
+
     private CompletableFuture<Boolean> send(AppendEntriesRequestProto.Builder request) {
+        return call(request).thenApply(reply -> reply.getResult() == AppendResult.SUCCESS);
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> call(AppendEntriesRequestProto.Builder request) {
         long call = replies.size();
-        var reply = new CompletableFuture<Boolean>().orTimeout(30, TimeUnit.SECONDS);
-        var _ = ended.thenRun(() -> reply.complete(false));
+        var reply = new CompletableFuture<AppendEntriesReplyProto>().orTimeout(30, TimeUnit.SECONDS);
+        var _ = ended.thenRun(() -> reply.complete(REFUSED));
         replies.put(call, reply);
         stream.onNext(
                 request.setServerRequest(header.toBuilder().setCallId(call)).build());
