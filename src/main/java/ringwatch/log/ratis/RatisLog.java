@@ -3,19 +3,13 @@ package ringwatch.log.ratis;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.ratis.grpc.GrpcTlsConfig;
-import org.apache.ratis.protocol.exceptions.RaftException;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
-import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,40 +21,29 @@ import ringwatch.model.Invariant;
 import ringwatch.model.Member;
 
 /**
- * The log of a real node. Beside Ratis's threads it runs four: the <em>keeper</em> does what may wait for a disk or the
+ * The log of a real node. Beside Ratis's threads it runs four: the {@link Keeper} does what may wait for a disk or the
  * network (starting, the guard, trimming), the <em>watcher</em> what must not, the <em>vigil</em> minds the leader,
  * and the fourth submits proposals.
  */
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
-
     private final Context context;
     private final Consumer<Throwable> fatal;
     private final Gate gate = new Gate();
     private final Peers peers;
     private final Guard guard;
+    private final Keeper keeper;
     private final Leadership leadership;
     private final Succession succession;
     private final Proposals proposals = new Proposals();
-    private final List<Thread> threads = new ArrayList<>();
-    private final AtomicBoolean stopped = new AtomicBoolean();
+    private final Crew crew = new Crew(this::fail);
     private final Semaphore handOverAsked = new Semaphore(0);
-    private final AtomicLong trimAsked = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
 
     private volatile Runnable listener = () -> {};
     private volatile List<Seat> named = List.of();
-    private volatile @Nullable Replica replica;
-
-    // Owned by the keeper.
-
-    private boolean founded;
 
     // Owned by the watcher.
     private @Nullable State shownState;
     private long shownCommit;
-
-    private interface Step {
-        void take() throws IOException, InterruptedException;
-    }
 
     private RatisLog(
             ClusterConfig config,
@@ -90,6 +73,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 this::fail);
         peers = new Peers(context);
         guard = new Guard(context, gate, peers);
+        keeper = new Keeper(context, gate, peers, guard);
         leadership = new Leadership(node, logger);
         succession = new Succession(context, gate, peers);
     }
@@ -122,14 +106,19 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         try {
             var log = new RatisLog(
                     config, node, new LogFolder(folder, config.id()), tls, founding, fatal, hazards, logger);
-            log.repeat("keeper", log::keep);
-            log.repeat("watcher", log::watch);
-            log.repeat("vigil", log::keepVigil);
-            log.repeat("proposer", () -> log.proposals.submitNext(Leadership.TICK));
+            log.start();
             return log;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void start() {
+        int node = context.node();
+        crew.repeat("log-keeper-" + node, () -> keeper.step(named));
+        crew.repeat("log-watcher-" + node, this::watch);
+        crew.repeat("log-vigil-" + node, this::keepVigil);
+        crew.repeat("log-proposer-" + node, () -> proposals.submitNext(Leadership.TICK));
     }
 
     @Override
@@ -139,7 +128,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public State state() {
-        var running = replica;
+        var running = keeper.replica();
         if (running == null) {
             return new State(
                     0,
@@ -159,7 +148,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public void append(byte[] entry) {
         Invariant.check(entry.length <= Settings.MAX_ENTRY_BYTES, "an entry is at most 4 MiB", entry.length);
-        var running = replica;
+        var running = keeper.replica();
         if (running != null) {
             proposals.add(running, entry);
         }
@@ -167,7 +156,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public Span read(long afterIndex, int maxBytes) {
-        var running = replica;
+        var running = keeper.replica();
         try {
             if (running != null) {
                 return running.read(afterIndex, maxBytes);
@@ -182,7 +171,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public void trim(long throughIndex) {
-        trimAsked.accumulateAndGet(throughIndex, Math::max);
+        keeper.trim(throughIndex);
     }
 
     @Override
@@ -202,65 +191,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         guard.declareLost(node);
     }
 
-    private void keep() throws IOException, InterruptedException {
-        var running = replica;
-        if (running == null) {
-            startIfNeeded();
-        } else if (running.info().getLifeCycleState() == LifeCycle.State.CLOSED) {
-            // Ratis also closes a member that stands for election while its log does not list it.
-            Invariant.check(
-                    !Seat.among(running.seating().current(), context.node()),
-                    "Ratis runs until it is closed; its own log lines say why it stopped");
-            replica = null;
-            running.close();
-        } else {
-            tend(running);
-        }
-        Thread.sleep(Leadership.TICK);
-    }
-
-    private void tend(Replica running) throws IOException, InterruptedException {
-        try {
-            guard.step(running, named);
-            endFounding(running);
-            long through = trimAsked.get();
-            if (through > running.log().getSnapshotIndex()
-                    && through <= running.info().getLastAppliedIndex()) {
-                running.rpc().inbox().trim(through);
-            }
-        } catch (IllegalStateException | RaftException e) {
-            // A server that is closing refuses these, and is dealt with once it has closed.
-            if (running.info().isAlive()) {
-                throw e;
-            }
-        }
-    }
-
-    private void startIfNeeded() throws IOException, InterruptedException {
-        var expected = context.folder().holdsLog()
-                ? context.config().members()
-                : context.config().firstSeats();
-        var self = Seat.find(named, context.node()).or(() -> Seat.find(Seat.of(expected), context.node()));
-        if (self.isEmpty()) {
-            self = guard.findOwnSeat();
-        }
-        if (self.isPresent()) {
-            guard.onStart();
-            replica = Replica.start(context, self.get(), gate, peers);
-        }
-    }
-
-    private void endFounding(Replica running) throws IOException {
-        if (!founded && running.log().getLastCommittedIndex() >= 0) {
-            context.founding().end();
-            founded = true;
-        }
-    }
-
     private void watch() throws InterruptedException {
         // Transfers wait while the lead passes, so being asked cuts the pause short.
         boolean handOver = handOverAsked.tryAcquire(Leadership.TICK.toNanos(), TimeUnit.NANOSECONDS);
-        var running = replica;
+        var running = keeper.replica();
         long commit = shownCommit;
         if (running != null && running.log().isOpened()) {
             running.lastIfOpen().ifPresent(gate::onLogEndsAt);
@@ -276,48 +210,28 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void keepVigil() throws InterruptedException {
-        var running = replica;
+        var running = keeper.replica();
         if (running != null) {
             succession.tick(running);
         }
         Thread.sleep(running == null ? Leadership.TICK : Succession.TICK);
     }
 
-    private void repeat(String name, Step step) {
-        threads.add(Thread.ofPlatform()
-                .name("log-" + name + "-" + context.node())
-                .daemon()
-                .uncaughtExceptionHandler((_, e) -> fail(e))
-                .start(() -> {
-                    try {
-                        while (!stopped.get()) {
-                            step.take();
-                        }
-                    } catch (IOException | InterruptedException e) {
-                        fail(e);
-                    }
-                }));
-    }
-
     private void fail(Throwable cause) {
         gate.shut();
-        if (stopped.compareAndSet(false, true)) {
+        if (crew.stop()) {
             fatal.accept(cause);
         }
     }
 
     @Override
     public void close() {
-        stopped.set(true);
+        crew.stop();
         peers.close();
         try (var _ = context.folder()) {
-            for (var thread : threads) {
-                if (!thread.equals(Thread.currentThread())) {
-                    thread.join(Settings.CALL_TIMEOUT.multipliedBy(5));
-                }
-            }
+            crew.awaitEnd();
             gate.shut();
-            var running = replica;
+            var running = keeper.replica();
             if (running != null) {
                 running.close();
             }
