@@ -39,7 +39,7 @@ final class ExportOptions {
     @Option(names = "--ca", paramLabel = "FILE", description = "The PEM certificate to trust for https --nodes.")
     private @Nullable Path authority;
 
-    @Option(names = "--once", description = "Stop when there is nothing newer.")
+    @Option(names = "--once", description = "Stop when all that existed at the start is written.")
     private boolean once;
 
     void exportTo(Target target) throws IOException, InterruptedException {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,13 +27,13 @@ final class Exporter {
         this.log = log;
     }
 
-    /** Returns only if {@code once}, when no feed has anything newer. */
+    /** Returns only if {@code once}, when the target has all that the feeds held as its session began. */
     void run(boolean once) throws InterruptedException {
         while (true) {
             try (var session = target.open()) {
                 source.confirm(session.bookmark());
                 report("Starting after", session.bookmark());
-                report("Caught up with", follow(session, once));
+                report("Caught up with", follow(session, once ? source.reachesThePresent() : _ -> false));
                 return;
             } catch (Setback setback) {
                 say(setback.getMessage() + " (trying again)");
@@ -41,19 +42,18 @@ final class Exporter {
         }
     }
 
-    private Bookmark follow(Target.Session session, boolean once) throws InterruptedException {
+    private Bookmark follow(Target.Session session, Predicate<Page> isLast) throws InterruptedException {
         var bookmark = session.bookmark();
         var asked = askAfter(bookmark);
         while (true) {
             long startNanos = System.nanoTime();
-            var pages = asked.stream()
-                    .map(Source.Pending::await)
-                    .filter(page -> !page.items().isEmpty())
-                    .toList();
-            if (once && pages.isEmpty()) {
+            var read = asked.stream().map(Source.Pending::await).toList();
+            var pages = read.stream().filter(page -> !page.items().isEmpty()).toList();
+            bookmark = bookmark.after(pages);
+            if (read.stream().allMatch(isLast)) {
+                write(session, pages, bookmark);
                 return bookmark;
             }
-            bookmark = bookmark.after(pages);
             if (pages.stream().anyMatch(Page::isFull)) {
                 // Behind: the cluster gathers the next pages while the target takes these.
                 asked = askAfter(bookmark);

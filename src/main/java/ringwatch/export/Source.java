@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.client.CallFailed;
 import ringwatch.client.Reply;
@@ -36,6 +37,15 @@ final class Source {
     Pending ask(Feed feed, @Nullable String after) {
         var page = CompletableFuture.supplyAsync(() -> read(feed, after, feed.pageSize()), Thread.ofVirtual()::start);
         return () -> join(page);
+    }
+
+    /** Tells of a page whether it leaves out nothing that its feed holds now. A cursor of cases counts alerts. */
+    Predicate<Page> reachesThePresent() {
+        var totals = answer(client.get("/v1/totals"), Feed.DECISIONS);
+        return page -> page.items().isEmpty()
+                || Long.parseLong(page.next())
+                        >= totals.required(page.feed() == Feed.DECISIONS ? "decisions" : "alerts")
+                                .asLong();
     }
 
     /** Gathers a page from small requests, one at a time: a node that builds a large reply keeps its decisions waiting. */

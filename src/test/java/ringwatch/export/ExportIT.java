@@ -1,5 +1,7 @@
 package ringwatch.export;
 
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -197,6 +201,26 @@ class ExportIT {
     }
 
     @Test
+    void oneRoundEndsUnderSteadyTrafficWithAllThatWasThereAtItsStart() throws Exception {
+        try (var _ = new Payments(cluster.client(), "steady")) {
+            var atStart =
+                    Stream.of(Feed.values()).collect(toMap(feed -> feed, feed -> ids(cluster.feed(feed.label()))));
+
+            exportOnce(postgres.arguments("steady")).succeeded();
+
+            for (var feed : Feed.values()) {
+                var missing = new HashSet<>(atStart.get(feed));
+                missing.removeAll(ids(postgres.read("steady", feed)));
+                assertThat(missing).as("missing %s", feed).isEmpty();
+            }
+            int exported = postgres.read("steady", Feed.DECISIONS).size();
+            cluster.await(
+                    "the traffic to go on", () -> totals().required("decisions").asLong() > exported);
+        }
+        awaitAllChecks();
+    }
+
+    @Test
     void anAnalystsTokenAndOneNodeAreEnoughButABanksIsNot() throws Exception {
         var node = "--nodes=" + cluster.folder().urls().getLast();
 
@@ -218,6 +242,10 @@ class ExportIT {
         assertRefused(exportOnce(List.of("postgres", "--url", url + "&password=hunter2")), "--password-file");
         assertRefused(exportOnce(List.of("postgres", "--url", url), "--password-file=" + wrong), "authentication");
         assertRefused(exportOnce(kafka.arguments("secret"), "--properties=" + malformed), "sasl.jaas.config");
+    }
+
+    private static Set<String> ids(List<JsonNode> items) {
+        return items.stream().map(item -> item.required("id").asString()).collect(toSet());
     }
 
     private static void assertRefused(LocalCluster.Result result, String cause) {
