@@ -49,4 +49,9 @@ public interface Edges {
 
     /** At least the length of a list at any announced position. Cheap. */
     long degree(long account, Direction direction);
+
+    /** A shard's accounts with at least this many edges. Only a hint: it may lack one whose lists are stored in short pieces. */
+    default long[] busiest(int shard, int minEdges) {
+        return new long[0];
+    }
 }

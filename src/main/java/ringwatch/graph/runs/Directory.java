@@ -99,6 +99,20 @@ final class Directory {
         return atOrAbove;
     }
 
+    /** The slot whose lists hold the edge with this number. */
+    int slotOf(int edge) {
+        int atOrBelow = 0;
+        for (int above = slots; above - atOrBelow > 1; ) {
+            int middle = (atOrBelow + above) >>> 1;
+            if (start(middle, Direction.OUT) <= edge) {
+                atOrBelow = middle;
+            } else {
+                above = middle;
+            }
+        }
+        return atOrBelow;
+    }
+
     private boolean isBelow(int slot, long key) {
         return Long.compareUnsigned(key(slot), key) < 0;
     }

@@ -74,6 +74,14 @@ public final class RunEdgeStore implements EdgeStore {
     }
 
     @Override
+    public long[] busiest(int shard, int minEdges) {
+        return shards.get(shard).sources().stream()
+                .flatMapToLong(source -> source.busiest(minEdges))
+                .distinct()
+                .toArray();
+    }
+
+    @Override
     public void add(long account, Direction direction, long other, long amountMinor, long timeMicros, long ref) {
         writer.add(keys.shard(account), account, direction, other, amountMinor, timeMicros, ref);
     }

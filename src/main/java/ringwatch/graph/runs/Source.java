@@ -1,6 +1,7 @@
 package ringwatch.graph.runs;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import ringwatch.graph.Direction;
 
 /** Holds some of a shard's edges: a run, or lists in memory. */
@@ -26,6 +27,9 @@ sealed interface Source permits Run, RecentLists {
 
     /** For copying: it checks stored bytes afresh, so that damage does not spread under a new checksum. */
     Accounts accountsFrom(long account);
+
+    /** Accounts with at least this many edges here, perhaps repeated. It looks at few others. */
+    LongStream busiest(int minEdges);
 
     Bounds bounds();
 

@@ -7,6 +7,7 @@ import static ringwatch.graph.Direction.OUT;
 
 import java.util.ArrayList;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +60,21 @@ class RunEdgeStoreTest {
             var slice = model.checkSlice(store, new Band(HUB, direction, 1, 9_000, 0, CROWD), 500, position);
             assertThat(slice.edges()).hasSize(200 * Slice.STRIDE);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theBusiestAccountsAreFoundWhereverTheirListsStart(boolean sealed) {
+        for (long account = 1; account <= 120; account++) {
+            for (int edge = 0; edge < account; edge++) {
+                store.add(account << 40, account % 2 == 0 ? IN : OUT, edge, 1, edge, Ref.of(++position, 0));
+            }
+        }
+        announce(sealed);
+
+        assertThat(store.busiest(0, 100))
+                .containsExactlyInAnyOrder(
+                        LongStream.rangeClosed(100, 120).map(n -> n << 40).toArray());
     }
 
     @Test
