@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import ringwatch.graph.AccountView;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Alert;
 import ringwatch.model.Event;
@@ -84,15 +85,19 @@ final class RecordsAreReadable implements Checker {
                 rows.put(row.account(), row);
             }
         }
-        rows.forEach((account, row) -> read(
-                results -> results.account(account),
-                view -> require(Objects.equals(view.row(), row), "An account shows its last row", view, row)));
+        rows.forEach((account, row) -> readAccount(
+                account, view -> require(Objects.equals(view.row(), row), "An account shows its last row", view, row)));
         witness.byPosition.tailMap(witness.cutoff.edges() + 1).values().stream()
                 .map(first -> first.transfer().payer())
                 .distinct()
-                .forEach(payer -> read(results -> results.account(payer), _ -> {}));
+                .forEach(payer -> readAccount(payer, _ -> {}));
         var last = policy;
         read(Results::policy, shown -> require(shown.equals(last), "The last rules are in force", shown, last));
+    }
+
+    private void readAccount(Name account, Consumer<AccountView> then) {
+        read(results -> results.account(account), then);
+        awaitAnswers(200);
     }
 
     private void readCases(
