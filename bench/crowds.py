@@ -3,12 +3,14 @@
 
 The cluster must hold `meridian` at the given seed and scale. This adds 100,000 holders of one device and 2 million
 payers of one account, pays in and around both crowds, and checks each answer against the flags at its position.
+It also sends money to a high-risk country, with that account as the payee or the middle, and checks those answers.
 The exit status is 0 if bench passes, and none of these answers is wrong or refused.
 """
 
 import argparse
 import csv
 import json
+import os
 import random
 import subprocess
 import sys
@@ -19,7 +21,7 @@ import urllib.request
 import uuid
 from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -39,21 +41,44 @@ PAYEES = [
     ("PAID-BY-PAYER", FRIENDS, "BUSY"),
     ("KIN-OF-PAYER", FRIENDS, "BUSY"),
 ]
+HIGH_RISK = "AQ"
+# A payer, a payee, the transfer's other fields, and whether it ends a chain. BUSY got 1 to 997, and a carrier got 5.
+FLOWS = [
+    ("BUSY", "ABROAD{new}", {"amount": "900.00"}, True),
+    ("BUSY", "ABROAD{new}", {"amount": "997.01"}, False),
+    ("BUSY", "ABROAD{new}", {"amount": "500.00", "time": "2026-03-01T00:00:00Z"}, False),
+    ("CARRIER{number}", "BUSY", {"amount": "4.50"}, True),
+    ("CARRIER{number}", "BUSY", {"amount": "5.01"}, False),
+]
+OUTCOMES = ("right", "timeout", "refused", "wrong")
 
 Json = dict[str, Any]
+
+
+@dataclass
+class Sent:
+    """A transfer, the reasons that it always has, and the one that it has while a certain mule is flagged."""
+
+    always: list[str]
+    mule: str
+    if_flagged: str
+    row: Future[Json]
 
 
 @dataclass
 class Phase:
     flagged: str | None
     position: int
-    sent: list[tuple[str, Future[Json]]]
+    cores: float = 0
+    crowds: list[Sent] = field(default_factory=list)
+    flows: list[Sent] = field(default_factory=list)
 
 
 class Cluster:
     def __init__(self, folder: Path) -> None:
         status = subprocess.run([RINGWATCH, "status", "--dir", folder, "--json"], capture_output=True, check=True)
-        self.urls = [str(node["url"]) for node in json.loads(status.stdout)["nodes"]]
+        self.nodes: list[Json] = json.loads(status.stdout)["nodes"]
+        self.urls = [str(node["url"]) for node in self.nodes]
         token = (folder / "admin.token").read_text().strip()
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
 
@@ -73,9 +98,23 @@ class Cluster:
             time.sleep(0.1)
         sys.exit(f"The flag of {account} was refused for 30 s")
 
-    def pay(self, payee: str) -> Json:
-        name = uuid.uuid4().hex
-        return self.post("/v1/transfers", {"id": name, "payer": name, "payee": payee, "amount": "1.00"})
+    def pay(self, payer: str, payee: str, rest: Json) -> Json:
+        began = time.time()
+        row = self.post("/v1/transfers", {"id": uuid.uuid4().hex, "payer": payer, "payee": payee} | rest)
+        return row | {"ms": 1000 * (time.time() - began)}
+
+    def cpu_seconds(self) -> float:
+        """Of the nodes on this machine."""
+        stats = [Path(f"/proc/{node['pid']}/stat").read_text().split() for node in self.nodes if node["pid"]]
+        return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+
+def restart_without_filters(folder: Path) -> None:
+    nodes = Cluster(folder).nodes
+    subprocess.run([RINGWATCH, "down", "--dir", folder], check=True, stdout=sys.stderr)
+    for node in nodes:
+        next(Path(node["data"]).rglob("mules")).unlink()
+    subprocess.run([RINGWATCH, "up", "--dir", folder], check=True, stdout=sys.stderr)
 
 
 def write(file: Path, header: str, *parts: Iterable[str]) -> None:
@@ -105,8 +144,23 @@ def import_crowds(cluster: Path, data: Path) -> None:
             for i in range(PAYERS)
         ),
         (f"friend-{kind}{i},{kind}{i},PAID-BY-{kind}{i},5,2026-03-02T00:00:00Z" for kind, i in friends),
+        (f"carried-{i},SOURCE{i},CARRIER{i},5,2026-03-02T00:00:00Z" for i in range(FRIENDS)),
     )
+    write(data / "high_risk.csv", "country", [HIGH_RISK])
     subprocess.run([RINGWATCH, "import", "--dir", cluster, data], check=True, stdout=sys.stderr)
+
+
+def send_to_crowd(cluster: Cluster, pool: ThreadPoolExecutor) -> Sent:
+    kind, count, mule = random.choice(PAYEES)
+    row = pool.submit(cluster.pay, uuid.uuid4().hex, f"{kind}{random.randrange(1, count)}", {"amount": "1.00"})
+    return Sent([], mule, "near_mule", row)
+
+
+def send_flow(cluster: Cluster, pool: ThreadPoolExecutor) -> Sent:
+    *ends, rest, is_chain = random.choice(FLOWS)
+    payer, payee = (end.format(new=uuid.uuid4().hex, number=random.randrange(FRIENDS)) for end in ends)
+    row = pool.submit(cluster.pay, payer, payee, rest | {"payee_country": HIGH_RISK})
+    return Sent(["high_risk_flow"] if is_chain else [], "BUSY", "mule" if payee == "BUSY" else "near_mule", row)
 
 
 def play(cluster: Cluster, began: float, seconds: int) -> list[Phase]:
@@ -115,35 +169,44 @@ def play(cluster: Cluster, began: float, seconds: int) -> list[Phase]:
         for number, flagged in enumerate(PHASES):
             time.sleep(max(0, began + number * seconds - time.time()))
             changed = flagged or (phases[-1].flagged if phases else None)
-            phases.append(Phase(flagged, cluster.flag(changed, remove=not flagged) if changed else 0, []))
+            phases.append(Phase(flagged, cluster.flag(changed, remove=not flagged) if changed else 0))
+            cpu_before = cluster.cpu_seconds()
             for tick in range(seconds * TOUCHING_RATE):
                 time.sleep(max(0, began + number * seconds + tick / TOUCHING_RATE - time.time()))
-                kind, count, mule = random.choice(PAYEES)
-                phases[-1].sent.append((mule, pool.submit(cluster.pay, f"{kind}{random.randrange(1, count)}")))
+                phases[-1].crowds.append(send_to_crowd(cluster, pool))
+                if tick % 2 == 0:
+                    phases[-1].flows.append(send_flow(cluster, pool))
+            phases[-1].cores = (cluster.cpu_seconds() - cpu_before) / seconds
     return phases
 
 
-def outcome(phases: list[Phase], mule: str, row: Json) -> str:
+def outcome(phases: list[Phase], sent: Sent) -> str:
+    row = sent.row.result()
     if "reasons" not in row:
         return "refused"
     if "timeout" in row["reasons"]:
         return "timeout"
     flagged = [phase.flagged for phase in phases if phase.position < row["position"]][-1]
-    return "right" if row["reasons"] == (["near_mule"] if flagged == mule else []) else "wrong"
+    expected = ([sent.if_flagged] if flagged == sent.mule else []) + sent.always
+    return "right" if row["reasons"] == expected else "wrong"
 
 
 def report(phases: list[Phase], seconds_file: Path, length: int) -> bool:
     seconds = [row for row in csv.DictReader(seconds_file.read_text().splitlines()) if row["warm_up"] == "false"]
-    print("flagged   bench: worst p99 ms, timeouts, refusals   crowds: right, timeouts, refused, wrong")
+    print(f"{'':14}|{' bench':24}|{' crowds':30}| flows")
+    print("flagged  cores| p99 ms timeouts refused" + "| right  late  ref. wrong maxms" * 2)
     sound = True
     for number, phase in enumerate(phases):
         own = seconds[number * length : (number + 1) * length]
         p99 = max((float(second["p99_ms"]) for second in own), default=0)
         bench = "".join(f"{sum(int(second[name]) for second in own):8}" for name in ("timeouts", "refusals"))
-        outcomes = [outcome(phases, mule, row.result()) for mule, row in phase.sent]
-        crowds = "".join(f"{outcomes.count(name):6}" for name in ("right", "timeout", "refused", "wrong"))
-        print(f"{phase.flagged or '-':8}{p99:8.0f}{bench}  |{crowds}")
-        sound &= not {"wrong", "refused"} & set(outcomes)
+        line = f"{phase.flagged or '-':8}{phase.cores:6.1f}|{p99:8.0f}{bench}"
+        for group in (phase.crowds, phase.flows):
+            outcomes = [outcome(phases, sent) for sent in group]
+            line += "|" + "".join(f"{outcomes.count(name):6}" for name in OUTCOMES)
+            line += f"{max(sent.row.result()['ms'] for sent in group):6.0f}"
+            sound &= not {"wrong", "refused"} & set(outcomes)
+        print(line)
     return sound
 
 
@@ -155,9 +218,12 @@ def main() -> int:
     parser.add_argument("--rate", default="8000", help="of bench (default: %(default)s)")
     parser.add_argument("--warm-up", type=int, default=40, help="seconds (default: %(default)s)")
     parser.add_argument("--phase", type=int, default=6, help="seconds between two flags (default: %(default)s)")
+    parser.add_argument("--no-filters", action="store_true", help="first restart the nodes without stored mule filters")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as work:
         import_crowds(options.dir, Path(work))
+        if options.no_filters:
+            restart_without_filters(options.dir)
         cluster = Cluster(options.dir)
         seconds_file = Path(work, "seconds.csv")
         start = int(time.time()) + START_SECONDS
