@@ -2,12 +2,14 @@ package ringwatch.check.mule;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Question;
 import ringwatch.graph.Ref;
 import ringwatch.graph.reference.AccountState;
 import ringwatch.graph.reference.FlagState;
 import ringwatch.graph.reference.Names;
+import ringwatch.graph.reference.ReferenceData.Width;
 import ringwatch.graph.reference.Span;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Name;
@@ -42,17 +44,20 @@ final class Ask {
         }
 
         /** A transfer with a mule itself goes first, because one step is better evidence than two. */
-        Leads leads(LongList toMule, LongList newestFirst, boolean sure, boolean awaitsHub) {
+        Leads leads(LongList toMule, LongList newestFirst, boolean sure, Retry retry) {
             long rest = newestFirst.size() < maxLeads() ? 0 : newestFirst.getLong(newestFirst.size() - 1);
             var refs = new LongArrayList(toMule);
             refs.addAll(newestFirst);
-            return new Leads(refs.toLongArray(), sure ? rest : beforeRef, awaitsHub);
+            return new Leads(refs.toLongArray(), sure ? rest : beforeRef, retry);
         }
 
         Probe after(Leads leads) {
-            int tries = leads.beforeRef() == beforeRef ? retries + 1 : 0;
-            return new Probe(
-                    account, goal, position, leads.beforeRef(), leads.awaitsHub() ? 1 : tries, leads.awaitsHub());
+            int tries = switch (leads.retry()) {
+                case SOON -> leads.beforeRef() == beforeRef ? retries + 1 : 0;
+                case PATIENTLY -> 1;
+                case SLOWLY -> QUICK_RETRIES + 1;
+            };
+            return new Probe(account, goal, position, leads.beforeRef(), tries, leads.retry() == Retry.PATIENTLY);
         }
 
         @Override
@@ -75,14 +80,22 @@ final class Ask {
      * Transfers worth reading.
      *
      * @param beforeRef where to go on: 0 if no lead is left, and unmoved if the node is unsure that it knows of all
-     * @param awaitsHub it is unsure until a hub's sketch comes. Most checks then wait, so they must not poll fast
      */
-    record Leads(long[] refs, long beforeRef, boolean awaitsHub) {
-        static final Leads NONE = new Leads(new long[0], 0, false);
+    record Leads(long[] refs, long beforeRef, Retry retry) {
+        static final Leads NONE = new Leads(new long[0], 0, Retry.SOON);
 
         boolean isNone() {
             return refs.length == 0 && beforeRef == 0;
         }
+    }
+
+    /** How to ask for more leads. */
+    enum Retry {
+        SOON,
+        /** The node is unsure until a hub's sketch comes. Most checks then wait, so they must not poll fast. */
+        PATIENTLY,
+        /** In the slow lane, since it takes a scan. */
+        SLOWLY
     }
 
     record TransferAt(long position, Lane lane) implements Question<Leg> {}
@@ -150,14 +163,23 @@ final class Ask {
     /** A hub's are not listed. */
     record Refs(boolean isHub, long[] refs, EdgePage.@Nullable Cursor next) {}
 
-    /** With no {@code parts}, the answer chooses how many there are. */
-    record KeysOf(long hub, int parts, int part, long position) implements Background<KeyPart> {
-        /** Each takes a long scan, which must not keep any node waiting for its sketch. */
+    /** With no {@code parts}, the answer chooses how many there are. Unless it is awaited, it keeps out of the checks' way. */
+    record SketchOf(long hub, int parts, int part, long position, boolean awaited) implements Question<Sketch.Part> {
+        @Override
+        public Lane lane() {
+            return awaited ? Lane.SLOW : Lane.QUERY;
+        }
+
         @Override
         public long delayNanos() {
-            return Nanos.millis(300);
+            return awaited ? 0 : Nanos.millis(100);
         }
     }
 
-    record SketchOf(long hub, long position) implements Background<Sketch> {}
+    record CrowdsOf(long position) implements Question.Query<Found> {}
+
+    /** A shard's hubs and wide identifiers, as far as it can tell cheaply. */
+    record Found(List<Busy> hubs, List<Width> identifiers) {}
+
+    record Busy(long key, long edges, boolean exempt) {}
 }

@@ -2,9 +2,6 @@ package ringwatch.check.mule;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Optional;
-import ringwatch.graph.Ref;
-import ringwatch.model.Keys;
-import ringwatch.model.Name;
 
 /**
  * The busy accounts that this node was lately asked about. Guarded by the lock of {@link Filters}.
@@ -14,15 +11,15 @@ import ringwatch.model.Name;
  */
 final class BusyAccounts {
     private final Limits limits;
+    private final Notices notices;
 
     /** Least lately used first. */
     private final Long2ObjectLinkedOpenHashMap<BusyAccount> accounts = new Long2ObjectLinkedOpenHashMap<>();
 
     private long edges;
-    private long announced;
-    private long notices;
 
-    BusyAccounts(Limits limits) {
+    BusyAccounts(Limits limits, Notices notices) {
+        this.notices = notices;
         this.limits = limits;
     }
 
@@ -30,10 +27,10 @@ final class BusyAccounts {
     BusyAccount get(long key) {
         var account = accounts.getAndMoveToLast(key);
         if (account == null) {
-            account = new BusyAccount(announced);
+            account = new BusyAccount(notices.announced());
             accounts.put(key, account);
         }
-        account.lastUsedNotice = notices;
+        account.lastUsedNotice = notices.count();
         return account;
     }
 
@@ -54,26 +51,31 @@ final class BusyAccounts {
         }
     }
 
+    /** An account that has been forgotten meanwhile no longer counts. */
+    void pick(long key, BusyAccount account, long other, long ref) {
+        if (account.pick(other, ref) && account.equals(accounts.get(key))) {
+            edges++;
+        }
+    }
+
     boolean keeps(long key) {
         return accounts.containsKey(key);
     }
 
-    void onLeg(Keys keys, long payer, long payee, Name id, long position) {
+    void onLeg(long payer, long payee, long ref) {
         var paying = accounts.get(payer);
         var paid = accounts.get(payee);
         if (paying != null) {
-            paying.add(payee, Ref.of(position, keys.shard(id)));
+            paying.add(payee, ref);
             edges++;
         }
         if (paid != null) {
-            paid.add(payer, Ref.of(position, keys.shard(id)));
+            paid.add(payer, ref);
             edges++;
         }
     }
 
-    void onAnnounced(long through) {
-        announced = through;
-        notices++;
+    void makeRoom() {
         while (isFull() && (edges > 2 * limits.keptEdges() || isIdle(accounts.get(accounts.firstLongKey())))) {
             edges -= accounts.removeFirst().size();
         }
@@ -88,6 +90,6 @@ final class BusyAccounts {
     }
 
     private boolean isIdle(BusyAccount account) {
-        return notices - account.lastUsedNotice > limits.idleNotices();
+        return notices.count() - account.lastUsedNotice > limits.idleNotices();
     }
 }

@@ -1,6 +1,5 @@
 package ringwatch.check.mule;
 
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.graph.reference.FlagState;
 import ringwatch.model.Flag;
@@ -8,7 +7,7 @@ import ringwatch.model.Keys;
 
 /**
  * What a filter holds: a tape, and tables of numbers that index it. The tables follow from the tape alone, so a filter is
- * stored by storing its tape. Names are their numbers in {@link #names}, and 0 has no role and no flag.
+ * stored by storing its tape. Only a hub's neighbours are not on it. Names are their numbers in {@link #names}, and 0 has no role and no flag.
  */
 final class Contents {
     /** Hears which notes call for reads. */
@@ -24,11 +23,12 @@ final class Contents {
     final long floor;
     final Tape tape;
     final NameTable names;
-    final NearKeys nearKeys = new NearKeys();
+    final NearKeys nearKeys = new NearKeys(null);
     final Circle muleCircle = new Circle(Circle.MULES);
     final Circle neighbourCircle = new Circle(Circle.NEIGHBOURS);
     final Crowds crowds = new Crowds(this::liveUntil);
 
+    private final Hubs hubs;
     private final Listener listener;
 
     // These three give the address of the newest note.
@@ -40,7 +40,8 @@ final class Contents {
     private final KeyMap linkedAccounts = new KeyMap();
     private long size;
 
-    Contents(Keys keys, long floor, Tape tape, Listener listener) {
+    Contents(Keys keys, long floor, Tape tape, Hubs hubs, Listener listener) {
+        this.hubs = hubs;
         this.floor = floor;
         this.tape = tape;
         this.names = new NameTable(keys, tape);
@@ -128,12 +129,6 @@ final class Contents {
         apply(note, tape.append(note));
     }
 
-    /** With the part's index made beforehand. */
-    void add(Note.HubPart note, LongPredicate index) {
-        tape.append(note);
-        onHubPart(note, index);
-    }
-
     private void apply(Note note, int address) {
         switch (note) {
             case Note.Named(var name) -> names.index(name, address);
@@ -153,21 +148,7 @@ final class Contents {
             case Note.Holder(int circle, int identifier, int customer) ->
                 addLink(circle, circle(circle).holders(), identifier, customer);
             case Note.Linked(long key) -> linkedAccounts.put(key, 1);
-            case Note.HubKeys(int circle, long[] keys) -> {
-                for (long key : keys) {
-                    crowds.addHubKey(circle, key);
-                }
-                size += keys.length;
-            }
-            case Note.HubPart part -> onHubPart(part, part.part().index());
-            case Note.HubSketch(int circle, var sketch) ->
-                crowds.numbered(circle).keys.addSketch(sketch);
         }
-    }
-
-    private void onHubPart(Note.HubPart note, LongPredicate index) {
-        crowds.addHubPart(note.circle(), note.part(), index);
-        size += note.part().keys().length;
     }
 
     private void addLink(int circle, Relation relation, int owner, int item) {
@@ -182,7 +163,8 @@ final class Contents {
             switch (note.role()) {
                 case MULE -> nearKeys.addMule(names.key(note.name()));
                 case NEIGHBOUR -> nearKeys.addName(names.key(note.name()));
-                case HUB, WIDE -> crowds.add(note.name(), note.role() == Role.HUB);
+                case HUB -> crowds.add(note.name(), hubs.hold(names.key(note.name())));
+                case WIDE -> crowds.add(note.name(), null);
                 case CROWDS_CUSTOMER -> crowds.ofCustomer.add(note.name(), note.circle());
                 default -> {}
             }
@@ -204,7 +186,7 @@ final class Contents {
     }
 
     private long liveUntil(Crowd crowd) {
-        if (crowd.isHub) {
+        if (crowd.isHub()) {
             return muleUntil(crowd.name);
         }
         long heldByMule = muleCircle

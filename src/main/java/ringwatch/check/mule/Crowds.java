@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -58,10 +57,10 @@ final class Crowds {
         return wide.get(identifier);
     }
 
-    void add(int name, boolean isHub) {
-        var crowd = new Crowd(name, isHub, nextNumber());
+    void add(int name, @Nullable Hub hub) {
+        var crowd = new Crowd(name, hub, nextNumber());
         all.add(crowd);
-        (isHub ? hubs : wide).put(name, crowd);
+        (crowd.isHub() ? hubs : wide).put(name, crowd);
         flagsChanged = true;
     }
 
@@ -72,30 +71,30 @@ final class Crowds {
         holderKey.add(key);
         holderIdentifier.add(crowd.name);
         holderCustomer.add(customer);
-        for (var hub : hubs.values()) {
-            if (hub.keys.has(key)) {
-                addToBoth(hub, holderBefore.size() - 1);
-            }
-        }
     }
 
-    void addHubKey(int number, long key) {
-        var hub = numbered(number);
-        hub.keys.addUnnamed(key);
+    /** For the far end of a new edge. Returns whether that is the first such edge. */
+    boolean addHubKey(Crowd hub, long key) {
         for (int holder = lastHolder.get(key); holder != 0; holder = holderBefore.getInt(holder)) {
             addToBoth(hub, holder);
         }
+        return hub.keys.addUnnamed(key);
     }
 
-    void addHubPart(int number, KeyPart part, LongPredicate index) {
-        var hub = numbered(number);
-        hub.keys.addPart(index, part.isLast());
-        hub.keysInParts += part.keys().length;
-        for (int holder = 1; holder < holderKey.size(); holder++) {
-            if (index.test(holderKey.getLong(holder))) {
-                addToBoth(hub, holder);
+    /** Looks for up to so many holders among the neighbours of the live hubs, which must be read. Returns whether none is left. */
+    boolean matchHolders(long position, int steps) {
+        refresh();
+        int left = steps;
+        for (var hub : everLiveHubs) {
+            for (; hub.isLive(position) && hub.holdersMatched < holderKey.size(); hub.holdersMatched++) {
+                if (left-- == 0) {
+                    return false;
+                } else if (hub.keys.mayReach(holderKey.getLong(hub.holdersMatched), Goal.NEAR)) {
+                    addToBoth(hub, hub.holdersMatched);
+                }
             }
         }
+        return true;
     }
 
     /** A flag has changed, or a mule has got a link. */
@@ -147,7 +146,7 @@ final class Crowds {
             flagsChanged = false;
             all.forEach(crowd -> crowd.liveUntil = liveUntil.applyAsLong(crowd));
             everLive = all.stream().filter(crowd -> crowd.liveUntil > 0).toList();
-            everLiveHubs = everLive.stream().filter(crowd -> crowd.isHub).toList();
+            everLiveHubs = everLive.stream().filter(crowd -> crowd.isHub()).toList();
         }
     }
 }

@@ -1,7 +1,9 @@
 package ringwatch.check.mule;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import ringwatch.check.mule.Ask.Leg;
@@ -41,23 +43,32 @@ final class Filter implements Stages.Owner {
     private final Growth growth;
     private final Watch watch;
     private final Survey survey;
+    private final int matchSteps;
+    private final Set<Name> foreseen = new HashSet<>();
+    private long foreseenHolders;
     private long followedThrough;
-    private long foreseen;
     private boolean warm;
     private boolean complete;
 
     /** An empty one, which has yet to read all. */
-    Filter(Object lock, Keys keys, Limits limits, long through, long floor) {
-        this(lock, keys, limits, new Mark(floor, through, new int[0], Waste.Mark.NONE), new Tape(limits.chunkBits()));
+    Filter(Object lock, Keys keys, Limits limits, Hubs hubs, long through, long floor) {
+        this(
+                lock,
+                keys,
+                limits,
+                hubs,
+                new Mark(floor, through, new int[0], Waste.Mark.NONE),
+                new Tape(limits.chunkBits()));
     }
 
     /** It must be given every event above the mark, and may be given earlier ones. */
-    Filter(Object lock, Keys keys, Limits limits, Mark mark, Tape tape) {
+    Filter(Object lock, Keys keys, Limits limits, Hubs hubs, Mark mark, Tape tape) {
+        matchSteps = limits.pageEdges();
         floor = mark.floor;
         followedThrough = mark.through;
         waste = new Waste(mark.waste);
         stages = new Stages(lock, this, floor, limits.waveReads(), mark.doneBelow);
-        contents = new Contents(keys, floor, tape, stages);
+        contents = new Contents(keys, floor, tape, hubs, stages);
         growth = new Growth(keys, limits, contents, waste);
         watch = new Watch(limits, contents, growth, waste);
         survey = new Survey(keys, contents, growth, stages::add);
@@ -117,7 +128,7 @@ final class Filter implements Stages.Owner {
     /** Whether it knows all who share a customer or an identifier with a mule. */
     boolean coversKin(long position) {
         return covers(Stage.NEIGHBOURS, 0, position)
-                && allLive(position, crowd -> crowd.isHub || covers(Stage.NEIGHBOURS, crowd, position));
+                && allLive(position, crowd -> crowd.isHub() || covers(Stage.NEIGHBOURS, crowd, position));
     }
 
     /** Whether a wait for the accounts that are a step from a mule would be long. */
@@ -127,8 +138,7 @@ final class Filter implements Stages.Owner {
 
     /** Whether the goal cannot be told from the rest until a hub's sketch has come. */
     boolean awaitsHub(Goal goal, long position) {
-        return goal == Goal.NEAR
-                && !allLive(position, crowd -> !crowd.isHub || covers(Stage.NEIGHBOURS, crowd, position));
+        return goal == Goal.NEAR && !allLive(position, crowd -> !crowd.awaitsSketch());
     }
 
     boolean mayReach(long key, Goal goal, long position) {
@@ -189,12 +199,15 @@ final class Filter implements Stages.Owner {
     /** Reads an identifier's crowd before any flag calls for it, if there is room. */
     void foresee(Name identifier, long holders) {
         long held = contents.crowds.all().stream()
-                .mapToLong(crowd -> crowd.isHub ? 0 : crowd.size())
+                .mapToLong(crowd -> crowd.isHub() ? 0 : crowd.size())
                 .sum();
-        if (Math.max(held, foreseen) + holders <= MAX_FORESEEN) {
-            foreseen += holders;
+        if (contents.crowds.ofWide(contents.names.find(identifier)) == null
+                && Math.max(held, foreseenHolders) + holders <= MAX_FORESEEN
+                && foreseen.add(identifier)) {
+            foreseenHolders += holders;
             contents.readAgain(Role.IDENTIFIER, contents.names.find(identifier));
             growth.enter(Role.IDENTIFIER, identifier);
+            stages.wake();
         }
     }
 
@@ -204,9 +217,16 @@ final class Filter implements Stages.Owner {
         stages.wake();
     }
 
-    /** Whether it has all holders of a wide identifier who are a step from a mule, even from a hub. */
+    /** Whether it has all holders of a wide identifier who are a step from a mule, even from a hub. Each call works towards that. */
     boolean coversHolders(Crowd wide, long position) {
-        return covers(Stage.NEIGHBOURS, wide, position) && covers(Stage.LINKS, position);
+        return covers(Stage.NEIGHBOURS, wide, position)
+                && covers(Stage.LINKS, position)
+                && contents.crowds.matchHolders(position, matchSteps);
+    }
+
+    /** Whether the crowd's keys will grow only by arrivals. A filter that is ahead of its node ignores a hub's legs, but the sketch does not. */
+    boolean isSteady(Crowd crowd) {
+        return !crowd.awaitsSketch() && stages.announced() >= 0;
     }
 
     private boolean lags(Crowd crowd) {
@@ -215,7 +235,7 @@ final class Filter implements Stages.Owner {
 
     private boolean coversWideCrowds(long position) {
         for (var crowd : contents.crowds.all()) {
-            if (!crowd.isHub && !covers(Stage.NEIGHBOURS, crowd, position)) {
+            if (!crowd.isHub() && !covers(Stage.NEIGHBOURS, crowd, position)) {
                 return false;
             }
         }
@@ -232,7 +252,7 @@ final class Filter implements Stages.Owner {
     }
 
     private boolean covers(Stage stage, Crowd crowd, long position) {
-        return covers(stage, crowd.circle.number(), position);
+        return !crowd.awaitsSketch() && covers(stage, crowd.circle.number(), position);
     }
 
     private boolean covers(Stage stage, int circle, long position) {

@@ -22,7 +22,7 @@ public final class FilterFiles {
     public static final String HEAD = "mules";
 
     /** Rises with any change to the notes, to what they mean, or to the records here. */
-    static final int FORMAT = 1;
+    static final int FORMAT = 2;
 
     private static final String CHUNK_PREFIX = HEAD + "-";
     private static final Logger LOG = LoggerFactory.getLogger(FilterFiles.class);

@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Reads;
+import ringwatch.graph.Ref;
+import ringwatch.graph.reference.ReferenceData.Width;
 import ringwatch.ledger.SavedEvents;
 import ringwatch.model.Event;
 import ringwatch.model.Invariant;
@@ -39,25 +42,30 @@ final class Filters {
     private final Keys keys;
     private final Limits limits;
     private final BusyAccounts busy;
+    private final Notices notices = new Notices(this);
+    private final Hubs hubs;
     private final Census census;
     private final ExemptAccounts exempt = new ExemptAccounts();
     private final List<Held> held = new ArrayList<>();
-    private Consumer<Consumer<Reads>> background = _ -> {};
-    private long announced;
-    private long notices;
     private boolean started;
 
     Filters(Keys keys, Limits limits) {
         this.keys = keys;
         this.limits = limits;
-        this.census = new Census(keys, limits.crowdHolders());
-        this.busy = new BusyAccounts(limits);
+        this.hubs = new Hubs(keys, notices);
+        this.census = new Census(keys, limits, notices, hubs, this::foresee);
+        this.busy = new BusyAccounts(limits, notices);
         // A check may begin before the writer has said where this node starts. Until then this one covers nothing.
-        held.add(new Held(new Filter(this, keys, limits, 0, 0), 0));
+        held.add(new Held(new Filter(this, keys, limits, hubs, 0, 0), 0));
     }
 
     synchronized <T> T withBusy(Function<BusyAccounts, T> use) {
         return Invariant.whole(KEPT_WHOLE, () -> use.apply(busy));
+    }
+
+    /** Null if it is not kept. It may be used only under the lock. */
+    synchronized @Nullable Hub hub(long key) {
+        return hubs.find(key);
     }
 
     /** Runs a function under the lock, on the best filter for a position. It may not cover the position yet. */
@@ -77,7 +85,7 @@ final class Filters {
             best = build(Math.max(0, position - limits.lateness()), false);
             held.addFirst(best);
         }
-        best.lastUsedNotice = notices;
+        best.lastUsedNotice = notices.count();
         best.filter.standingBy = false;
         return best.filter;
     }
@@ -133,25 +141,32 @@ final class Filters {
 
     /** Comes before the first notice. Indexing a stored filter takes seconds, so that is done without the lock. */
     void start(long through, Optional<Filter.Image> stored) {
-        var first = stored.map(image -> new Filter(this, keys, limits, image.mark(), new Tape(image.tape())))
-                .orElseGet(() -> new Filter(this, keys, limits, through, Math.max(0, through - limits.lateness())));
+        var first = stored.map(image -> new Filter(this, keys, limits, hubs, image.mark(), new Tape(image.tape())))
+                .orElseGet(
+                        () -> new Filter(this, keys, limits, hubs, through, Math.max(0, through - limits.lateness())));
         synchronized (this) {
             exempt.onStart(through);
-            announced = through;
             held.clear();
-            held.add(new Held(first, notices));
+            held.add(new Held(first, notices.count()));
             started = true;
         }
     }
 
     synchronized void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
-        this.background = background;
-        announced = through;
-        notices++;
-        SavedEvents.sift(events, keys, (_, payer, payee) -> isFollowed(payer) || isFollowed(payee), this::follow);
-        busy.onAnnounced(through);
-        census.onAnnounced((identifier, holders) -> held.forEach(one -> one.filter.foresee(identifier, holders)));
+        boolean isFirst = !notices.hasBegun();
+        notices.onAnnounced(through, events.size(), background);
+        SavedEvents.sift(
+                events,
+                keys,
+                (id, payer, payee) -> isFollowed(payer) || isFollowed(payee) || census.samples(id),
+                this::follow);
+        busy.makeRoom();
         held.forEach(one -> one.filter.onAnnounced(through, background));
+        if (isFirst) {
+            hubs.onStart();
+        }
+        census.goOn();
+        hubs.readAhead();
         if (held.getLast().filter.isComplete()) {
             renew();
         }
@@ -163,19 +178,26 @@ final class Filters {
                 return true;
             }
         }
-        return busy.keeps(account);
+        return busy.keeps(account) || hubs.find(account) != null;
+    }
+
+    private void foresee(Width wide) {
+        held.forEach(one -> one.filter.foresee(wide.identifier(), wide.holders()));
     }
 
     private void follow(Saved saved) {
         if (!(saved.event() instanceof Event.Payment payment)) {
             exempt.onReference(saved.position(), saved.event());
-            census.onReference(saved.position(), saved.event());
+            census.onReference(saved);
             held.forEach(one -> one.filter.onReference(saved.position(), saved.event()));
         } else if (payment.transfer().isLeg()) {
             var transfer = payment.transfer();
             long payer = keys.key(transfer.payer());
             long payee = keys.key(transfer.payee());
-            busy.onLeg(keys, payer, payee, transfer.id(), saved.position());
+            long id = keys.key(transfer.id());
+            busy.onLeg(payer, payee, Ref.of(saved.position(), keys.shard(id)));
+            hubs.onLeg(payer, payee);
+            census.onLeg(id, payer, payee);
             for (var one : held) {
                 if (one.filter.watches(payer) || one.filter.watches(payee)) {
                     one.filter.onLeg(Ask.Leg.of(transfer, saved.position()));
@@ -185,7 +207,7 @@ final class Filters {
     }
 
     private void renew() {
-        if (held.size() > 1 && notices - held.getFirst().lastUsedNotice > limits.idleNotices()) {
+        if (held.size() > 1 && notices.count() - held.getFirst().lastUsedNotice > limits.idleNotices()) {
             drop(0);
         }
         var newest = held.getLast().filter;
@@ -206,17 +228,22 @@ final class Filters {
         var filter = held.remove(index).filter;
         filter.stages.stop();
         busy.forget(filter.contents.nearKeys);
-        filter.contents.crowds.all().forEach(crowd -> busy.forget(crowd.keys));
+        for (var crowd : filter.contents.crowds.all()) {
+            busy.forget(crowd.keys);
+            if (crowd.hub != null) {
+                hubs.release(crowd.hub);
+            }
+        }
     }
 
     private Held build(long floor, boolean standingBy) {
-        var filter = new Filter(this, keys, limits, announced, floor);
+        var filter = new Filter(this, keys, limits, hubs, notices.announced(), floor);
         filter.standingBy = standingBy;
         var newest = held.getLast().filter.contents;
         newest.crowds.all().stream()
-                .filter(crowd -> !crowd.isHub)
+                .filter(crowd -> !crowd.isHub())
                 .forEach(crowd -> filter.foresee(newest.names.name(crowd.name), crowd.size()));
-        filter.onAnnounced(announced, background);
-        return new Held(filter, notices);
+        filter.onAnnounced(notices.announced(), notices.background());
+        return new Held(filter, notices.count());
     }
 }

@@ -1,6 +1,5 @@
 package ringwatch.check.mule;
 
-import java.util.function.LongPredicate;
 import ringwatch.check.mule.Ask.Leg;
 import ringwatch.graph.reference.FlagState;
 import ringwatch.model.Flag;
@@ -40,11 +39,6 @@ final class Growth {
 
     void addHub(int mule) {
         contents.enter(Role.HUB, contents.crowds.nextNumber(), mule);
-    }
-
-    void addHubPart(Crowd hub, KeyPart part, LongPredicate index) {
-        contents.add(new Note.HubPart(hub.circle.number(), part), index);
-        waste.addStale(isFormerMule(hub.name) ? part.keys().length : 0);
     }
 
     void addCustomerOfMule(int mule, Name customer) {
@@ -130,9 +124,8 @@ final class Growth {
     }
 
     private void addHubKey(Crowd hub, long key) {
-        if (!hub.keys.has(key)) {
-            contents.add(new Note.HubKeys(hub.circle.number(), new long[] {key}));
-            waste.addStale(isFormerMule(hub.name) ? 1 : 0);
+        if (contents.crowds.addHubKey(hub, key) && isFormerMule(hub.name)) {
+            waste.addStale(1);
         }
     }
 

@@ -78,12 +78,12 @@ final class Guide {
                     && filter.contents.isSetFrom(Flag.EXEMPT_IDENTIFIER, number, position)) {
                 return new Known(List.of(), List.of(), Coverage.WHOLE);
             }
-            var known = known(filter, goal, Circle::holders, identifier);
             var crowd = filter.contents.crowds.ofWide(number);
-            if (known.coverage != Coverage.NEVER || crowd == null) {
-                return known;
+            var coverage = coverage(filter, goal);
+            if (coverage == Coverage.NEVER && crowd != null) {
+                coverage = filter.coversHolders(crowd, position) ? Coverage.WHOLE : Coverage.NOT_YET;
             }
-            var coverage = filter.coversHolders(crowd, position) ? Coverage.WHOLE : Coverage.NOT_YET;
+            var known = known(filter, goal, Circle::holders, identifier);
             return new Known(known.ofMules, known.ofNeighbours, coverage);
         });
     }

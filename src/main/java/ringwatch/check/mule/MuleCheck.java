@@ -1,5 +1,6 @@
 package ringwatch.check.mule;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -24,8 +25,8 @@ import ringwatch.model.Subject;
  * <p>It keeps the {@code background} of the last notice, and calls it later from any thread.
  */
 public final class MuleCheck implements Check {
-    /** A part of a hub's keys is as large as so many pages. */
-    private static final long PAGES_IN_A_PART = 32;
+    /** A part of a hub's sketch is for the edges of so many pages. */
+    private static final int PAGES_IN_A_PART = 32;
 
     private final Keys keys;
     private final Edges edges;
@@ -36,9 +37,9 @@ public final class MuleCheck implements Check {
     private final Optional<FilterFiles> files;
     private boolean started;
 
-    /** One that stores nothing, and builds its filter at each start. */
+    /** One with no deadline to meet, which stores nothing and reads no crowd ahead. */
     public MuleCheck(Keys keys, Edges edges, Facts facts) {
-        this(keys, edges, facts, Limits.DEFAULT, Optional.empty());
+        this(keys, edges, facts, Limits.foreseeing(0), Optional.empty());
     }
 
     public MuleCheck(Keys keys, Edges edges, Facts facts, FilterFiles files) {
@@ -75,8 +76,11 @@ public final class MuleCheck implements Check {
         answers.serve(Ask.MulesOf.class, Names.class, (shard, q) -> reference.mulesOf(shard, q.from(), q.span()));
         answers.serve(Ask.StateOf.class, AccountState.class, (_, q) -> reference.account(q.account(), q.span()));
         answers.serve(Ask.EdgesOf.class, Ask.Refs.class, (_, q) -> edgesOf(q));
-        answers.serve(Ask.KeysOf.class, KeyPart.class, (_, q) -> keysOf(q));
-        answers.serve(Ask.SketchOf.class, Sketch.class, (_, q) -> Sketch.read(edges, q.hub(), q.position()));
+        answers.serve(
+                Ask.SketchOf.class,
+                Sketch.Part.class,
+                (_, q) -> Sketch.Part.read(edges, q, PAGES_IN_A_PART * limits.pageEdges()));
+        answers.serve(Ask.CrowdsOf.class, Ask.Found.class, (shard, q) -> crowdsOf(shard, q.position()));
     }
 
     @Override
@@ -147,10 +151,13 @@ public final class MuleCheck implements Check {
         return new Ask.Refs(false, page.refs(), page.next());
     }
 
-    private KeyPart keysOf(Ask.KeysOf q) {
-        int parts = q.parts() > 0
-                ? q.parts()
-                : Math.toIntExact(1 + EdgePage.degree(edges, q.hub()) / (PAGES_IN_A_PART * limits.pageEdges()));
-        return KeyPart.read(edges, q.hub(), parts, q.part(), q.position());
+    /** The sample is rough, so it takes twice the holders that make a crowd. */
+    private Ask.Found crowdsOf(int shard, long position) {
+        var hubs = Arrays.stream(edges.busiest(shard, 1 + limits.hubEdges()))
+                .mapToObj(key -> new Ask.Busy(
+                        key,
+                        EdgePage.degree(edges, key),
+                        !reference.exemptAccounts(key, position).isEmpty()));
+        return new Ask.Found(hubs.toList(), reference.widest(shard, 2 * limits.crowdHolders(), position));
     }
 }

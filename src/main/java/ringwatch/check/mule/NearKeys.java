@@ -3,9 +3,6 @@ package ringwatch.check.mule;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of a filter's mules and their ordinary neighbours, or those of one crowd, which is what edges are tested against. */
@@ -20,42 +17,25 @@ final class NearKeys {
 
     private final LongArrayList arrivals = new LongArrayList();
 
-    /** These are no arrivals. */
-    private final List<LongPredicate> parts = new ArrayList<>(0);
+    /** Its neighbours count too, and are no arrivals. */
+    private final @Nullable Hub hub;
 
-    private @Nullable Sketch sketch;
-    private boolean hasAllParts;
-    private int bulks;
+    NearKeys(@Nullable Hub hub) {
+        this.hub = hub;
+    }
 
     boolean mayReach(long key, Goal goal) {
-        return goal == Goal.NEAR ? has(key) || (sketch != null && sketch.mayHave(key)) : mules.contains(key);
+        return goal == Goal.NEAR ? near.get(key) > 0 || (hub != null && hub.mayTouch(key)) : mules.contains(key);
+    }
+
+    /** Whether each key that it lets through is among its arrivals. */
+    boolean isListed() {
+        return hub == null;
     }
 
     /** Each key as it came to meet a goal, so that a kept answer can catch up with what is new. */
     LongList arrivals() {
         return arrivals;
-    }
-
-    /** It rises when keys have come in bulk. */
-    int bulks() {
-        return bulks;
-    }
-
-    void addPart(LongPredicate part, boolean isLast) {
-        parts.add(part);
-        bulks++;
-        hasAllParts |= isLast;
-        sketch = hasAllParts ? null : sketch;
-    }
-
-    void addSketch(Sketch ofAllParts) {
-        bulks++;
-        sketch = hasAllParts ? null : ofAllParts;
-    }
-
-    /** As {@link #mayReach}, but with no key that only the sketch lets through. */
-    boolean has(long key) {
-        return near.get(key) > 0 || isInPart(key);
     }
 
     void addMule(long key) {
@@ -65,10 +45,9 @@ final class NearKeys {
         }
     }
 
-    void addUnnamed(long key) {
-        if (near.put(key, FOR_GOOD) == 0) {
-            arrivals.add(key);
-        }
+    /** Returns whether it is an arrival. */
+    boolean addUnnamed(long key) {
+        return near.put(key, FOR_GOOD) == 0 && arrivals.add(key);
     }
 
     void addName(long key) {
@@ -79,14 +58,5 @@ final class NearKeys {
 
     void removeName(long key) {
         near.add(key, -1);
-    }
-
-    private boolean isInPart(long key) {
-        for (int i = 0; i < parts.size(); i++) {
-            if (parts.get(i).test(key)) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -25,13 +25,4 @@ sealed interface Note {
 
     /** The key of an account that shares a customer or an identifier with a neighbour. */
     record Linked(long key) implements Note {}
-
-    /** The keys at the far ends of some of a hub's new edges. */
-    record HubKeys(int circle, long[] keys) implements Note {}
-
-    /** Those of its earlier edges. */
-    record HubPart(int circle, KeyPart part) implements Note {}
-
-    /** It stands in for the parts until the last has come. */
-    record HubSketch(int circle, Sketch sketch) implements Note {}
 }

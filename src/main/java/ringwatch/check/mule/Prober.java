@@ -2,10 +2,13 @@ package ringwatch.check.mule;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparators;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import ringwatch.check.mule.Ask.Leads;
 import ringwatch.check.mule.Ask.Probe;
 import ringwatch.check.mule.Ask.Probed;
+import ringwatch.check.mule.Ask.Retry;
 import ringwatch.cluster.Question.Lane;
 import ringwatch.graph.Direction;
 import ringwatch.graph.Edges;
@@ -21,6 +24,8 @@ final class Prober {
 
     /** In the quick lane, a step of long work is this many times smaller. */
     private static final int QUICK_DIVISOR = 4;
+
+    private static final int PAGES_BEFORE_A_SCAN = 2;
 
     private final Keys keys;
     private final Edges edges;
@@ -102,8 +107,23 @@ final class Prober {
         if (probe.retries() > 0 && (slow || isStillSmall(key))) {
             filters.withBusy(busy -> busy.nextPage(key)).ifPresent(unread -> readPage(key, unread, steps));
         }
-        return filters.at(
-                probe.position(), filter -> sift(filter, filters.withBusy(busy -> busy.get(key)), probe, 2 * steps));
+        if (slow) {
+            filters.at(probe.position(), filter -> picking(filter, key, probe)).ifPresent(scan -> scan.run(edges));
+        }
+        return filters.at(probe.position(), filter -> sift(filter, key, probe, 2 * steps));
+    }
+
+    private Optional<Picking> picking(Filter filter, long key, Probe probe) {
+        var sieves = Stream.concat(
+                Stream.of(filter.contents.nearKeys),
+                filter.liveCrowds(probe.position()).stream()
+                        .filter(filter::isSteady)
+                        .map(crowd -> crowd.keys));
+        return Picking.ifNeeded(filters, key, kept(key), sieves.toList());
+    }
+
+    private BusyAccount kept(long key) {
+        return filters.withBusy(busy -> busy.get(key));
     }
 
     /** Many searches may want one account at once. In the quick lane they would all read the same pages, beside the checks. */
@@ -111,29 +131,45 @@ final class Prober {
         return filters.withBusy(busy -> busy.get(key).size()) < (long) QUICK_DIVISOR * limits.pageEdges();
     }
 
-    private static Leads sift(Filter filter, BusyAccount account, Probe probe, int steps) {
-        var sifted = account.siftedBy(filter.contents.nearKeys);
+    private Leads sift(Filter filter, long key, Probe probe, int steps) {
+        var sifted = kept(key).siftedBy(filter.contents.nearKeys);
         boolean sure = sifted.catchUp(steps) && filter.covers(Stage.toKnow(probe.goal()), probe.position());
         var leads = sifted.leads(probe.goal(), probe.beforeRef(), probe.maxLeads());
+        // The first lead is nearly always good, so the sketch and the crowds are left for a retry.
+        boolean isThorough = leads.isEmpty() || probe.retries() > 0;
+        sure &= sifted.lacksNone(probe.goal(), isThorough ? filters.hub(key) : null, steps);
         if (probe.goal() == Goal.NEAR && !filter.liveCrowds(probe.position()).isEmpty()) {
-            // The first lead is nearly always good, so the crowds are left for a retry.
-            sure &= (leads.isEmpty() || probe.retries() > 0) && addFromCrowds(filter, account, probe, steps, leads);
+            sure &= isThorough && addFromCrowds(filter, key, probe, steps, leads);
         }
         return probe.leads(
                 sifted.leads(Goal.MULE, probe.beforeRef(), 1),
                 leads,
                 sure,
-                filter.awaitsHub(probe.goal(), probe.position()));
+                sure ? Retry.SOON : retry(filter, key, probe));
+    }
+
+    /** A page or two often have a lead, and cost far less than a scan. */
+    private Retry retry(Filter filter, long key, Probe probe) {
+        if (filter.awaitsHub(probe.goal(), probe.position())) {
+            return Retry.PATIENTLY;
+        }
+        boolean isScanDue = probe.retries() >= PAGES_BEFORE_A_SCAN
+                && picking(filter, key, probe).isPresent();
+        return isScanDue ? Retry.SLOWLY : Retry.SOON;
     }
 
     /** Returns whether every live crowd has been sifted to its end. */
-    private static boolean addFromCrowds(
-            Filter filter, BusyAccount account, Probe probe, int steps, LongArrayList leads) {
+    private boolean addFromCrowds(Filter filter, long key, Probe probe, int steps, LongArrayList leads) {
         boolean whole = true;
         var crowds = filter.liveCrowds(probe.position());
+        if (!crowds.stream().allMatch(filter::isSteady)) {
+            return false;
+        }
         for (var crowd : crowds) {
-            var sifted = account.siftedBy(crowd.keys);
-            whole &= sifted.catchUp(Math.ceilDiv(steps, crowds.size()));
+            var sifted = kept(key).siftedBy(crowd.keys);
+            int share = Math.ceilDiv(steps, crowds.size());
+            whole &= sifted.catchUp(share);
+            whole &= sifted.lacksNone(Goal.NEAR, filters.hub(key), share);
             leads.addAll(sifted.leads(Goal.NEAR, probe.beforeRef(), probe.maxLeads()));
         }
         leads.unstableSort(LongComparators.OPPOSITE_COMPARATOR);

@@ -17,8 +17,8 @@ enum Role {
     IDENTIFIER(Stage.ACCOUNTS),
     /** A customer whose accounts are a step from a neighbour. */
     LINKED_CUSTOMER(Stage.ACCOUNTS),
-    /** A mule whose neighbours are a crowd. Its first stage reads a sketch of their keys, and its second the keys. */
-    HUB(Stage.NEIGHBOURS, Stage.LINKS),
+    /** A mule whose neighbours are a crowd. {@link Hubs} reads those. */
+    HUB,
     /** An identifier whose holders are a crowd. */
     WIDE(Stage.NEIGHBOURS),
     CROWDS_CUSTOMER(Stage.NEIGHBOURS, Stage.LINKS);

@@ -4,11 +4,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import ringwatch.check.mule.Ask.Leads;
 import ringwatch.check.mule.Ask.Probe;
+import ringwatch.check.mule.Ask.Retry;
 import ringwatch.graph.Edges;
 
 /** Picks one probe's leads out of the edges that a scan shows it, taking the filter's lock for a batch at a time. */
 final class Sieve implements Edges.Visitor {
-    private static final int BATCH_EDGES = 2_048;
+    static final int BATCH_EDGES = 2_048;
 
     private final Filters filters;
     private final Probe probe;
@@ -38,8 +39,8 @@ final class Sieve implements Edges.Visitor {
 
     Leads leads() {
         siftBatch();
-        return probe.leads(
-                toMule == 0 ? LongArrayList.of() : LongArrayList.of(toMule), found, sure, awaitsHub && !sure);
+        var retry = awaitsHub && !sure ? Retry.PATIENTLY : Retry.SOON;
+        return probe.leads(toMule == 0 ? LongArrayList.of() : LongArrayList.of(toMule), found, sure, retry);
     }
 
     private void siftBatch() {

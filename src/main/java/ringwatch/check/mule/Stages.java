@@ -180,11 +180,10 @@ final class Stages implements Contents.Listener {
 
     private <A> void send(Reads reads, Worker worker, Read<A> read, Span span) {
         reads.ask(read.shard(), read.question().apply(span), answer -> {
-            var use = read.prepare().apply(answer);
             synchronized (lock) {
                 if (!stopped) {
                     acting = worker;
-                    use.run();
+                    read.then().accept(answer);
                     acting = null;
                     onAnswered(worker);
                 }

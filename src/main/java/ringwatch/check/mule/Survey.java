@@ -16,8 +16,8 @@ import ringwatch.model.Name;
 
 /** The background reads that each role calls for, and what their answers add. Reading anything twice is harmless. */
 final class Survey {
-    /** A question, over the span that the filter needs when it is sent. {@code prepare} runs without the lock, and what it gives runs under it. */
-    record Read<A>(int shard, Function<Span, Question<A>> question, Function<A, Runnable> prepare) {}
+    /** A question, over the span that the filter needs when it is sent. The answer is used under the lock. */
+    record Read<A>(int shard, Function<Span, Question<A>> question, Consumer<A> then) {}
 
     private final Keys keys;
     private final Contents contents;
@@ -45,7 +45,7 @@ final class Survey {
             case NEIGHBOURS_CUSTOMER -> identifiersOf(name, contents.neighbourCircle);
             case IDENTIFIER -> fewHoldersOf(name, Role.LINKED_CUSTOMER);
             case LINKED_CUSTOMER -> accountsOf(name, growth::addLinked);
-            case HUB -> hub(stage, contents.crowds.numbered(note.circle()));
+            case HUB -> {}
             case WIDE -> crowdOf(name, note.circle(), null);
             case CROWDS_CUSTOMER -> customerIn(stage, name, contents.circle(note.circle()));
         }
@@ -103,31 +103,6 @@ final class Survey {
                 legsOf(mule, page.next());
             }
         });
-    }
-
-    private void hub(Stage stage, Crowd hub) {
-        if (stage == Stage.LINKS) {
-            keysOf(hub, 0, 0);
-            return;
-        }
-        long key = contents.names.key(hub.name);
-        ask(
-                keys.shard(key),
-                span -> new Ask.SketchOf(key, span.through()),
-                sketch -> contents.add(new Note.HubSketch(hub.circle.number(), sketch)));
-    }
-
-    private void keysOf(Crowd hub, int parts, int part) {
-        long key = contents.names.key(hub.name);
-        reads.accept(new Read<>(keys.shard(key), span -> new Ask.KeysOf(key, parts, part, span.through()), found -> {
-            var index = found.index();
-            return () -> {
-                growth.addHubPart(hub, found, index);
-                if (!found.isLast()) {
-                    keysOf(hub, found.parts(), part + 1);
-                }
-            };
-        }));
     }
 
     /** Gives each holder a role, unless they fill more than a page and so are a crowd. */
@@ -196,6 +171,6 @@ final class Survey {
     }
 
     private <A> void ask(int shard, Function<Span, Question<A>> question, Consumer<A> then) {
-        reads.accept(new Read<>(shard, question, answer -> () -> then.accept(answer)));
+        reads.accept(new Read<>(shard, question, then));
     }
 }

@@ -1,5 +1,6 @@
 package ringwatch.graph.reference;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +24,11 @@ import ringwatch.wire.Codec;
 public final class ReferenceData {
     /** The most names that one page looks at. */
     public static final int PAGE_NAMES = 512;
+
+    private static final int SAMPLE_ONE_IN = 128;
+
+    /** An identifier, and about how often it was given out. */
+    public record Width(Name identifier, long holders) {}
 
     private record Details(
             @Nullable Name customer,
@@ -56,6 +62,9 @@ public final class ReferenceData {
             case Event.Identifier(Name customer, Name identifier, boolean remove) -> {
                 maker.ofCustomer(customer, new Topic(Kind.IDENTIFIER, identifier), valueOf(remove));
                 maker.ofIdentifier(identifier, new Topic(Kind.HOLDER, customer), valueOf(remove));
+                if (isSampled(saved)) {
+                    maker.add(keys.shard(identifier), new Owner.Shard(), new Topic(Kind.SAMPLE, identifier), SET);
+                }
             }
             case Event.Flagged flagged -> maker.flag(flagged);
             case Event.HighRisk change -> {
@@ -66,6 +75,13 @@ public final class ReferenceData {
             }
             default -> {}
         }
+    }
+
+    /** Whether the event counts towards {@link #widest}. Stored facts depend on it. */
+    public static boolean isSampled(Saved saved) {
+        return saved.event() instanceof Event.Identifier given
+                && !given.remove()
+                && HashCommon.murmurHash3(saved.position()) % SAMPLE_ONE_IN == 0;
     }
 
     public AccountState account(Name account, Span span) {
@@ -116,6 +132,20 @@ public final class ReferenceData {
 
     public Names mulesOf(int shard, @Nullable Name from, Span span) {
         return page(shard, new Owner.Shard(), Kind.MULE, from, span, PAGE_NAMES);
+    }
+
+    /** A guess, from a sample, at the shard's identifiers that were given out at least so often. */
+    public List<Width> widest(int shard, int minHolders, long position) {
+        var samples = new LinkedHashMap<Name, Long>();
+        var first = new Topic(Kind.SAMPLE, new Name(FactKey.NONE));
+        versions.scan(shard, new Owner.Shard(), first, new Span(0, position), (topic, _, _) -> {
+            samples.merge(topic.name(), 1L, Long::sum);
+            return true;
+        });
+        return samples.entrySet().stream()
+                .map(counted -> new Width(counted.getKey(), counted.getValue() * SAMPLE_ONE_IN))
+                .filter(width -> width.holders >= minHolders)
+                .toList();
     }
 
     public FlagState exemption(Name identifier, long position) {
@@ -203,7 +233,7 @@ public final class ReferenceData {
             add(keys.shard(identifier), new Owner.Identifier(identifier), topic, value);
         }
 
-        private void add(int shard, Owner owner, Topic topic, byte[] value) {
+        void add(int shard, Owner owner, Topic topic, byte[] value) {
             if (wanted.test(shard)) {
                 facts.add(Versions.fact(shard, owner, topic, position, value));
             }

@@ -25,7 +25,7 @@ final class Versions {
 
         record Identifier(Name name) implements Owner {}
 
-        /** The shard itself, which lists its mules. */
+        /** The shard itself, which lists its mules, and samples its identifiers. */
         record Shard() implements Owner {}
     }
 
@@ -36,7 +36,9 @@ final class Versions {
         EXEMPT,
         ACCOUNT,
         IDENTIFIER,
-        HOLDER
+        HOLDER,
+        /** The identifier was given out, by one of the few events that are sampled. */
+        SAMPLE
     }
 
     record Topic(Kind kind, Name name) {}

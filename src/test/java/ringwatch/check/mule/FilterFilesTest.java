@@ -22,7 +22,9 @@ import ringwatch.model.Transfer;
 import ringwatch.wire.Sealed;
 
 class FilterFilesTest {
-    private static final Limits LIMITS = new Limits(100, 10_000, 200, 100, 64, 64, 0, 10, 2, 64, 10);
+    /** With no census, which asks each shard one question at every start. */
+    private static final Limits LIMITS = new Limits(100, 10_000, 200, 0, 100, 64, 64, 0, 10, 2, 64, 10);
+
     private static final int NEIGHBOURS = 150;
 
     private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8), 1);
@@ -62,6 +64,35 @@ class FilterFilesTest {
 
         assertThat(readsToRestart(disk, "ours", replayed)).isZero();
         assertThat(pathFrom("P")).isPresent();
+    }
+
+    @Test
+    void aBusyPayeeAskedAboutDuringTheReplayMissesNoLaterLegOfAHub() {
+        graph.save(new Event.Flagged(Name.of("HUB"), Flag.MULE, false));
+        for (int i = 0; i < 300; i++) {
+            pay("H" + i, "HUB");
+            pay("B" + i, "BUSY");
+        }
+        var early = pay("A", "BUSY");
+        var replayed = List.of(pay("B7", "HUB"), pay("A", "BUSY"));
+        graph.settle();
+        check.save();
+        graph.stop(check);
+        check = newCheck(disk, "ours");
+        graph.serve(check::serve);
+
+        check.onAnnounced(early.position(), List.of(), graph.background()::slowly);
+        graph.settle();
+        check.judge(
+                graph.subjectOf(early),
+                graph.reads(),
+                verdict -> assertThat(verdict).isEmpty());
+        for (int round = 0; round < 100; round++) {
+            graph.reads().runRound();
+        }
+        check.onAnnounced(replayed.getLast().position(), replayed, graph.background()::slowly);
+
+        assertThat(graph.judge(check, graph.subjectOf(replayed.getLast()))).isPresent();
     }
 
     @Test
@@ -134,16 +165,15 @@ class FilterFilesTest {
                         new Note.Witness(4, 5, Name.of("T"), 6),
                         new Note.Member(1, 2, 3),
                         new Note.Holder(1, 2, 3),
-                        new Note.Linked(7),
-                        new Note.HubKeys(2, new long[] {8}))
+                        new Note.Linked(7))
                 .forEach(tape::append);
         var mark = new Filter.Mark(1, 2, new int[] {3}, new Waste.Mark(4, 5, 6, 7));
 
         new FilterFiles(disk, "c").save(new Filter.Image(mark, tape.image()));
 
         assertThat(HexFormat.of().formatHex(disk.read(FilterFiles.HEAD).orElseThrow()))
-                .isEqualTo("8c693ba100000001826301020103000000040506070a00290002004d010b0204"
-                        + "020204010903040502005406040102030501020306070702010800000000000000");
+                .isEqualTo("5eecb31a00000002826301020103000000040506070a001e0002004d010b0204"
+                        + "02020401090304050200540604010203050102030607");
     }
 
     private long readsToRestart(MemoryDisk from, String cluster, List<Saved> replayed) {

@@ -97,7 +97,7 @@ public final class MuleBenchmark {
         measure("right after restart", _ -> {});
         everyday();
         hardCases();
-        System.out.println("With no files, so that the wide identifier is not foreseen:");
+        System.out.println("With no files, so that the crowds must be found on the shards:");
         restart(limits(Limits.DEFAULT.busyEdges(), Limits.DEFAULT.hubEdges()));
         flag(Name.of("S1"), Flag.MULE, true);
         measure("a sharer flagged", _ -> paySharer());
@@ -323,6 +323,7 @@ public final class MuleBenchmark {
                 busyEdges,
                 usual.keptEdges(),
                 hubEdges,
+                hubEdges == 0 ? 0 : usual.foreseenEdges(),
                 usual.crowdHolders(),
                 usual.pageEdges(),
                 usual.waveReads(),

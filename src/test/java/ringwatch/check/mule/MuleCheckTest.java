@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.check.OneProcessGraph;
 import ringwatch.model.Event;
 import ringwatch.model.Evidence;
@@ -16,12 +18,11 @@ import ringwatch.model.Subject;
 import ringwatch.model.Transfer;
 
 class MuleCheckTest {
-    private static final Limits LIMITS = new Limits(100, 10_000, 200, 100, 64, 64, 0, 10, 2, 64, 10);
+    private static final Limits LIMITS = new Limits(100, 10_000, 200, 20_000, 100, 64, 64, 0, 10, 2, 64, 10);
     private static final int CROWD = 5_000;
 
     private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8), 1);
-    private final MuleCheck check =
-            graph.start(new MuleCheck(graph.keys(), graph.edges(), graph.facts(), LIMITS, Optional.empty()));
+    private MuleCheck check = startNode(LIMITS);
     private int transfers;
 
     @Test
@@ -131,7 +132,8 @@ class MuleCheckTest {
     }
 
     @Test
-    void aBusyPayeeIsReadOnceAndThenFollowsNewMules() {
+    void aBusyPayeeWithNoSketchIsReadOnceAndThenFollowsNewMules() {
+        restart(new Limits(100, 10_000, 200, 0, 100, 64, 64, 0, 10, 2, 64, 10));
         crowdPays("BUSY");
         graph.settle();
         assertThat(questionsToJudge(pay("A", "BUSY"), false)).isGreaterThan(1);
@@ -221,6 +223,123 @@ class MuleCheckTest {
         assertThat(judge(pay("D", "T1")).map(Evidence::accounts)).contains(names("T1", "T999", "HUB"));
     }
 
+    @Test
+    void aHolderWhoPaidAHubBeforeItsFlagBringsTheOthersNear() {
+        crowdPays("HUB");
+        crowdShares("device:KIOSK");
+        pay("S4999", "HUB");
+        calmDown();
+
+        flag("HUB", Flag.MULE);
+
+        assertThat(judge(pay("A", "S1")).map(Evidence::accounts)).contains(names("S1", "S4999", "HUB"));
+    }
+
+    @Test
+    void aFlagOnAForeseenHubWaitsForNoScan() {
+        crowdPays("HUB");
+        pay("HUB7", "P");
+        calmDown();
+        long bytes = graph.background().bytes();
+
+        flag("HUB", Flag.MULE);
+
+        assertThat(judge(pay("A", "P")).map(Evidence::accounts)).contains(names("P", "HUB7", "HUB"));
+        assertThat(judge(pay("A", "Q"))).isEmpty();
+        graph.settle();
+        assertThat(graph.background().bytes() - bytes).isLessThan(200);
+    }
+
+    @Test
+    void aSketchFollowsItsHubAndIsReadAgainOnceThatHasGrown() {
+        for (int i = 0; i < CROWD; i++) {
+            pay("HUB" + i, "HUB");
+            graph.settle();
+        }
+        pay("HUB" + (CROWD - 1), "P");
+        for (int i = 0; i < 90; i++) {
+            pay("STRANGER" + i, "Q");
+        }
+        flag("HUB", Flag.MULE);
+        graph.settle();
+
+        assertThat(questionsToJudge(pay("A", "Q"), false)).isOne();
+        assertThat(judge(pay("A", "P"))).isPresent();
+    }
+
+    @Test
+    void aHubThatFindsNoRoomIsReadWhenItIsFlagged() {
+        for (int i = 0; i <= LIMITS.foreseenEdges(); i++) {
+            pay("HUB" + i, "HUB");
+        }
+        pay("HUB7", "P");
+        calmDown();
+        assertThat(graph.background().bytes()).isLessThan(1_000);
+
+        flag("HUB", Flag.MULE);
+
+        assertThat(judge(pay("A", "P")).map(Evidence::accounts)).contains(names("P", "HUB7", "HUB"));
+    }
+
+    @Test
+    void aNodeWithNoFilesFindsTheCrowdsOnTheShards() {
+        crowdPays("HUB");
+        crowdShares("device:KIOSK");
+        restart(LIMITS);
+        graph.settle();
+        long bytes = graph.background().bytes();
+
+        flag("S4321", Flag.MULE);
+        flag("HUB", Flag.MULE);
+
+        assertThat(questionsToJudge(pay("A", "S1"), true)).isLessThan(20);
+        assertThat(questionsToJudge(pay("A", "HUB1"), true)).isLessThan(20);
+        graph.settle();
+        assertThat(graph.background().bytes() - bytes).isLessThan(1_000);
+    }
+
+    @Test
+    void aForeseenPayeeFarFromMulesIsNotRead() {
+        flag("M", Flag.MULE);
+        pay("X", "M");
+        crowdPays("BUSY");
+        calmDown();
+
+        assertThat(questionsToJudge(pay("A", "BUSY"), false)).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneScanFindsAForeseenPayeesOldestEdgeToANewNeighbour(boolean muleIsHub) {
+        crowdPays("BUSY");
+        if (muleIsHub) {
+            crowdPays("M");
+        }
+        pay("BUSY0", "M");
+        calmDown();
+        assertThat(judge(pay("A", "BUSY"))).isEmpty();
+        flag("M", Flag.MULE);
+        graph.settle();
+
+        assertThat(questionsToJudge(pay("B", "BUSY"), true)).isLessThanOrEqualTo(7);
+    }
+
+    private void restart(Limits limits) {
+        graph.stop(check);
+        check = startNode(limits);
+    }
+
+    private MuleCheck startNode(Limits limits) {
+        return graph.start(new MuleCheck(graph.keys(), graph.edges(), graph.facts(), limits, Optional.empty()));
+    }
+
+    /** Nothing is read ahead until a notice is small. */
+    private void calmDown() {
+        graph.settle();
+        pay("Y", "Z");
+        graph.settle();
+    }
+
     private long questionsToJudge(Subject subject, boolean near) {
         long before = graph.reads().questions();
         assertThat(judge(subject).isPresent()).isEqualTo(near);
@@ -235,9 +354,7 @@ class MuleCheckTest {
         for (int i = 0; i < CROWD; i++) {
             share("S" + i, identifier);
         }
-        graph.settle();
-        pay("Y", "Z");
-        graph.settle();
+        calmDown();
     }
 
     private void crowdPays(String account) {

@@ -83,7 +83,8 @@ class MuleOracleTest {
             limits = new Limits(
                     oneOf(1, 4, 1_000),
                     oneOf(1, 1_000),
-                    oneOf(2, 1_000, 1_000),
+                    oneOf(2, 8, 1_000),
+                    oneOf(0, 40, 100_000),
                     oneOf(1, 3, 1_000),
                     oneOf(1, 3, 100),
                     oneOf(2, 100),

@@ -1,0 +1,103 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import ringwatch.model.Chunk;
+import ringwatch.model.Event;
+import ringwatch.model.Flag;
+import ringwatch.model.Name;
+import ringwatch.model.Reason;
+import ringwatch.model.Transfer;
+
+/** A hub and a wide identifier, large enough to be crowds, come near a mule and leave again. */
+class MuleCrowdsTest {
+    private static final int PAYERS = 22_000;
+    private static final int HOLDERS = 2_000;
+    private static final int CHUNK_EVENTS = 2_000;
+
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private int chunks;
+    private int transfers;
+
+    @BeforeEach
+    void importCrowds() {
+        load(HOLDERS, i -> new Event.Account(Name.of("HOLDER" + i), Name.of("owner" + i), null, null));
+        load(HOLDERS, i -> new Event.Identifier(Name.of("owner" + i), Name.of("device:kiosk"), false));
+        load(PAYERS, i -> new Event.History(transfer("PAYER" + i, "HUB")));
+        cluster.save(List.of(transfer("PAYER7", "FRIEND"), transfer("HOLDER7", "PAL"), transfer("PAYER0", "M")));
+    }
+
+    @Test
+    void aNodeThatLostItsDiskDecidesInTimeWhileFlagsComeAndGo() {
+        cluster.awaitTrim();
+        var emptied = cluster.followers().getFirst();
+        cluster.faults.emptyDisk(emptied).run();
+        cluster.runUntil("it is back", emptied::isReady);
+        cluster.runUntilCalm();
+        cluster.runFor(ofSeconds(2));
+
+        for (var pair : List.of(List.of("HUB", "FRIEND"), List.of("HOLDER0", "PAL"), List.of("M", "HUB"))) {
+            flag(pair.getFirst(), true);
+            assertEachNodeFinds(pair.getLast(), Reason.NEAR_MULE);
+            assertEachNodeFinds("STRANGER");
+            flag(pair.getFirst(), false);
+            assertEachNodeFinds(pair.getLast());
+        }
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void aFlaggedHubKeepsItsNewNeighboursThroughRestarts() {
+        flag("HUB", true);
+
+        for (var host : cluster.hosts) {
+            var restart = cluster.faults.kill(host);
+            cluster.save(List.of(transfer("LATE" + host.id, "HUB")));
+            restart.run();
+            for (int i = 0; i < 10; i++) {
+                cluster.save(List.of(transfer("LATE" + host.id, "P" + transfers), transfer("S" + transfers, "FRIEND")));
+                cluster.runFor(ofMillis(100));
+            }
+            cluster.runUntil("it is back", host::isReady);
+        }
+
+        cluster.healAndCheck();
+        assertThat(cluster.alerts()).hasSize(21 * cluster.hosts.size());
+    }
+
+    /** Checks go to the nodes by position, so several are needed to reach each. */
+    private void assertEachNodeFinds(String payee, Reason... reasons) {
+        for (int i = 0; i < 3 * cluster.hosts.size(); i++) {
+            assertThat(cluster.decide(cluster.leader(), transfer("S" + transfers, payee))
+                            .reasons())
+                    .containsExactly(reasons);
+        }
+    }
+
+    private void flag(String account, boolean set) {
+        save(null, List.of(new Event.Flagged(Name.of(account), Flag.MULE, !set)));
+    }
+
+    private void load(int count, IntFunction<Event> event) {
+        for (int from = 0; from < count; from += CHUNK_EVENTS) {
+            var events = IntStream.range(from, from + CHUNK_EVENTS).mapToObj(event);
+            save(new Chunk("crowds", chunks++), events.toList());
+        }
+    }
+
+    private void save(Chunk chunk, List<Event> events) {
+        cluster.clients.save(cluster.leader(), chunk, events);
+        cluster.runUntil("it is saved", cluster.clients::areIdle);
+    }
+
+    private Transfer transfer(String payer, String payee) {
+        return new Transfer(Name.of("X" + ++transfers), Name.of(payer), Name.of(payee), 100, 1, false, null);
+    }
+}
