@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
 import ringwatch.command.NodeClaim;
@@ -29,6 +30,8 @@ import tools.jackson.databind.json.JsonMapper;
  * kills every process that it started. Give it a {@code @TempDir}.
  */
 public final class LocalCluster implements AutoCloseable {
+    public static final boolean SMALL_MACHINE = Runtime.getRuntime().availableProcessors() <= 4;
+
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
     /** How a command ended. */
@@ -100,11 +103,18 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts a command and does not wait for it. */
     public Running spawn(String command, Object... arguments) throws IOException {
-        var line = new ArrayList<>(NodeJvm.java(List.of("-Xmx2g")));
+        var line = java();
         line.addAll(List.of(command.split(" ")));
         line.addAll(List.of("--dir", folder.dir().toString()));
         Arrays.stream(arguments).map(String::valueOf).forEach(line::add);
         return spawn(line);
+    }
+
+    /** The start of a command line that runs {@link Main}, on a small machine with the launcher's quick compiler. */
+    public static List<String> java(String... flags) {
+        var all = new ArrayList<>(List.of("-Xmx2g", "-XX:TieredStopAtLevel=" + (SMALL_MACHINE ? 1 : 4)));
+        all.addAll(List.of(flags));
+        return NodeJvm.java(all);
     }
 
     /** All nodes, as the admin. Closed with the cluster. */
@@ -229,10 +239,12 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** In a session of its own, like the nodes: Linux shares busy cores out by session, and would starve it. */
     private Running spawn(List<String> line) throws IOException {
         var out = Files.createTempFile(scratch, "command", ".out");
         var err = Files.createTempFile(scratch, "command", ".err");
-        var process = new ProcessBuilder(line)
+        var process = new ProcessBuilder(
+                        Stream.concat(Stream.of("setsid"), line.stream()).toList())
                 .redirectOutput(out.toFile())
                 .redirectError(err.toFile())
                 .start();

@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import ringwatch.cli.Main;
+import ringwatch.cli.LocalCluster;
 
 final class DemoIT {
     @TempDir
@@ -54,14 +54,9 @@ final class DemoIT {
     }
 
     private void startAndAwaitNodes(int count) throws IOException, InterruptedException {
-        demo = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "--enable-native-access=ALL-UNNAMED",
-                        "-Djava.io.tmpdir=" + temporary,
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Main.class.getName(),
-                        "demo")
+        var line = LocalCluster.java("-Djava.io.tmpdir=" + temporary);
+        line.add("demo");
+        demo = new ProcessBuilder(line)
                 .redirectErrorStream(true)
                 .redirectOutput(logs.resolve("demo.out").toFile())
                 .start();

@@ -110,9 +110,11 @@ final class KafkaStore implements Store {
     @Override
     public void start() throws IOException {
         broker = new ProcessBuilder(
+                        "setsid",
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx1g",
                         "-XX:ActiveProcessorCount=2",
+                        "-XX:TieredStopAtLevel=1",
                         "-cp",
                         System.getProperty("java.class.path"),
                         Broker.class.getName(),

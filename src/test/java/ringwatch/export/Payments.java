@@ -1,11 +1,13 @@
 package ringwatch.export;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import ringwatch.cli.LocalCluster;
 import ringwatch.client.RingwatchClient;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -15,6 +17,9 @@ final class Payments implements AutoCloseable {
             List.of("'); DROP TABLE decisions; --", "\"{a,b}\"\\N\\", "NULL", "=1+1 $$ ? %s", "żółć 支付 \uD83D\uDCB6");
     private static final int MAX_ROUNDS = 5_000;
 
+    /** Five nodes that never pause leave the exporters none of a small machine. */
+    private static final Duration PAUSE = Duration.ofMillis(LocalCluster.SMALL_MACHINE ? 400 : 50);
+
     private final AtomicBoolean stop = new AtomicBoolean();
     private final CompletableFuture<Void> done;
 
@@ -23,7 +28,7 @@ final class Payments implements AutoCloseable {
                 () -> {
                     for (int round = 0; round < MAX_ROUNDS && !stop.get(); round++) {
                         send(client, series + round, 1);
-                        LockSupport.parkNanos(50_000_000);
+                        LockSupport.parkNanos(PAUSE.toNanos());
                     }
                 },
                 Thread.ofPlatform().daemon()::start);
