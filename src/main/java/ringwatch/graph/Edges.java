@@ -1,6 +1,7 @@
 package ringwatch.graph;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 
 /**
  * Reads the edges of this node's shards, from any thread and with no lock. Accounts are keys. A read names a position,
@@ -43,6 +44,9 @@ public interface Edges {
 
     /** Gives about {@code limit} edges, and always moves the cut on. It costs what it gives, whatever the list's size. */
     Slice slice(Band band, int limit, long position);
+
+    /** Says that these bands of one shard are about to be sliced. It changes nothing but speed. */
+    default void prefetch(List<Band> bands) {}
 
     /** Visits a whole list in no set order. Returns false if the visitor stopped it. */
     boolean scan(long account, Direction direction, long position, Visitor visitor);

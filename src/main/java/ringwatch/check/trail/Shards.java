@@ -67,6 +67,9 @@ final class Shards {
     }
 
     private Listed list(Listing listing, @Nullable DeadEnds deadEnds) {
+        var bands = new ArrayList<Edges.Band>(listing.wanted.size());
+        listing.wanted.forEach(wanted -> bands.add(wanted.band));
+        edges.prefetch(bands);
         var slices = new ArrayList<Edges.Slice>(listing.wanted.size());
         for (var wanted : listing.wanted) {
             var slice = wanted.onwardOnly && deadEnds != null

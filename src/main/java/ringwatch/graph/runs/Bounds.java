@@ -1,5 +1,7 @@
 package ringwatch.graph.runs;
 
+import ringwatch.graph.Edges.Band;
+
 /** A box around some edges, ends included. */
 record Bounds(long maxAmount, long minTime, long maxTime, long minRef, long maxRef) {
     static final Bounds EMPTY = new Bounds(0, Long.MAX_VALUE, 0, Long.MAX_VALUE, 0);
@@ -25,8 +27,9 @@ record Bounds(long maxAmount, long minTime, long maxTime, long minRef, long maxR
         }
     }
 
-    boolean reaches(long fromTime, long toTime, long throughRef) {
-        return minTime <= toTime && maxTime >= fromTime && minRef <= throughRef;
+    /** Only time is compared. */
+    boolean reaches(Band band) {
+        return minTime <= band.maxTime() && maxTime >= band.minTime();
     }
 
     Bounds union(Bounds other) {

@@ -41,6 +41,11 @@ final class CheckedBytes {
         return bytes.get(WORD, offset);
     }
 
+    /** Not verified, so of use only to bring it into the processor's cache. An offset past the end counts as the last. */
+    byte peek(long offset) {
+        return bytes.get(ValueLayout.JAVA_BYTE, Math.min(offset, bytes.byteSize() - 1));
+    }
+
     /** The same bytes, with no block taken as verified. */
     CheckedBytes afresh() {
         return new CheckedBytes(name, bytes, checksums);

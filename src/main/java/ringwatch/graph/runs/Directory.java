@@ -113,6 +113,11 @@ final class Directory {
         return atOrBelow;
     }
 
+    /** Where in the file a {@link #seek} starts. */
+    long homeOffset(long key) {
+        return offset + (long) Math.clamp(home(key, firstKey, scale), 0, slots) * SLOT_BYTES;
+    }
+
     private boolean isBelow(int slot, long key) {
         return Long.compareUnsigned(key(slot), key) < 0;
     }

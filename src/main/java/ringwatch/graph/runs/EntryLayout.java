@@ -40,8 +40,12 @@ final class EntryLayout {
         out.write(after(timeField, timeBits, refStart & 7, refField), entryBytes - Long.BYTES - (refStart >>> 3));
     }
 
+    long offset(int index) {
+        return (long) index * entryBytes;
+    }
+
     long other(CheckedBytes bytes, int index) {
-        return bytes.word((long) index * entryBytes);
+        return bytes.word(offset(index));
     }
 
     long amount(CheckedBytes bytes, int index) {
@@ -57,7 +61,7 @@ final class EntryLayout {
     }
 
     private long field(CheckedBytes bytes, int index, int start, int bits) {
-        long word = bytes.word((long) index * entryBytes + Long.BYTES + (start >>> 3));
+        long word = bytes.word(offset(index) + Long.BYTES + (start >>> 3));
         return (word >>> (start & 7)) & ((1L << bits) - 1);
     }
 

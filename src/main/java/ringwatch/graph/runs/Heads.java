@@ -27,6 +27,12 @@ final class Heads {
         }
     }
 
+    /** The cell that {@link #get} reads first. */
+    long peek(long account) {
+        var table = cells;
+        return table[home(table, account)];
+    }
+
     /** Publishes the edge, and all that was written before. */
     void set(long account, Direction direction, int edge) {
         var table = cells;

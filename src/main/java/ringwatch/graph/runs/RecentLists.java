@@ -65,6 +65,16 @@ final class RecentLists implements Source {
         return edges.get() * BYTES_PER_EDGE;
     }
 
+    /** Gives a word from where the account's heads are, for a {@link Prefetch}. */
+    long peekHeads(long account) {
+        return heads.peek(account);
+    }
+
+    /** The length of a list, with the edges that have since been sealed. It is kept with the newest edge. */
+    int length(long account, Direction direction) {
+        return lengthAt(heads.get(account, direction));
+    }
+
     @Override
     public void find(long account, Direction direction, Parts parts) {
         int newest = heads.get(account, direction);

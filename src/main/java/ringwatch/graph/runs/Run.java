@@ -95,6 +95,22 @@ final class Run extends SortedEdges implements Source {
         return filter.mayHold(bytes, account, direction);
     }
 
+    long homeOffset(long account) {
+        return directory.homeOffset(account);
+    }
+
+    long entryOffset(int index) {
+        return layout.offset(index);
+    }
+
+    long firstKeyOffset(int zone) {
+        return firstKeysOffset + (long) zone * Long.BYTES;
+    }
+
+    byte peek(long offset) {
+        return bytes.peek(offset);
+    }
+
     @Override
     public void find(long account, Direction direction, Parts parts) {
         int slot = directory.seek(account);
@@ -148,7 +164,7 @@ final class Run extends SortedEdges implements Source {
 
     @Override
     long firstKeyOf(int zone) {
-        return bytes.word(firstKeysOffset + (long) zone * Long.BYTES);
+        return bytes.word(firstKeyOffset(zone));
     }
 
     @Override

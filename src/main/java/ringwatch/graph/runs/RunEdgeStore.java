@@ -3,7 +3,6 @@ package ringwatch.graph.runs;
 import com.esotericsoftware.kryo.KryoException;
 import java.util.List;
 import java.util.function.Supplier;
-import org.rocksdb.Slice;
 import ringwatch.graph.Direction;
 import ringwatch.graph.Disk;
 import ringwatch.graph.EdgeStore;
@@ -43,8 +42,15 @@ public final class RunEdgeStore implements EdgeStore {
     public Slice slice(Band band, int limit, long position) {
         long maxRef = lastRefOf(position);
         var slicer = new Slicer(band, limit, maxRef);
-        shardOf(band.account()).find(band.account(), band.direction(), band.minTime(), band.maxTime(), maxRef, slicer);
+        shardOf(band.account()).find(band, maxRef, slicer);
         return slicer.finish();
+    }
+
+    @Override
+    public void prefetch(List<Band> bands) {
+        if (!bands.isEmpty()) {
+            Prefetch.run(shardOf(bands.getFirst().account()), bands);
+        }
     }
 
     @Override
@@ -61,7 +67,7 @@ public final class RunEdgeStore implements EdgeStore {
                 }
             }
         };
-        shardOf(account).find(account, direction, 0, Long.MAX_VALUE, maxRef, scan);
+        shardOf(account).find(account, direction, maxRef, scan);
         return scan.goOn;
     }
 
@@ -69,7 +75,7 @@ public final class RunEdgeStore implements EdgeStore {
     public long degree(long account, Direction direction) {
         var degree = new long[1];
         shardOf(account)
-                .find(account, direction, 0, Long.MAX_VALUE, Shard.MAX_REF, (_, from, to) -> degree[0] += to - from);
+                .find(account, direction, Shard.MAX_REF, (_, from, to) -> degree[0] += to - from);
         return degree[0];
     }
 

@@ -3,6 +3,7 @@ package ringwatch.graph.runs;
 import java.util.List;
 import java.util.stream.Stream;
 import ringwatch.graph.Direction;
+import ringwatch.graph.Edges.Band;
 import ringwatch.graph.Ref;
 
 /**
@@ -21,21 +22,29 @@ record Shard(int epoch, Run[] runs, RecentLists[] recent) {
         return Ref.of(position + 1, 0) - 1;
     }
 
-    /**
-     * Gives the parts of a list, but for runs wholly outside a time or above a ref. Those that are likely to hold its
-     * near end come first.
-     */
-    void find(long account, Direction direction, long minTime, long maxTime, long maxRef, Source.Parts parts) {
+    /** Gives the parts of a band's list that may reach into its time. Those that are likely to hold its near end come first. */
+    void find(Band band, long maxRef, Source.Parts parts) {
         int sources = runs.length + recent.length;
         for (int step = 0; step < sources; step++) {
-            int i = direction == Direction.OUT ? step : sources - 1 - step;
-            if (i >= runs.length) {
-                recent[i - runs.length].find(account, direction, parts);
-            } else if (runs[i].bounds().reaches(minTime, maxTime, maxRef)
-                    // The oldest run has most lists, so its filter would only add a cache miss.
-                    && (i == 0 || runs[i].mayHold(account, direction))) {
+            int i = band.direction() == Direction.OUT ? step : sources - 1 - step;
+            Source source = i < runs.length ? runs[i] : recent[i - runs.length];
+            // No filter is asked, since a prefetch has loaded the directories.
+            if (source.bounds().reaches(band) && source.bounds().minRef() <= maxRef) {
+                source.find(band.account(), band.direction(), parts);
+            }
+        }
+    }
+
+    /** Gives the parts of a whole list, but for runs wholly above a ref. */
+    void find(long account, Direction direction, long maxRef, Source.Parts parts) {
+        for (int i = 0; i < runs.length; i++) {
+            // The oldest run has most lists, so its filter would only add a cache miss.
+            if (runs[i].bounds().minRef() <= maxRef && (i == 0 || runs[i].mayHold(account, direction))) {
                 runs[i].find(account, direction, parts);
             }
+        }
+        for (var lists : recent) {
+            lists.find(account, direction, parts);
         }
     }
 

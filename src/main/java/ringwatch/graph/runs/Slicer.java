@@ -19,17 +19,14 @@ import ringwatch.graph.Edges.Slice;
  * <p>Both directions are handled as one by a <i>rank</i> of each time, which is higher the nearer the time is.
  */
 final class Slicer implements Source.Parts {
-    /** Up to this size, reading a whole part is cheaper than searching it. */
-    private static final int SMALL_PART = 24;
-
     /** After stepping over this many edges that do not match, a slice settles for fewer than its limit. */
     private static final int MAX_MISSES = 1 << 15;
 
     private static final int TIME = 2;
     private static final long[] NO_EDGES = {};
 
-    /** The unread rest of one bucket's edges in the band's time. */
-    private record Rest(SortedEdges edges, int from, int to) {}
+    /** The unread rest of one bucket. Its far end may lie in another. */
+    private record Rest(SortedEdges edges, int from, int to, int bucket) {}
 
     private final Band band;
     private final boolean earliestFirst;
@@ -57,24 +54,34 @@ final class Slicer implements Source.Parts {
 
     @Override
     public void accept(SortedEdges edges, int from, int to) {
-        if (to - from <= SMALL_PART) {
+        if (to - from <= SortedEdges.SHORT_EDGES) {
             for (int i = from; i < to; i++) {
                 offer(edges, i);
             }
+        } else if (liesWhollyBeyondCut(edges)) {
+            int start = edges.seek(from, to, SortKey.of(firstBucket(band), 0));
+            beyond += edges.seek(start, to, SortKey.of(lastBucket(band) + 1, 0)) - start;
         } else if (edges.minTime() <= band.maxTime() && edges.maxTime() >= band.minTime()) {
-            int start = edges.seek(from, to, SortKey.of(SortKey.bucket(Math.max(0, band.minAmount())), 0));
-            int end = edges.seek(start, to, SortKey.of(SortKey.bucket(Math.max(0, band.maxAmount())) + 1, 0));
-            if (liesWhollyBeyondCut(edges)) {
-                beyond += end - start;
-            } else {
-                readBuckets(edges, start, end);
-            }
+            readBuckets(edges, from, to);
         }
+    }
+
+    static int firstBucket(Band band) {
+        return SortKey.bucket(Math.max(0, band.minAmount()));
+    }
+
+    static int lastBucket(Band band) {
+        return SortKey.bucket(Math.max(0, band.maxAmount()));
+    }
+
+    /** Where the reading of a bucket starts. An in-list is read downward from just below it. */
+    static long nearKey(Band band, int bucket) {
+        return band.direction() == Direction.OUT ? firstKey(band, bucket) : endKey(band, bucket);
     }
 
     Slice finish() {
         if (tied != null) {
-            tied.forEach(rest -> read(rest.edges(), rest.from(), rest.to(), Integer.MAX_VALUE));
+            tied.forEach(rest -> read(rest.edges(), rest.from(), rest.to(), rest.bucket(), Integer.MAX_VALUE));
         }
         int kept = 0;
         for (int at = 0; at < count * STRIDE; at += STRIDE) {
@@ -98,37 +105,40 @@ final class Slicer implements Source.Parts {
     }
 
     private void readBuckets(SortedEdges edges, int from, int to) {
-        long minTime = Math.max(band.minTime(), 0);
-        long endTime = Math.min(band.maxTime(), SortKey.MAX_TIME) + 1;
-        for (int start = from; start < to; ) {
-            int bucket = SortKey.bucketOf(edges.sortKey(start));
-            int end = edges.seek(start, to, SortKey.of(bucket + 1, 0));
-            int first = edges.seek(start, end, SortKey.of(bucket, minTime));
-            read(edges, first, edges.seek(first, end, SortKey.of(bucket, endTime)), limit);
-            start = end;
+        int last = lastBucket(band);
+        for (int bucket = firstBucket(band), near = from; bucket <= last; ) {
+            int start = near;
+            near = edges.seek(start, to, nearKey(band, bucket));
+            read(edges, earliestFirst ? near : start, earliestFirst ? to : near, bucket, limit);
+            bucket = near == to ? Integer.MAX_VALUE : Math.max(bucket + 1, SortKey.bucketOf(edges.sortKey(near)));
         }
     }
 
-    /** Reads edges that are in order of time from the near end, until it passes the cut or has taken a number. */
-    private void read(SortedEdges edges, int from, int to, int most) {
+    /** Reads one bucket from the near end of a stretch, until it leaves the band, passes the cut or has taken a number. */
+    private void read(SortedEdges edges, int from, int to, int bucket, int most) {
+        long firstKey = firstKey(band, bucket);
+        long endKey = endKey(band, bucket);
         int low = from;
         int high = to;
         for (int taken = 0; low < high; ) {
             int index = earliestFirst ? low : high - 1;
-            long time = edges.time(index);
-            if (rank(time) < cutRank) {
-                beyond += high - low;
+            long key = edges.sortKey(index);
+            long time = SortKey.timeOf(key);
+            if (key < firstKey || key >= endKey) {
+                return;
+            } else if (rank(time) < cutRank) {
+                beyond += earliestFirst ? edges.seek(low, high, endKey) - low : high - edges.seek(low, high, firstKey);
                 return;
             } else if (taken == most) {
                 tied = tied == null ? new ArrayList<>() : tied;
-                tied.add(new Rest(edges, low, high));
+                tied.add(new Rest(edges, low, high, bucket));
                 return;
             }
             int step = 1;
             if (offer(edges, index)) {
                 taken++;
-            } else if (high - low > ZONE_EDGES && !edges.zoneOverlaps(index, band.minAmount(), band.maxAmount())) {
-                step = earliestFirst ? ZONE_EDGES - index % ZONE_EDGES : index % ZONE_EDGES + 1;
+            } else if (entersZone(index) && !edges.zoneOverlaps(index, band.minAmount(), band.maxAmount())) {
+                step = ZONE_EDGES;
             } else if (++misses == MAX_MISSES) {
                 misses = 0;
                 cutRank = rank(time);
@@ -136,6 +146,18 @@ final class Slicer implements Source.Parts {
             low += earliestFirst ? step : 0;
             high -= earliestFirst ? 0 : step;
         }
+    }
+
+    private boolean entersZone(int index) {
+        return index % ZONE_EDGES == (earliestFirst ? 0 : ZONE_EDGES - 1);
+    }
+
+    private static long firstKey(Band band, int bucket) {
+        return SortKey.of(bucket, Math.clamp(band.minTime(), 0, SortKey.MAX_TIME + 1));
+    }
+
+    private static long endKey(Band band, int bucket) {
+        return SortKey.of(bucket, Math.clamp(band.maxTime(), -1, SortKey.MAX_TIME) + 1);
     }
 
     /** Returns whether the edge is in the band. */

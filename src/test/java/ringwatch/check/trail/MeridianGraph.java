@@ -96,6 +96,11 @@ final class MeridianGraph implements Edges, Facts {
     }
 
     @Override
+    public void prefetch(List<Band> bands) {
+        storeOf(bands.getFirst().account()).prefetch(bands);
+    }
+
+    @Override
     public boolean scan(long account, Direction direction, long position, Edges.Visitor visitor) {
         return storeOf(account).scan(account, direction, position, visitor);
     }

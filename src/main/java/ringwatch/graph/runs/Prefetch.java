@@ -1,0 +1,135 @@
+package ringwatch.graph.runs;
+
+import static ringwatch.graph.runs.SortedEdges.ZONE_EDGES;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import ringwatch.graph.Edges.Band;
+
+/**
+ * Brings into the processor's cache what the slices of some bands will read. A slice waits for one cache miss after
+ * another: the directory, the list, and in a long list a zone. Here each step is taken for all bands and runs together.
+ * Its loads are first noted and then made in one tight loop, because misses overlap only if few instructions part them.
+ */
+final class Prefetch {
+    private static final int LINE_BYTES = 64;
+    private static final int USUAL_LINES = 16;
+    private static final int OFFSET_BITS = 48;
+
+    /** The amounts that can follow a leg span so many. */
+    private static final int MOST_BUCKETS = 4;
+
+    /** Of a longer list's zone keys a search reads too few to load them all. */
+    private static final int MOST_KEY_BYTES = 8 * LINE_BYTES;
+
+    /** Java has no instruction to prefetch, and its compiler keeps only loads whose values might matter. */
+    @SuppressWarnings("UnusedVariable")
+    private static volatile boolean sumWasRare;
+
+    private record LongPart(Band band, int run, int from, int to) {}
+
+    private final Run[] runs;
+    private final RecentLists[] recent;
+    private final List<LongPart> longParts = new ArrayList<>();
+
+    /** Each is the number of a run, above an offset in it. */
+    private final LongArrayList noted;
+
+    private long sum;
+
+    private Prefetch(Shard shard, int bands) {
+        runs = shard.runs();
+        recent = shard.recent();
+        noted = new LongArrayList(USUAL_LINES * bands);
+    }
+
+    static void run(Shard shard, List<Band> bands) {
+        var prefetch = new Prefetch(shard, bands.size());
+        bands.forEach(prefetch::noteHomes);
+        prefetch.load();
+        bands.forEach(prefetch::noteParts);
+        prefetch.load();
+        prefetch.longParts.forEach(prefetch::noteZones);
+        prefetch.load();
+        if (prefetch.sum == Long.MIN_VALUE) {
+            sumWasRare = true;
+        }
+    }
+
+    private void noteHomes(Band band) {
+        for (int run = 0; run < runs.length; run++) {
+            if (runs[run].bounds().reaches(band)) {
+                long home = runs[run].homeOffset(band.account());
+                note(run, home, home);
+            }
+        }
+        for (var lists : recent) {
+            sum += lists.bounds().reaches(band) ? lists.peekHeads(band.account()) : 0;
+        }
+    }
+
+    private void noteParts(Band band) {
+        for (int run = 0; run < runs.length; run++) {
+            int number = run;
+            if (runs[run].bounds().reaches(band)) {
+                runs[run].find(band.account(), band.direction(), (_, from, to) -> notePart(band, number, from, to));
+            }
+        }
+        for (var lists : recent) {
+            sum += lists.bounds().reaches(band) ? lists.length(band.account(), band.direction()) : 0;
+        }
+    }
+
+    private void notePart(Band band, int run, int from, int to) {
+        if (to - from <= SortedEdges.SHORT_EDGES) {
+            note(run, runs[run].entryOffset(from), runs[run].entryOffset(to));
+            return;
+        }
+        long first = runs[run].firstKeyOffset(from / ZONE_EDGES);
+        long last = runs[run].firstKeyOffset((to - 1) / ZONE_EDGES);
+        if (last - first <= MOST_KEY_BYTES) {
+            note(run, first, last);
+        }
+        if (to - from <= ZONE_EDGES) {
+            noteSamples(run, from, to);
+        } else {
+            longParts.add(new LongPart(band, run, from, to));
+        }
+    }
+
+    private void noteZones(LongPart part) {
+        int first = Slicer.firstBucket(part.band);
+        int last = Math.min(Slicer.lastBucket(part.band), first + MOST_BUCKETS - 1);
+        for (int bucket = first, previous = -1; bucket <= last; bucket++) {
+            int start = runs[part.run].zoneStart(Math.max(previous, part.from), part.to, Slicer.nearKey(part.band, bucket));
+            if (start != previous) {
+                noteSamples(part.run, start, SortedEdges.zoneEnd(start, part.to));
+            }
+            previous = start;
+        }
+    }
+
+    private void noteSamples(int run, int from, int to) {
+        for (int index = SortedEdges.firstSample(from); index < to; index += SortedEdges.SAMPLED) {
+            long amount = runs[run].entryOffset(index) + Long.BYTES;
+            note(run, amount, amount + Long.BYTES);
+        }
+    }
+
+    private void note(int run, long firstOffset, long lastOffset) {
+        for (long line = firstOffset & -LINE_BYTES; line <= lastOffset; line += LINE_BYTES) {
+            noted.add((long) run << OFFSET_BITS | line);
+        }
+    }
+
+    private void load() {
+        long[] all = noted.elements();
+        long loaded = 0;
+        for (int i = 0, size = noted.size(); i < size; i++) {
+            loaded += runs[(int) (all[i] >>> OFFSET_BITS)].peek(all[i] & ((1L << OFFSET_BITS) - 1));
+        }
+        sum += loaded;
+        noted.clear();
+    }
+}
