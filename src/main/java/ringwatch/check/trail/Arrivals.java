@@ -29,6 +29,7 @@ final class Arrivals {
 
     /** Files new trails, and takes from the list those that are covered from the start. */
     void admit(List<Trail> trails) {
+        newest.ensureCapacity(newest.size() + trails.size());
         LongLinkedOpenHashSet contested = null;
         for (var trail : trails) {
             trail.sameAccount = newest.put(trail.account, trail);

@@ -49,6 +49,7 @@ final class Bounds {
         long minAmount = Long.MAX_VALUE;
         long maxAmount = 0;
         long until = trail.cursor;
+        long followedBy = 0;
         for (var reach : reachesOf(trail)) {
             if (reach.minAmount <= trail.maxAmount
                     && reach.maxAmount >= trail.minAmount
@@ -57,11 +58,14 @@ final class Bounds {
                 minAmount = Math.min(minAmount, reach.minAmount);
                 maxAmount = Math.max(maxAmount, reach.maxAmount);
                 until = Math.max(until, reach.until);
+                // The leg after the next lies in the gap, or at the latest is the last leg of one of the box's trails.
+                followedBy = Math.max(followedBy, -reach.box.time);
             }
         }
         trail.minAmount = Math.max(trail.minAmount, minAmount);
         trail.maxAmount = Math.min(trail.maxAmount, maxAmount);
         trail.until = Math.min(trail.until, until);
+        trail.followedBy = Math.min(trail.followedBy, followedBy);
         return trail.isOpen();
     }
 

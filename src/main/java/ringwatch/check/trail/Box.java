@@ -10,6 +10,9 @@ final class Box {
     long maxAmount;
     long cursor = Long.MAX_VALUE;
 
+    /** The earliest trail time of their last legs. */
+    long time = Long.MAX_VALUE;
+
     private final long gateway;
     private final long[] shared;
     private int sharedCount;
@@ -32,6 +35,7 @@ final class Box {
         minAmount = Math.min(minAmount, trail.minAmount);
         maxAmount = Math.max(maxAmount, trail.maxAmount);
         cursor = Math.min(cursor, trail.cursor);
+        time = Math.min(time, trail.time);
         for (int i = sharedCount - 1; i >= 0; i--) {
             if (!trail.visits(shared[i])) {
                 shared[i] = shared[--sharedCount];

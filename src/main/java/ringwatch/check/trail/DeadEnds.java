@@ -69,12 +69,13 @@ final class DeadEnds {
         this.limits = limits;
     }
 
-    /** As {@link Edges#slice} of an out-list, but it may leave out edges that no leg follows. From any thread. */
-    Edges.Slice slice(Edges.Band band, int limit, long position) {
+    /** As {@link Edges#slice} of an out-list, but it may leave out edges that no leg follows in time. From any thread. */
+    Edges.Slice slice(Shards.Wanted wanted, long position) {
+        var band = wanted.band();
         var list = lists.getOrDefault(band.account(), ThinnedList.EMPTY);
         var slice = band.minTime() <= list.throughMicros()
-                ? list.slice(band, limit, position, edges)
-                : edges.slice(band, limit, position);
+                ? list.slice(wanted, position, edges)
+                : edges.slice(band, wanted.limit(), position);
         boolean busy = slice.remaining() >= limits.busyEdges || list.throughMicros() >= 0;
         if (busy && slice.remaining() > 0 && slice.cutTime() > list.throughMicros()) {
             long size = slice.edges().length / Edges.Slice.STRIDE;

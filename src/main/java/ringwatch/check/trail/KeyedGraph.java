@@ -19,7 +19,7 @@ record KeyedGraph(Keys keys, Reader reader, boolean skipExempt) implements Graph
         var wanted = new ArrayList<Shards.Wanted>(probes.size());
         for (var probe : probes) {
             var trail = probe.trail();
-            wanted.add(new Shards.Wanted(trail.band(trail.account), probe.limit(), trail.mustBeFollowed()));
+            wanted.add(new Shards.Wanted(trail.band(trail.account), probe.limit(), trail.followedBy));
         }
         reader.list(wanted, skipExempt, then);
     }

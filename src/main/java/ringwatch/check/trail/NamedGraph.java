@@ -56,7 +56,7 @@ final class NamedGraph implements Graph {
 
     private Shards.Wanted byKey(Probe probe) {
         var trail = probe.trail();
-        return new Shards.Wanted(trail.band(keys.key(nameOf(trail))), probe.limit(), false);
+        return new Shards.Wanted(trail.band(keys.key(nameOf(trail))), probe.limit());
     }
 
     private static long[] refsIn(List<Edges.Slice> slices) {

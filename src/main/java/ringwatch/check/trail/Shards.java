@@ -18,8 +18,16 @@ import ringwatch.model.Transfer;
 final class Shards {
     private static final Edges.Slice NOTHING = new Edges.Slice(new long[0], 0, 0);
 
-    /** With {@code onwardOnly}, out-edges that no leg follows are of no use, and may be left out. */
-    record Wanted(Edges.Band band, int limit, boolean onwardOnly) {}
+    /** @param followedBy unless it is 0, out-edges that no leg follows by this time are of no use, and may be left out */
+    record Wanted(Edges.Band band, int limit, long followedBy) {
+        Wanted(Edges.Band band, int limit) {
+            this(band, limit, 0);
+        }
+
+        boolean onwardOnly() {
+            return followedBy != 0;
+        }
+    }
 
     /** All of one round's probes for one shard. With {@code skipExempt}, an exempt account has no edges. */
     record Listing(long position, boolean skipExempt, List<Wanted> wanted, Question.Lane lane)
@@ -72,8 +80,8 @@ final class Shards {
         edges.prefetch(bands);
         var slices = new ArrayList<Edges.Slice>(listing.wanted.size());
         for (var wanted : listing.wanted) {
-            var slice = wanted.onwardOnly && deadEnds != null
-                    ? deadEnds.slice(wanted.band, wanted.limit, listing.position)
+            var slice = wanted.onwardOnly() && deadEnds != null
+                    ? deadEnds.slice(wanted, listing.position)
                     : edges.slice(wanted.band, wanted.limit, listing.position);
             boolean skip = listing.skipExempt
                     && (slice.edges().length > 0 || slice.remaining() > 0)

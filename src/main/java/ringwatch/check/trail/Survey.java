@@ -3,32 +3,41 @@ package ringwatch.check.trail;
 import static ringwatch.graph.Edges.Slice.STRIDE;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import ringwatch.graph.Edges;
 import ringwatch.model.Transfer;
 
 /**
- * The next stretch in time of a hub's payments, and which of them some leg follows, as of one position.
+ * The next stretch in time of a hub's payments, and when a leg first follows each, as of one position.
  *
- * @param followed by the number of the edge in the slice
+ * @param followedFrom by the number of the edge in the slice. No leg follows it before this time
  */
-record Survey(Edges.Slice slice, BitSet followed) {
+record Survey(Edges.Slice slice, long[] followedFrom) {
+    static final long NEVER = Long.MAX_VALUE;
+
     private static final long END = Transfer.MAX_TIME_MICROS;
 
     static void take(long hub, long afterMicros, int edges, Reader reader, Consumer<Survey> then) {
         var stretch = Heading.FORWARD.band(hub, 1, Transfer.MAX_AMOUNT_MINOR, afterMicros, END);
-        reader.list(List.of(new Shards.Wanted(stretch, edges, false)), false, slices -> {
+        reader.list(List.of(new Shards.Wanted(stretch, edges)), false, slices -> {
             var slice = slices.getFirst();
             // A hub's last payments are left alone, so that those still to come fall after what is surveyed.
             int size = slice.remaining() == 0 ? 0 : slice.edges().length / STRIDE;
-            new Survey(slice, new BitSet()).probeFrom(0, size, reader, then);
+            new Survey(slice, new long[size]).probeFrom(0, size, reader, then);
         });
     }
 
     boolean reachedTheEnd() {
         return slice.remaining() == 0;
+    }
+
+    /** Takes a slice with a limit of one, whose edges all have one time. */
+    private static long firstTimeOf(Edges.Slice slice) {
+        if (slice.edges().length > 0) {
+            return slice.edges()[2];
+        }
+        return slice.remaining() > 0 ? slice.cutTime() : NEVER;
     }
 
     private void probeFrom(int first, int size, Reader reader, Consumer<Survey> then) {
@@ -42,16 +51,13 @@ record Survey(Edges.Slice slice, BitSet followed) {
         for (int at = first * STRIDE; at < end * STRIDE; at += STRIDE) {
             long amount = edges[at + 1];
             var next = Heading.FORWARD.band(edges[at], Heading.FORWARD.least(amount), amount, edges[at + 2], END);
-            wanted.add(new Shards.Wanted(next, 1, false));
+            wanted.add(new Shards.Wanted(next, 1));
         }
         reader.inTurn(
                 Reader.TURN_WORK + 1,
                 () -> reader.list(wanted, false, slices -> {
                     for (int i = 0; i < slices.size(); i++) {
-                        followed.set(
-                                first + i,
-                                slices.get(i).edges().length > 0
-                                        || slices.get(i).remaining() > 0);
+                        followedFrom[first + i] = firstTimeOf(slices.get(i));
                     }
                     probeFrom(end, size, reader, then);
                 }));

@@ -2,25 +2,29 @@ package ringwatch.check.trail;
 
 import static ringwatch.graph.Edges.Slice.STRIDE;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** Keeps one hub's {@link ThinnedList} true as transfers are announced. Guarded by the lock of {@link DeadEnds}. */
 final class Thinning {
-    /** More dead ends than this at one payee are kept as if followed, so that no announcement has many to look through. */
+    /** More payments than this to one payee are kept as if followed at once, so that no announcement has many to look through. */
     private static final int MAX_AT_ONE_PAYEE = 64;
 
     private static final long[] NONE = {};
 
     final long hub;
 
-    /** The payments that no leg follows yet, by payee, as in a slice. */
-    private final Long2ObjectOpenHashMap<long[]> deadEnds = new Long2ObjectOpenHashMap<>();
+    /** The surveyed payments by payee, as in a slice. */
+    private final Long2ObjectOpenHashMap<long[]> payments = new Long2ObjectOpenHashMap<>();
 
-    private final List<long[]> newlyKept = new ArrayList<>();
+    /** By ref, for those that a leg follows: the time before which none does. */
+    private final Long2LongOpenHashMap followedFrom = new Long2LongOpenHashMap();
+
+    /** By ref, what the list still lacks. */
+    private final Long2ObjectOpenHashMap<long[]> newlyKept = new Long2ObjectOpenHashMap<>();
+
     private ThinnedList list = ThinnedList.EMPTY;
     private long throughMicros = list.throughMicros();
     private long surveyed;
@@ -35,8 +39,9 @@ final class Thinning {
 
     ThinnedList list() {
         if (!newlyKept.isEmpty() || throughMicros != list.throughMicros()) {
-            list = list.with(newlyKept, throughMicros);
+            list = list.with(newlyKept.values(), throughMicros);
             newlyKept.clear();
+            newlyKept.trim();
         }
         return list;
     }
@@ -49,13 +54,14 @@ final class Thinning {
     void extend(Survey survey, List<Leg> missed) {
         long[] edges = survey.slice().edges();
         for (int at = 0; at < edges.length; at += STRIDE) {
-            long[] others = deadEnds.getOrDefault(edges[at], NONE);
-            if (survey.followed().get(at / STRIDE) || others.length == MAX_AT_ONE_PAYEE * STRIDE) {
-                newlyKept.add(Arrays.copyOfRange(edges, at, at + STRIDE));
+            long[] others = payments.getOrDefault(edges[at], NONE);
+            if (others.length == MAX_AT_ONE_PAYEE * STRIDE) {
+                keep(edges, at, 0);
             } else {
                 long[] more = Arrays.copyOf(others, others.length + STRIDE);
                 System.arraycopy(edges, at, more, others.length, STRIDE);
-                deadEnds.put(edges[at], more);
+                payments.put(edges[at], more);
+                onFollowed(edges, at, survey.followedFrom()[at / STRIDE]);
             }
         }
         surveyed += edges.length / STRIDE;
@@ -67,24 +73,27 @@ final class Thinning {
     private void follow(Leg leg, long afterMicros) {
         if (leg.payer() == hub && leg.timeMicros() > afterMicros && leg.timeMicros() <= throughMicros) {
             // A payment that arrives late may have been followed long ago.
-            newlyKept.add(new long[] {leg.payee(), leg.amount(), leg.timeMicros(), leg.ref()});
+            keep(new long[] {leg.payee(), leg.amount(), leg.timeMicros(), leg.ref()}, 0, 0);
         }
-        long[] edges = deadEnds.get(leg.payer());
-        if (edges != null) {
-            var stillDead = new LongArrayList(edges.length);
-            for (int at = 0; at < edges.length; at += STRIDE) {
-                long amount = edges[at + 1];
-                if (leg.timeMicros() > edges[at + 2]
-                        && leg.amount() <= amount
-                        && leg.amount() >= Heading.FORWARD.least(amount)) {
-                    newlyKept.add(Arrays.copyOfRange(edges, at, at + STRIDE));
-                } else {
-                    stillDead.addElements(stillDead.size(), edges, at, STRIDE);
-                }
-            }
-            if (stillDead.size() < edges.length) {
-                deadEnds.put(leg.payer(), stillDead.toLongArray());
+        long[] edges = payments.getOrDefault(leg.payer(), NONE);
+        for (int at = 0; at < edges.length; at += STRIDE) {
+            long amount = edges[at + 1];
+            if (leg.timeMicros() > edges[at + 2]
+                    && leg.amount() <= amount
+                    && leg.amount() >= Heading.FORWARD.least(amount)) {
+                onFollowed(edges, at, leg.timeMicros());
             }
         }
+    }
+
+    private void onFollowed(long[] edges, int at, long timeMicros) {
+        if (timeMicros < followedFrom.getOrDefault(edges[at + 3], Survey.NEVER)) {
+            followedFrom.put(edges[at + 3], timeMicros);
+            keep(edges, at, timeMicros);
+        }
+    }
+
+    private void keep(long[] edges, int at, long followedFromMicros) {
+        newlyKept.put(edges[at + 3], new long[] {edges[at], edges[at + 1], edges[at + 2], edges[at + 3], followedFromMicros});
     }
 }

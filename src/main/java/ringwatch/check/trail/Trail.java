@@ -49,6 +49,12 @@ final class Trail {
     /** No next leg after this trail time is of use. */
     long until;
 
+    /**
+     * Forward and past the seam, money must run on from every leg until it comes to the judged transfer. So a next leg is
+     * of use only if another follows it by this time. For all other trails it is 0.
+     */
+    long followedBy;
+
     /** The first trail on the way here, roots apart, that had more next legs than one probe gave. */
     @Nullable
     Trail gateway;
@@ -97,6 +103,7 @@ final class Trail {
         var nextStage = stage == Stage.NEAR ? Stage.NEAR : Stage.FAR;
         var next = new Trail(heading, nextStage, this, nextAccount, nextAmount, heading.time(timeMicros), nextRef);
         next.until = nextStage == Stage.NEAR ? scope.horizon(heading) : next.until;
+        next.followedBy = followedBy;
         return next;
     }
 
@@ -106,6 +113,7 @@ final class Trail {
         var twin = new Trail(heading, Stage.SEAM, this, account, scope.amount(), after, 0);
         twin.minAmount = heading == Heading.FORWARD ? scope.amount() : 1;
         twin.maxAmount = heading == Heading.FORWARD ? Transfer.MAX_AMOUNT_MINOR : scope.amount();
+        twin.followedBy = heading == Heading.FORWARD ? scope.time() : 0;
         return twin;
     }
 
@@ -152,11 +160,6 @@ final class Trail {
 
     boolean wasBusyAt(long other) {
         return (busy && account == other) || (parent != null && parent.wasBusyAt(other));
-    }
-
-    /** Past the seam, money must run on from every leg until it comes to the judged transfer. */
-    boolean mustBeFollowed() {
-        return heading == Heading.FORWARD && stage != Stage.NEAR;
     }
 
     boolean isOpen() {
