@@ -49,20 +49,26 @@ final class KnownLegs {
         }
     }
 
-    /** Takes a trail that has just been probed, and the longer ones that this made. */
-    void onListed(Trail trail, List<Trail> longer) {
+    /**
+     * Takes a trail that has just been probed, and the longer ones that this made. Offering a leg costs more than listing
+     * it, so it stops when so many were turned down, and returns how many were.
+     */
+    int onListed(Trail trail, List<Trail> longer, int mostRefusals) {
         if (trail.busy || longer.size() >= Probe.FIRST_LIMIT) {
             busy(trail.heading).add(trail.account);
-        } else if (!isBusy(trail)) {
-            return;
+        } else if (longer.isEmpty() || !isBusy(trail)) {
+            return 0;
         }
-        for (var next : longer) {
-            if (isBusy(next)) {
-                var leg = next.lastLeg();
-                learn(Heading.FORWARD, leg, 0);
-                learn(Heading.BACKWARD, leg, 0);
+        int refusals = 0;
+        for (int i = 0; i < longer.size() && refusals < mostRefusals; i++) {
+            if (isBusy(longer.get(i))) {
+                var leg = longer.get(i).lastLeg();
+                boolean takenForward = learn(Heading.FORWARD, leg, 0);
+                boolean takenBackward = learn(Heading.BACKWARD, leg, 0);
+                refusals += takenForward || takenBackward ? 0 : 1;
             }
         }
+        return refusals;
     }
 
     /** Counts the uses of a ring's legs from its first busy account to its last. It adds new ones only if they were hard to find. */
@@ -128,10 +134,12 @@ final class KnownLegs {
         return shelves.get(number);
     }
 
-    private void learn(Heading heading, Leg leg, int uses) {
-        if (add(heading, leg, uses)) {
+    private boolean learn(Heading heading, Leg leg, int uses) {
+        boolean taken = add(heading, leg, uses);
+        if (taken) {
             listener.onLearnt(heading, leg, uses);
         }
+        return taken;
     }
 
     private boolean isBusy(long account, Join ring) {

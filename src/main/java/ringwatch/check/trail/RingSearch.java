@@ -17,6 +17,9 @@ final class RingSearch implements Search {
     /** A ring for which the budget had to grow this far has legs worth remembering. */
     private static final int HARD_BUDGET = 512;
 
+    /** A search offers no more legs to remember once so many were turned down. */
+    private static final int MOST_REFUSALS = 128;
+
     private final Scope scope;
     private final KnownLegs known;
     private final long maxTrails;
@@ -25,6 +28,7 @@ final class RingSearch implements Search {
     private final Schedule schedule = new Schedule();
     private @Nullable Shortcuts shortcuts;
     private @Nullable Overflow overflow;
+    private int refusalsLeft = MOST_REFUSALS;
     private Optional<Join> join = Optional.empty();
 
     /** A search that holds all the trails it may. One side goes on in bounded memory; the other stands still. */
@@ -55,7 +59,7 @@ final class RingSearch implements Search {
             int before = longer.size();
             probe.extend(slices.get(i), scope, longer);
             if (schedule.budget() >= HARD_BUDGET) {
-                known.onListed(probe.trail(), longer.subList(before, longer.size()));
+                refusalsLeft -= known.onListed(probe.trail(), longer.subList(before, longer.size()), refusalsLeft);
             }
         }
         advance(forward, ahead, backward);

@@ -17,7 +17,7 @@ final class Shelf {
     static final int MAX_ALIKE = 48;
 
     /** A leg that has closed no ring is taken only while there are fewer alike than this. */
-    private static final int MAX_UNPROVEN = 16;
+    private static final int MAX_UNPROVEN = 32;
 
     private static final int FIRST_SLOTS = 16;
     private static final int STRIDE = 5;

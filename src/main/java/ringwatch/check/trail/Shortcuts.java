@@ -18,7 +18,7 @@ final class Shortcuts {
     private static final int LEGS_PER_WORK = 8;
 
     /** Amounts that differ by at most one part in this many count as the same. */
-    private static final int ALIKE_AMOUNTS = 16;
+    private static final int ALIKE_AMOUNTS = 32;
 
     private final KnownLegs known;
     private final Scope scope;
