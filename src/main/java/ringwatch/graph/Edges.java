@@ -20,7 +20,7 @@ public interface Edges {
     /**
      * A band's nearest edges: the earliest of an out-list, the latest of an in-list.
      *
-     * @param edges four longs each, as a {@link Visitor} gets them, in no set order
+     * @param edges four longs each, as a {@link Visitor} gets them, the nearest first
      * @param cutTime every edge of the band from its near end through this time is here, and no other
      * @param remaining about how many lie beyond the cut. It is 0 only if none does
      */

@@ -40,12 +40,12 @@ final class KnownLegs {
         return busy(trail.heading).has(trail.account);
     }
 
-    /** Adds the known legs of about the amounts that the trail awaits, as the edges of a slice. */
+    /** Adds the known legs that the trail awaits, as the edges of a slice. */
     void findNext(Trail trail, LongArrayList edges) {
         int last = isBusy(trail) ? Dominance.amountClass(Math.max(1, trail.maxAmount)) : 0;
         for (int amountClass = Dominance.amountClass(trail.minAmount); amountClass <= last; amountClass++) {
             long hash = Shelf.hash(trail.account, amountClass);
-            shelf(trail.heading, hash).find(trail.account, hash, edges);
+            shelf(trail.heading, hash).find(trail, hash, edges);
         }
     }
 

@@ -1,6 +1,5 @@
 package ringwatch.check.trail;
 
-import java.util.Comparator;
 import java.util.List;
 import ringwatch.graph.Edges;
 
@@ -18,9 +17,6 @@ record Probe(Trail trail, int limit) {
     /** The most work that one round plans. */
     static final int MAX_ROUND_WORK = 32_768;
 
-    /** Trails are probed in the order of their making, and the nearest in time has the most legs that can follow it. */
-    private static final Comparator<Trail> NEAREST_FIRST = Comparator.comparingLong(trail -> trail.time);
-
     static Probe of(Trail trail, long wanted) {
         return new Probe(trail, trail.isProbed() ? Math.clamp(wanted, 1, MAX_LIMIT) : FIRST_LIMIT);
     }
@@ -34,18 +30,17 @@ record Probe(Trail trail, int limit) {
         return Math.min(workLeft(trail), LOOKUP_WORK + limit);
     }
 
-    /** Moves the trail's cursor past the slice, and adds the longer trails that the slice's edges make. */
+    /**
+     * Moves the trail's cursor past the slice, and adds the longer trails that the slice's edges make. They are probed
+     * in this order, and the nearest in time has the most legs that can follow it.
+     */
     void extend(Edges.Slice slice, Scope scope, List<Trail> longer) {
         trail.onListed(slice);
         long[] edges = slice.edges();
-        int before = longer.size();
         for (int i = 0; i < edges.length; i += Edges.Slice.STRIDE) {
             if (trail.mayEnter(edges[i], scope)) {
                 longer.add(trail.then(edges[i], edges[i + 1], edges[i + 2], edges[i + 3], scope));
             }
-        }
-        if (longer.size() > before + 1) {
-            longer.subList(before, longer.size()).sort(NEAREST_FIRST);
         }
     }
 }

@@ -61,11 +61,12 @@ final class Shelf {
         return changes;
     }
 
-    /** Adds the legs that leave an account under one hash, as the edges of a slice. */
-    synchronized void find(long account, long hash, LongArrayList edges) {
+    /** Adds the legs under one hash that a trail awaits, as the edges of a slice. */
+    synchronized void find(Trail trail, long hash, LongArrayList edges) {
         for (int step = 0, slot = home(hash); isTaken(step, slot); step++, slot = next(slot)) {
-            if (isAlike(slot, account, hash)) {
-                edges.addElements(edges.size(), cells, slot * STRIDE + FAR_END, STRIDE - 1);
+            int at = slot * STRIDE;
+            if (isAlike(slot, trail.account, hash) && trail.awaits(cells[at + AMOUNT], cells[at + TIME])) {
+                edges.addElements(edges.size(), cells, at + FAR_END, STRIDE - 1);
             }
         }
     }

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * search goes on as if it were not there. What it finds is a ring like any other.
  */
 final class Shortcuts {
-    /** Looking at a known leg is this many times cheaper than listing an edge. */
-    private static final int LEGS_PER_WORK = 8;
+    /** A hunt may follow this many known legs, and one more for each edge that the search may list. */
+    private static final int LEAST_LEGS = 2048;
+
+    /** Looking up a trail's known legs costs as much as following this many. */
+    private static final int LOOKUP_LEGS = 8;
 
     /** Amounts that differ by at most one part in this many count as the same. */
     private static final int ALIKE_AMOUNTS = 32;
@@ -38,7 +41,7 @@ final class Shortcuts {
     Optional<Join> hunt(long work) {
         ahead.start(behind);
         behind.start(ahead);
-        long left = work * LEGS_PER_WORK;
+        long left = LEAST_LEGS + work;
         while (left > 0 && join.isEmpty() && !(ahead.waiting.isEmpty() && behind.waiting.isEmpty())) {
             left -= ahead.step(behind) + behind.step(ahead);
         }
@@ -69,7 +72,7 @@ final class Shortcuts {
             }
         }
 
-        /** Extends the oldest waiting trail, and returns about how many legs it looked at. */
+        /** Extends the oldest waiting trail, and returns what that cost, in legs. */
         int step(Half opposite) {
             var trail = waiting.poll();
             if (trail == null || !side.allows(trail)) {
@@ -79,13 +82,11 @@ final class Shortcuts {
             known.findNext(trail, found);
             long[] edges = found.elements();
             for (int at = 0; at < found.size() && join.isEmpty(); at += STRIDE) {
-                if (trail.awaits(edges[at + 1], edges[at + 2])
-                        && scope.sees(edges[at + 3])
-                        && trail.mayEnter(edges[at], scope)) {
+                if (scope.sees(edges[at + 3]) && trail.mayEnter(edges[at], scope)) {
                     arrive(trail.then(edges[at], edges[at + 1], edges[at + 2], edges[at + 3], scope), opposite);
                 }
             }
-            return 1 + found.size() / STRIDE;
+            return LOOKUP_LEGS + found.size() / STRIDE;
         }
 
         private Optional<Join> join(Trail opposite) {

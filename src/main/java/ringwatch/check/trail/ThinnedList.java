@@ -44,7 +44,8 @@ record ThinnedList(long throughMicros, long[] kept) {
             at = next < kept.length && kept[next + REF] == payment[REF] ? next + FIELDS : next;
         }
         merged.addElements(merged.size(), kept, at, kept.length - at);
-        return new ThinnedList(newThroughMicros, merged.size() == merged.elements().length ? merged.elements() : merged.toLongArray());
+        return new ThinnedList(
+                newThroughMicros, merged.size() == merged.elements().length ? merged.elements() : merged.toLongArray());
     }
 
     /** As {@link Edges#slice}, for a band that starts in this list. What lies after it is read from the store. */

@@ -94,6 +94,7 @@ final class Thinning {
     }
 
     private void keep(long[] edges, int at, long followedFromMicros) {
-        newlyKept.put(edges[at + 3], new long[] {edges[at], edges[at + 1], edges[at + 2], edges[at + 3], followedFromMicros});
+        newlyKept.put(
+                edges[at + 3], new long[] {edges[at], edges[at + 1], edges[at + 2], edges[at + 3], followedFromMicros});
     }
 }

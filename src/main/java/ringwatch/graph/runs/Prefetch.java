@@ -102,7 +102,8 @@ final class Prefetch {
         int first = Slicer.firstBucket(part.band);
         int last = Math.min(Slicer.lastBucket(part.band), first + MOST_BUCKETS - 1);
         for (int bucket = first, previous = -1; bucket <= last; bucket++) {
-            int start = runs[part.run].zoneStart(Math.max(previous, part.from), part.to, Slicer.nearKey(part.band, bucket));
+            int start =
+                    runs[part.run].zoneStart(Math.max(previous, part.from), part.to, Slicer.nearKey(part.band, bucket));
             if (start != previous) {
                 noteSamples(part.run, start, SortedEdges.zoneEnd(start, part.to));
             }

@@ -74,8 +74,7 @@ public final class RunEdgeStore implements EdgeStore {
     @Override
     public long degree(long account, Direction direction) {
         var degree = new long[1];
-        shardOf(account)
-                .find(account, direction, Shard.MAX_REF, (_, from, to) -> degree[0] += to - from);
+        shardOf(account).find(account, direction, Shard.MAX_REF, (_, from, to) -> degree[0] += to - from);
         return degree[0];
     }
 

@@ -6,7 +6,7 @@ abstract sealed class SortedEdges permits Run, Block {
     static final int ZONE_EDGES = 64;
 
     /** Up to this size, reading a whole part is cheaper than searching it. */
-    static final int SHORT_EDGES = 24;
+    static final int SHORT_EDGES = 12;
 
     /** A search in a zone first looks at the last of each so many edges. */
     static final int SAMPLED = 8;

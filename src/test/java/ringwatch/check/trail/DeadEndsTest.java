@@ -66,6 +66,36 @@ final class DeadEndsTest {
     }
 
     @Test
+    void salariesThatArePassedOnTooLateAreLeftOutUntilAnEarlierLegArrives() {
+        var bank = payrollAfterItsSurvey();
+        for (int i = 0; i < 2000; i++) {
+            bank.pay("EMPLOYEE" + i, "CUSTOMER0", 1000, NOW + 1);
+        }
+        long before = bank.work();
+
+        assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isEmpty();
+        assertThat(bank.work() - before).isLessThan(1000);
+
+        bank.pay("EMPLOYEE7", "CUSTOMER0", 1000, 500);
+        assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isPresent();
+    }
+
+    /** The shop's side holds the follower itself by then, and has only earlier legs left to list. */
+    @Test
+    void salaryWhoseFollowerTheOtherSideHasListedClosesARing() {
+        var bank = payrollAfterItsSurvey();
+        for (int i = 0; i < 300; i++) {
+            bank.pay("EMPLOYEE" + i, "LANDLORD", 1000, 500);
+        }
+        bank.pay("EMPLOYEE300", "SHOP", 1000, NOW - 1);
+        for (int i = 0; i < 20_000; i++) {
+            bank.pay("FRIEND" + i, "EMPLOYEE300", 1000, 600 + i);
+        }
+
+        assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isPresent();
+    }
+
+    @Test
     void thinnedListIsListedToItsEndOverManySlices() {
         var bank = payrollAfterItsSurvey();
         for (int i = 0; i < 300; i++) {

@@ -3,11 +3,13 @@ package ringwatch.check.trail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import ringwatch.graph.Ref;
+import ringwatch.model.Rules;
 
 class ShelfTest {
     private static final int SLOTS = 256;
@@ -50,11 +52,14 @@ class ShelfTest {
     }
 
     @Test
-    void findsOnlyTheLegsOfTheAccount() {
+    void findsOnlyTheLegsThatATrailAwaits() {
         IntStream.range(1, 100).forEach(n -> add(leg(n, n), 0));
+        add(leg(7, 3), 0);
+        add(new Leg(7, -7, 1001, 200, Ref.of(200, 0)), 0);
+        var scope = new Scope(0, 300, 1, 7, 1000, 5, Rules.NO_WINDOW, LongSets.emptySet());
         var edges = new LongArrayList();
 
-        shelf.find(7, Shelf.hash(leg(7, 7), Heading.FORWARD), edges);
+        shelf.find(Trail.root(Heading.FORWARD, scope), Shelf.hash(leg(7, 7), Heading.FORWARD), edges);
 
         assertThat(edges.toLongArray()).containsExactly(-7, 1000, 7, Ref.of(7, 0));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import ringwatch.graph.Direction;
 import ringwatch.graph.EdgeStore;
 import ringwatch.graph.Edges;
@@ -71,8 +72,13 @@ record EdgeModel(List<Edge> edges) {
     }
 
     Slice checkSlice(Edges store, Band band, int limit, long position) {
+        store.prefetch(List.of(band));
         var slice = store.slice(band, limit, position);
         boolean out = band.direction() == Direction.OUT;
+        assertThat(IntStream.range(0, slice.edges().length / Slice.STRIDE)
+                        .mapToLong(edge -> (out ? 1 : -1) * slice.edges()[edge * Slice.STRIDE + 2])
+                        .toArray())
+                .isSorted();
         var inBand = list(band.account(), band.direction(), position).stream()
                 .filter(edge -> edge.isIn(band))
                 .toList();
