@@ -119,6 +119,54 @@ So the sender's queue was in the figure, with 10 to 16 ms at the median, and it 
 missed: the three senders' timers ran 2 ms late at their p99, the cluster still took over 150 ms, and more transfers timed out.
 Connections, requests, the pause after a refusal and the limits are unchanged.
 
+## A run on faster machines, and what it showed of the check
+
+`64a9ede` met the 25 faults on eight new machines, where a start took 10 to 20 s in place of 36. The schedule had been rebuilt from its
+description. All 19 checks of safety passed, on 1,390,682 transfers, and five of the six checks of time. Ordinary load had a p99 of 41 ms
+and 6 timeouts in 126,407; the flood had 79 ms and none in 1,254,132. Four pauses were over their limit:
+
+| Fault | Pause, s | Longest that a call to a spared node waited in it, s | Whose fault |
+| --- | ---: | ---: | --- |
+| Slow disks on 2 and 3, while 2 led | 0.653 | 0.653 | The cluster's |
+| Stuck clients | 0.189 | 0.156 | The schedule's: it ran into the next fault, a frozen leader |
+| 3 and 6 are not heard | 0.111 | 0.064 | Unknown. One call took 85 ms, and nothing was sent to a spared node in the first 47 ms |
+| Cut off 4 and 5 | 0.102 | 0.018 | The clients' lull |
+
+That run still counts as failed. It also showed two weaknesses of the check.
+
+**The pause measured the clients.** Six pauses between faults lasted 0.101 to 0.141 s, and no call waited over 40 ms in any of them.
+
+| Option | Verdict |
+| --- | --- |
+| Count only time in which some call waits | Removes the false failures, but misses the part of a real pause before the first call. It would have passed the unknown case above |
+| More stories | Changes the ordinary load, and lulls only get rarer |
+| A plain transfer every 5 ms, to the nodes in turn | Chosen. It measures a pause to 5 ms, or 15 if two neighbours are down, and the limits stay |
+
+A beat alone would be weaker in one way: a cluster that decided only easy transfers would show no pause. So the first option is
+applied too, to the stories alone, and the longer time counts. A record without a beat gives the same pauses as before. The beat is a
+group of its own for latency and timeouts, and is no proof that decisions go on. `doctor.py` has a lie for each of these three ways
+to hide behind it. Two effects remain: 200 more transfers a second warm a started node sooner, and the checks that allow no timeout
+have nearly twice the chances to see one. On one busy machine, a frozen follower and stuck clients showed pauses of 0.16 and 0.20 s
+without the beat. In the next run, with it, both showed 0.03 s, and a frozen leader still showed 0.18 s.
+
+**The flood was only 4.3 times what was decided.** Its senders were not busy, and ran 1 ms late at their p99. But 600 connections that
+wait 0.1 s after a refusal can have only 600,000 transfers a second refused. A fixed shorter pause would swamp small machines, which
+are already far beyond ten times. So the pause shrinks only while a sender is behind twelve times what was accepted, and under
+`--timed` a flood below ten times fails. Both forms flooded a stand-in over TLS on loopback, once each for 8 s, from 8 cores of a busy
+machine. It accepted 157,000 a second, answered those after 45 ms, and refused the rest after 2 ms.
+
+| Senders | Times what was accepted | Their timers' p99, ms late | p99 of accepted requests, ms | Record before gzip, MB |
+| --- | ---: | --- | ---: | ---: |
+| Three, with a fixed pause | 4.2 | 4 to 5 | 53 | 923 |
+| Six, with a shrinking pause | 11.8 | 3 to 4 | 50 | 413 |
+
+The record shrank because it no longer keeps what refused requests held. A row for such a transfer is still caught, as one never sent.
+The ratio no longer counts requests that found no connection.
+
+The documents were also read again for promises that are cheap to test. Three were added: accounts and their flags are read back, the
+totals are compared with the feeds, and errors must say why. Revoking a token under faults and `Retry-After` are still not checked,
+since the record has neither tokens nor headers.
+
 ## Earlier long runs
 
 | Commit | Machine | Outcome |

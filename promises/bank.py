@@ -24,6 +24,7 @@ class Bank:
         self.ready = set(wire.nodes)
         self.recent: deque[str] = deque(maxlen=8)
         self.acknowledged: list[str] = []
+        self.accounts: set[str] = set()
         self._wire = wire
         self._rng = rng
 
@@ -49,6 +50,8 @@ class Bank:
         while (call := await self._wire.call(self._node(), path, body)).status != 200:
             sure &= call.status in (NOT_SENT, 429)
             await asyncio.sleep(RETRY_SECONDS)
+        if path == "/v1/accounts":
+            self.accounts.add(row["account"])
         return sure
 
     async def watch(self, node: int) -> None:

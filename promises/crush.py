@@ -8,11 +8,16 @@ from contextlib import suppress
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
+from machines import CORES
 from record import Call, CallLog
 from wire import Connection, Target, Wire
 
 FLOOD_CONNECTIONS = 600
-FLOOD_PROCESSES = 3
+# Two cores are left to the recorder and the network.
+FLOOD_PROCESSES = min(max(CORES - 2, 3), 6)
+# The aim lies above the ten times that are checked, since the senders only speed up once they are behind.
+FLOOD_TIMES = 12
+LONGEST_PAUSE, SHORTEST_PAUSE = 0.1, 0.01
 START_SECONDS = 60
 STUCK_PER_NODE = 60
 
@@ -24,6 +29,8 @@ BATCH = "".join(
 
 def flood(cluster: Path, folder: Path, prefix: str, seconds: float) -> None:
     """Keeps 60,000 transfers in flight and ignores Retry-After. Each 100 hold a ring.
+
+    The pause after a refusal shrinks as far as it takes to offer twelve times what the cluster accepts.
 
     A reply that waits for a busy sender counts as the cluster's latency. So several processes share the connections,
     write their records only afterwards, and say how late their own timers ran.
@@ -48,11 +55,16 @@ def _send(cluster: Path, folder: Path, prefix: str, share: int, seconds: float, 
     batches = (BATCH.replace("@", f"{prefix}N{number}X") for number in itertools.count(share, FLOOD_PROCESSES))
     nodes = sorted(itertools.islice(itertools.cycle(wire.nodes), FLOOD_CONNECTIONS))[share::FLOOD_PROCESSES]
 
+    behind = 0
+
     async def press(node: int, until: float) -> None:
+        nonlocal behind
         while time.monotonic() < until:
             body = next(batches)
             while (await wire.call(node, "/v1/transfers", body)).status != 200 and time.monotonic() < until:
-                await asyncio.sleep(0.1)
+                behind = max(behind - 1, 0)
+                await asyncio.sleep(max(LONGEST_PAUSE / (1 + behind / len(nodes)), SHORTEST_PAUSE))
+            behind += FLOOD_TIMES - 1
 
     async def run() -> None:
         await asyncio.gather(*(wire.call(node, "/healthz") for node in nodes))
@@ -64,7 +76,8 @@ def _send(cluster: Path, folder: Path, prefix: str, share: int, seconds: float, 
     asyncio.run(run())
     log = CallLog(folder, f"flood-{time.time_ns()}-{share}")
     for call in calls:
-        log.add(call)
+        # No check reads what a refused request held, and these would be most of the record. Their lines still count.
+        log.add(call._replace(sent="\n" * call.sent.count("\n")) if call.status == 429 else call)
     log.close()
 
 

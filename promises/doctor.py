@@ -4,6 +4,7 @@ import json
 from collections.abc import Callable
 from dataclasses import replace
 
+import beat
 import safety
 import timing
 from history import History
@@ -54,6 +55,20 @@ def _silent_fault(history: History) -> Record:
     return _with_fault(history, Fault("made up", "tolerated", [0], now, now, now + 2, now + 2))
 
 
+def _only_the_beat(history: History) -> Record:
+    """The beat is decided all through a fault, and a story's transfer only after it."""
+    now, start = history.record.calls[-1].ended + 10, beat.id_start(history.record.prefix)
+    calls = [_decision(f"{start}X{n}", now + n / 100, now + (n + 1) / 100) for n in range(200)]
+    calls.append(_decision("story", now, now + 2))
+    fault = Fault("made up", "tolerated", [1], now, now, now + 1, now + 2)
+    return replace(history.record, calls=history.record.calls + calls, faults=[fault])
+
+
+def _decision(id: str, began: float, ended: float, *reasons: str) -> Call:
+    row = json.dumps({"id": id, "position": 0, "reasons": reasons})
+    return Call(0, "/v1/transfers", row, began, ended, 200, row)
+
+
 def _three_down(history: History) -> Record:
     end, nodes = history.record.swept_from, list(range(history.record.nodes - 2))
     return _with_fault(history, Fault("made up", "outage", nodes, 0, 0, end, end))
@@ -75,20 +90,28 @@ def _slow_replies(history: History) -> Record:
 
 
 def _many_timeouts(history: History) -> Record:
-    rows = [{"id": f"late{number}", "position": 0, "reasons": ["timeout"]} for number in range(20)]
-    calls = [Call(0, "/v1/transfers", json.dumps(row), 0, 0, 200, json.dumps(row)) for row in rows]
+    """Among so many good beats that they would hide it, if they counted."""
+    calls = [_decision(f"late{number}", 0, 0, "timeout") for number in range(20)]
+    calls += [_decision(f"{beat.id_start(history.record.prefix)}X{number}", 0, 0) for number in range(20_000)]
     return replace(history.record, calls=calls + history.record.calls)
 
 
 def _timeout_after_restart(history: History) -> Record:
-    now, row = history.record.swept_from, json.dumps({"id": "late", "position": 0, "reasons": ["timeout"]})
+    now = history.record.swept_from
     calls = [
         Call(0, "/readyz", "", now + 1, now + 1, NOT_SENT, repr(ConnectionRefusedError())),
         Call(0, "/readyz", "", now + 2, now + 2, 200, "{}"),
-        Call(0, "/v1/transfers", row, now + 3, now + 3, 200, row),
+        _decision("late", now + 3, now + 3, "timeout"),
     ]
     restart = Fault("made up", "restart", [0], now, now, now + 1, now + 4)
     return replace(history.record, calls=history.record.calls + calls, faults=[restart], swept_from=now + 4)
+
+
+def _weak_flood(history: History) -> Record:
+    now = history.record.calls[-1].ended + 10
+    flood = Fault("made up", "overload", [], now, now, now + 1, now + 1)
+    calls = [_decision("taken", now, now), Call(0, "/v1/transfers", "\n" * 8, now, now, 429, "")]
+    return replace(history.record, calls=history.record.calls + calls, faults=[flood])
 
 
 def _early_end(feed: str) -> Lie:
@@ -101,6 +124,9 @@ def _one_node_differs(history: History) -> Record:
 
 LIES: dict[safety.Check, Lie] = {
     safety.saved_is_never_lost: lambda h: _alter(h, "/v1/decisions", _ring_row(h), id="gone"),
+    safety.saved_accounts_are_never_lost: lambda h: _rewrite(
+        h, "/v1/accounts/", lambda _, row: row.update(country="X")
+    ),
     safety.saved_needs_three_nodes: _three_down,
     safety.refused_is_not_saved: _all_refused,
     safety.one_row_that_never_changes: lambda h: _alter(h, "/v1/transfers", _ring_row(h), decided_at="later"),
@@ -120,9 +146,11 @@ LIES: dict[safety.Check, Lie] = {
     safety.committed_never_goes_back: lambda h: _with_call(h, "/v1/committed", 200, {"announced_through": 1}),
     safety.one_case_for_each_key: lambda h: _alter(h, "/v1/alerts", _ring_alert(h), case="second"),
     safety.feeds_agree_on_all_nodes: _one_node_differs,
+    safety.totals_agree_with_the_feeds: lambda h: _rewrite(h, "/v1/totals", lambda _, totals: totals.update(alerts=0)),
     safety.an_empty_page_means_nothing_newer: _early_end("decisions"),
     safety.lookups_are_never_wrong: lambda h: _with_call(h, f"/v1/transfers/{_ring_row(h)['id']}", 404, {}),
     safety.statuses_are_the_documented_ones: lambda h: _with_call(h, "/v1/committed", 500, {}),
+    safety.errors_say_why: lambda h: _with_call(h, "/v1/committed", 503, {}),
     safety.two_nodes_down_stop_nothing: _silent_fault,
     safety.every_kind_of_answer_was_seen: lambda h: replace(h.record, calls=[]),
     timing.decisions_take_150_ms_at_p99: _slow_replies,
@@ -131,8 +159,15 @@ LIES: dict[safety.Check, Lie] = {
     timing.failover_is_quick: _silent_fault,
     timing.a_rolling_restart_times_out_nothing: _timeout_after_restart,
     timing.a_node_just_ready_times_out_nothing: _timeout_after_restart,
+    timing.a_flood_is_ten_times_too_much: _weak_flood,
+}
+# These two must also see through the beat.
+SECOND_LIES: dict[safety.Check, Lie] = {
+    safety.two_nodes_down_stop_nothing: _only_the_beat,
+    timing.failover_is_quick: _only_the_beat,
 }
 
 
 def is_caught(check: safety.Check, history: History) -> bool:
-    return bool(set(check(History(LIES[check](history)))) - set(check(history)))
+    lies = [LIES[check], *([SECOND_LIES[check]] if check in SECOND_LIES else [])]
+    return all(set(check(History(lie(history)))) - set(check(history)) for lie in lies)

@@ -9,6 +9,7 @@ from itertools import accumulate
 from typing import NamedTuple
 from urllib.parse import parse_qs, unquote, urlsplit
 
+import beat
 from bank import answers
 from judge import Change, World, leg_of
 from record import NOT_SENT, Call, Json, Record
@@ -115,6 +116,9 @@ class History:
     def decided(self) -> list[Attempt]:
         """The first acknowledgements that came with a decision, in the order in which they ended."""
         return sorted((a for a in self.acknowledged.values() if a.answer["status"] == 200), key=_end)
+
+    def is_beat(self, attempt: Attempt) -> bool:
+        return bool(attempt.sent["id"].startswith(beat.id_start(self.record.prefix)))
 
     def decided_between(self, start: float, end: float) -> list[Attempt]:
         return self.decided[bisect_right(self.decided, start, key=_end) : bisect_left(self.decided, end, key=_end)]

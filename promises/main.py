@@ -37,6 +37,7 @@ def parse() -> argparse.Namespace:
     add("--record", type=Path, metavar="FOLDER", help="where the record is kept; a new folder, except for check")
     add("--dir", type=Path, help="record, flood, stall: the folder of a running cluster")
     add("--seconds", type=float, default=60, help="record, flood, stall: for how long (default: 60)")
+    add("--no-beat", action="store_true", help="record: send only the stories, whose lulls then count as pauses")
     add("--prefix", default=f"R{random.getrandbits(32):X}", type=str.upper, help="record, flood: starts every id")
     options = parser.parse_args()
     if options.command in ("record", "flood", "stall") and not options.dir:
@@ -51,7 +52,7 @@ def run_plans(options: argparse.Namespace, report: Report) -> None:
     print(f"Records and node logs are in {root}", flush=True)
     gentle = CORES < STRICT_CORES and not options.timed
     rate = options.rate or (CORES if gentle else RATE)
-    load = Load(options.seed, rate, rate if gentle else max(rate, CALM_RATE), gentle)
+    load = Load(options.seed, rate, rate if gentle else max(rate, CALM_RATE), gentle, options.timed)
     if gentle:
         print(f"With under {STRICT_CORES} cores the load is lighter, and faults are held until decisions flow")
     for count, settings, plan in PLANS[options.command]:
@@ -71,7 +72,7 @@ def main() -> int:
     report = Report(options.timed)
     match options.command:
         case "record":
-            load = options.seed, options.rate or RATE, options.seconds
+            load = options.seed, options.rate or RATE, options.seconds, not options.no_beat
             asyncio.run(recorder.record(options.dir, options.record, options.prefix, *load))
         case "flood":
             crush.flood(options.dir, options.record, options.prefix, options.seconds)

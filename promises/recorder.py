@@ -5,14 +5,15 @@ import json
 import random
 import signal
 import time
-from collections.abc import Awaitable
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote
 
+import beat
 from bank import Bank
 from record import CallLog, write_summary
 from stories import WEIGHTS, Stage
+from tasks import Tasks
 from wire import Target, Wire
 
 FEEDS = ("decisions", "alerts", "cases")
@@ -20,26 +21,6 @@ OPEN_STORIES = 400
 OPEN_PROBES = 100
 DRAIN_SECONDS = 120
 SWEPT_LOOKUPS = 2000
-
-
-class Tasks:
-    """Starts work without waiting for it, up to a bound beyond which the caller holds back."""
-
-    def __init__(self, bound: int) -> None:
-        self._bound = bound
-        self._open: set[asyncio.Future[object]] = set()
-
-    def has_room(self) -> bool:
-        return len(self._open) < self._bound
-
-    def start(self, work: Awaitable[object]) -> None:
-        task = asyncio.ensure_future(work)
-        self._open.add(task)
-        task.add_done_callback(self._open.discard)
-
-    async def finish(self, seconds: float) -> None:
-        with suppress(TimeoutError):
-            await asyncio.wait_for(asyncio.gather(*self._open), seconds)
 
 
 class Recorder:
@@ -54,10 +35,12 @@ class Recorder:
         self._cursors = dict.fromkeys(FEEDS, "")
         self._probes = Tasks(OPEN_PROBES * len(wire.nodes))
 
-    async def drive(self, seconds: float, stop: asyncio.Event) -> None:
+    async def drive(self, seconds: float, stop: asyncio.Event, beat_wire: Wire | None) -> None:
+        """The beat has connections of its own, so that it takes none from the stories."""
         readers = [asyncio.create_task(self._read(node)) for node in self._wire.nodes]
         stories = Tasks(OPEN_STORIES)
         await asyncio.wait_for(self._stage.set_up(), DRAIN_SECONDS)
+        beating = asyncio.create_task(beat.keep(beat_wire, self._stage.prefix, stop)) if beat_wire else None
         for story in list(WEIGHTS) * 3:
             stories.start(story(self._stage))
         due = time.monotonic()
@@ -68,6 +51,8 @@ class Recorder:
             due += self._story_seconds
             await asyncio.sleep(due - time.monotonic())
         await stories.finish(DRAIN_SECONDS)
+        if beating:
+            await beating
         with suppress(TimeoutError):
             await asyncio.wait_for(self._settle(), DRAIN_SECONDS)
         for reader in readers:
@@ -75,17 +60,20 @@ class Recorder:
         await self._probes.finish(1)
 
     async def sweep(self) -> None:
-        """Every node gives every feed from its start, and its share of the lookups."""
-        saved = sorted(set(self._bank.acknowledged))
-        ids = self._rng.sample(saved, min(len(saved), SWEPT_LOOKUPS))
+        """Every node gives every feed from its start, its totals, and its share of the transfers and accounts."""
+        paths = [
+            f"/v1/{kind}/{quote(id)}"
+            for kind, ids in (("transfers", set(self._bank.acknowledged)), ("accounts", self._bank.accounts))
+            for id in self._rng.sample(sorted(ids), min(len(ids), SWEPT_LOOKUPS))
+        ]
 
         async def sweep_node(node: int) -> None:
             for feed in FEEDS:
                 cursor, more = "", True
                 while more:
                     cursor, more = await self._page(node, feed, cursor, 10_000)
-            for transfer in ids[node :: len(self._wire.nodes)]:
-                await self._wire.call(node, f"/v1/transfers/{quote(transfer)}")
+            for path in (*paths[node :: len(self._wire.nodes)], "/v1/totals"):
+                await self._wire.call(node, path)
 
         with suppress(TimeoutError):
             await asyncio.wait_for(asyncio.gather(*map(sweep_node, self._wire.nodes)), DRAIN_SECONDS)
@@ -137,7 +125,7 @@ class Recorder:
             self._probes.start(self._page(node, feed, self._cursors[feed], 50) if page else self._wire.call(node, path))
 
 
-async def record(cluster: Path, folder: Path, prefix: str, seed: int, rate: float, seconds: float) -> None:
+async def record(cluster: Path, folder: Path, prefix: str, seed: int, rate: float, seconds: float, beats: bool) -> None:
     """Stops after the given time, or sooner on SIGTERM."""
     folder.mkdir(parents=True, exist_ok=True)
     stop = asyncio.Event()
@@ -145,7 +133,7 @@ async def record(cluster: Path, folder: Path, prefix: str, seed: int, rate: floa
     log = CallLog(folder, "clients")
     wire = Wire(Target(cluster), log.add)
     recorder = Recorder(wire, prefix, seed, rate)
-    await recorder.drive(seconds, stop)
+    await recorder.drive(seconds, stop, Wire(Target(cluster), log.add) if beats else None)
     swept_from = time.monotonic()
     await recorder.sweep()
     wire.close()

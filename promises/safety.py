@@ -1,5 +1,7 @@
 """The promises that no fault and no slow machine excuses. Each check yields what it finds broken."""
 
+import json
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from decimal import Decimal
@@ -18,6 +20,21 @@ def saved_is_never_lost(history: History) -> Iterator[str]:
     for id, first in history.acknowledged.items():
         if id not in history.rows:
             yield f"{id} was acknowledged by {describe(first.call)} and has no row"
+
+
+def saved_accounts_are_never_lost(history: History) -> Iterator[str]:
+    """They are read at the end, when all their rows and flags are saved. No story gives an account two rows."""
+    saved = {a.sent["account"]: a.sent for tries in history.references.values() for a in tries if "account" in a.sent}
+    for call in history.record.calls:
+        if call.path.startswith("/v1/accounts/") and call.status in (200, 404):
+            row, shown = saved[call.path.split("/")[-1]], json.loads(call.reply)
+            flags = [
+                {flag for flag in ("mule", "exempt") if world.flagged(row["account"], flag, sys.maxsize)}
+                for world in history.worlds
+            ]
+            same = all(shown.get(field) == row.get(field) for field in ("account", "customer", "country"))
+            if not same or set(shown["flags"]) not in flags:
+                yield f"{describe(call)} gave {shown} for {row} with the flags {flags[1]}"
 
 
 def saved_needs_three_nodes(history: History) -> Iterator[str]:
@@ -157,6 +174,14 @@ def feeds_agree_on_all_nodes(history: History) -> Iterator[str]:
             yield f"node {node} did not give all {len(feed.items)} {name} at the end"
 
 
+def totals_agree_with_the_feeds(history: History) -> Iterator[str]:
+    rows, alerts = len(history.feeds["decisions"].items), len(history.feeds["alerts"].items)
+    expected = {"live_transfers": rows, "decisions": rows, "alerts": alerts, "owed_checks": 0}
+    for call, totals in history.replies("/v1/totals"):
+        if call.began > history.record.swept_from and any(totals[name] != expected[name] for name in expected):
+            yield f"{describe(call)} gave {totals} at the end, not {expected}"
+
+
 def an_empty_page_means_nothing_newer(history: History) -> Iterator[str]:
     for name, feed in history.feeds.items():
         seen = [(page.call.ended, page.end) for page in feed.pages]
@@ -198,8 +223,16 @@ def statuses_are_the_documented_ones(history: History) -> Iterator[str]:
             yield f"{describe(call)} gave {answer} for {sent}"
 
 
+def errors_say_why(history: History) -> Iterator[str]:
+    for call in history.record.calls:
+        if call.status >= 400 and call.path.startswith("/v1/"):
+            if not call.reply.startswith("{") or not json.loads(call.reply).get("detail"):
+                yield f"{describe(call)} is no problem document with a detail: {call.reply}"
+
+
 def two_nodes_down_stop_nothing(history: History) -> Iterator[str]:
-    decided = [a.call for a in history.acknowledged.values() if "timeout" not in a.answer.get("reasons", ["timeout"])]
+    """The beat's transfers are too easy to count."""
+    decided = [a.call for a in history.decided if "timeout" not in a.answer["reasons"] and not history.is_beat(a)]
     for fault in history.record.faults:
         if fault.kind in OWES_SERVICE and not any(fault.applied < c.began and c.ended < fault.lifted for c in decided):
             yield f"nothing was decided in the {fault.lifted - fault.applied:.1f} s of '{fault.name}'"
@@ -216,6 +249,7 @@ def every_kind_of_answer_was_seen(history: History) -> Iterator[str]:
 
 CHECKS: list[Check] = [
     saved_is_never_lost,
+    saved_accounts_are_never_lost,
     saved_needs_three_nodes,
     refused_is_not_saved,
     one_row_that_never_changes,
@@ -229,9 +263,11 @@ CHECKS: list[Check] = [
     committed_never_goes_back,
     one_case_for_each_key,
     feeds_agree_on_all_nodes,
+    totals_agree_with_the_feeds,
     an_empty_page_means_nothing_newer,
     lookups_are_never_wrong,
     statuses_are_the_documented_ones,
+    errors_say_why,
     two_nodes_down_stop_nothing,
     every_kind_of_answer_was_seen,
 ]

@@ -28,6 +28,7 @@ class Load(NamedTuple):
     rate: float
     calm_rate: float
     gentle: bool
+    timed: bool
 
 
 class Report:
@@ -74,12 +75,12 @@ class Suite:
         machines, calm, faulty = self._machines, self._folder / "calm", self._folder / "faults"
         machines.start(*machines.nodes)
         machines.wait_until_ready()
-        self._record(calm, "C", self._load.calm_rate, 6).wait()
+        self._record(calm, "C", self._load.calm_rate, 6, beats=not self._load.gentle).wait()
         self._report.doctor(calm)
         scenarios.back_up(machines)
         machines.wait_until_ready()
         faulty.mkdir()
-        with self._record(faulty, "F", self._load.rate, 7200) as recorder:
+        with self._record(faulty, "F", self._load.rate, 7200, beats=self._load.timed) as recorder:
             try:
                 time.sleep(2)
                 fit = all(self._play(scenario, faulty) for scenario in plan)
@@ -92,10 +93,10 @@ class Suite:
         machines.close()
         self._report.check(faulty)
 
-    def _record(self, folder: Path, prefix: str, rate: float, seconds: int) -> subprocess.Popen[bytes]:
+    def _record(self, folder: Path, prefix: str, rate: float, seconds: int, beats: bool) -> subprocess.Popen[bytes]:
         places = [f"--dir={self._machines.cluster}", f"--record={folder}", f"--prefix={prefix}"]
         load = [f"--seed={self._load.seed}", f"--rate={rate}", f"--seconds={seconds}"]
-        return subprocess.Popen([*MAIN, "record", *places, *load])
+        return subprocess.Popen([*MAIN, "record", *places, *load, *([] if beats else ["--no-beat"])])
 
     def _forget(self) -> None:
         check = retention.forgets_in_time_and_on_every_node

@@ -5,8 +5,9 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from history import Attempt, History
-from record import OWES_SERVICE, Call, Fault
+from record import NOT_SENT, OWES_SERVICE, Call, Fault
 from safety import Check
+from wire import REPLY_SECONDS
 
 P99_SECONDS = 0.150
 TIMEOUT_SHARE = 0.001
@@ -15,6 +16,7 @@ ALERT_SECONDS = 5.0
 LEADER_GAP_SECONDS = 0.6
 FOLLOWER_GAP_SECONDS = 0.1
 JUST_READY_SECONDS = 15.0
+FLOOD_TIMES = 10
 
 
 def decisions_take_150_ms_at_p99(history: History) -> Iterator[str]:
@@ -62,6 +64,13 @@ def a_node_just_ready_times_out_nothing(history: History) -> Iterator[str]:
                 yield f"{_timeouts(fresh)} of {len(fresh)} timed out in the {end - start:.1f} s after '{fault.name}'"
 
 
+def a_flood_is_ten_times_too_much(history: History) -> Iterator[str]:
+    """Guards the checks of overload. It is the clients that fail this one."""
+    for fault, _, times in _floods(history):
+        if times < FLOOD_TIMES:
+            yield f"'{fault.name}' offered only {times:.1f} times what was decided"
+
+
 CHECKS: list[Check] = [
     decisions_take_150_ms_at_p99,
     timeouts_are_one_in_a_thousand,
@@ -69,12 +78,16 @@ CHECKS: list[Check] = [
     failover_is_quick,
     a_rolling_restart_times_out_nothing,
     a_node_just_ready_times_out_nothing,
+    a_flood_is_ten_times_too_much,
 ]
 
 
 def figures(history: History) -> Iterator[str]:
-    """A fault's line covers all of it, from its first moment until every node is ready, on the nodes it spared."""
-    delays, decided = _alert_delays(history).values(), history.decided
+    """A fault's line covers all of it, from its first moment until every node is ready, on the nodes it spared.
+
+    The beat shows only in the gaps and in its own line.
+    """
+    delays, decided = _alert_delays(history).values(), [a for a in history.decided if not history.is_beat(a)]
     yield f"{'':58} {'decided':>8} {'p99 ms':>7} {'timeouts':>8} {'gap s':>6} {'alert s':>7} {'ready s':>7}"
     for fault in history.record.faults:
         during = [a for a in decided if _overlaps(a.call, fault) and a.call.node not in fault.nodes]
@@ -84,11 +97,8 @@ def figures(history: History) -> Iterator[str]:
     yield _line("between faults", [a for a in decided if not any(_overlaps(a.call, f) for f in history.record.faults)])
     yield from (_line(f"judged: {name}", attempts) for name, attempts in _owed_speed(history).items())
     yield _line("all", decided)
-    for fault in history.record.faults:
-        if fault.kind == "overload":
-            calls = [call for call in history.record.calls if call.sent and _overlaps(call, fault)]
-            offered, taken = sum(c.sent.count("\n") or 1 for c in calls), sum(_overlaps(a.call, fault) for a in decided)
-            yield f"{fault.name}: {offered} offered, {offered / max(taken, 1):.1f} times what was decided"
+    for fault, offered, times in _floods(history):
+        yield f"{fault.name}: {offered} offered, {times:.1f} times what was decided"
     yield f"{len(history.rows)} transfers, {len(history.alerts)} alerts, {len(history.record.calls)} calls"
 
 
@@ -96,20 +106,33 @@ def _line(name: str, attempts: list[Attempt]) -> str:
     return f"{name:58} {len(attempts):8} {_p99(attempts) * 1000:7.0f} {_timeouts(attempts):8}"
 
 
+def _floods(history: History) -> Iterator[tuple[Fault, int, float]]:
+    """How many transfers were offered in each, and how many times that is of those decided."""
+    for fault in history.record.faults:
+        if fault.kind == "overload":
+            calls = [call for call in history.record.calls if call.sent and _overlaps(call, fault)]
+            offered = sum(call.sent.count("\n") or 1 for call in calls if call.status != NOT_SENT)
+            yield fault, offered, offered / max(sum(_overlaps(a.call, fault) for a in history.decided), 1)
+
+
 def _overlaps(call: Call, fault: Fault) -> bool:
     return fault.begun <= call.ended and call.began <= fault.recovered
 
 
 def _owed_speed(history: History) -> dict[str, list[Attempt]]:
-    """Leaves out outages, calls to a stricken node, and a fault's first second, for which the gap has its own limit."""
-    groups: dict[str, list[Attempt]] = {"ordinary load": [], "overload": []}
+    """Leaves out outages, calls to a stricken node, and a fault's first second, for which the gap has its own limit.
+
+    The beat is judged apart, since its easy transfers would dilute the others.
+    """
+    groups: dict[str, list[Attempt]] = {"ordinary load": [], "overload": [], "the beat": []}
     for attempt in history.decided:
         call = attempt.call
         faults = [fault for fault in history.record.faults if _overlaps(call, fault)]
         if any(fault.kind == "overload" for fault in faults):
-            groups["overload"].append(attempt)
+            if not history.is_beat(attempt):
+                groups["overload"].append(attempt)
         elif not any(f.kind == "outage" or call.node in f.nodes or call.began < f.applied + 1 for f in faults):
-            groups["ordinary load"].append(attempt)
+            groups["the beat" if history.is_beat(attempt) else "ordinary load"].append(attempt)
     return groups
 
 
@@ -123,9 +146,22 @@ def _timeouts(attempts: list[Attempt]) -> int:
 
 
 def _gap(history: History, fault: Fault) -> float:
-    """The longest time in which no client was given a new decision."""
-    times = [attempt.call.ended for attempt in history.decided_between(fault.begun, fault.recovered)]
-    return max(later - earlier for earlier, later in pairwise([fault.begun, *times, fault.recovered]))
+    """The longest time in which no client was given a new decision, or a story waited and only the beat was."""
+    decided = history.decided_between(fault.begun, fault.recovered)
+    stories = [attempt for attempt in decided if not history.is_beat(attempt)]
+    gap = max(end - start for start, end in _silences(decided, fault))
+    later = history.decided_between(fault.begun, fault.recovered + REPLY_SECONDS)
+    calls = [a.call for a in later if _overlaps(a.call, fault) and not history.is_beat(a)]
+    waits = [call for call in calls if call.node not in fault.nodes]
+    for start, end in _silences(stories, fault):
+        if end - start > gap:
+            since = min((call.began for call in waits if call.ended >= end), default=end)
+            gap = max(gap, end - max(start, since))
+    return gap
+
+
+def _silences(decided: list[Attempt], fault: Fault) -> Iterator[tuple[float, float]]:
+    return pairwise([fault.begun, *(attempt.call.ended for attempt in decided), fault.recovered])
 
 
 def _first_sent(history: History, attempt: Attempt) -> float:
