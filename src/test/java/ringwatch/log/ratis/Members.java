@@ -69,13 +69,16 @@ final class Members implements AutoCloseable {
                 id, 1, 8, Currency.getInstance("EUR"), ZoneOffset.UTC, members, "", Duration.ofMinutes(10));
     }
 
+    /** Test classes may run in several processes at once, and each has a range of its own. */
+    private static final int FIRST_PORT = 20_200 + 900 * Integer.getInteger("fork", 1);
+
     private static final AtomicInteger NEXT_PORT = new AtomicInteger(new Random().nextInt(900));
 
     /** Below the range that outgoing connections draw from, so that a port stays free while its node is down. */
     static int freePort() {
         while (true) {
-            try (var socket =
-                    new ServerSocket(21_100 + NEXT_PORT.getAndIncrement() % 900, 1, InetAddress.getLoopbackAddress())) {
+            try (var socket = new ServerSocket(
+                    FIRST_PORT + NEXT_PORT.getAndIncrement() % 900, 1, InetAddress.getLoopbackAddress())) {
                 return socket.getLocalPort();
             } catch (IOException taken) {
                 // The next one may be free.
