@@ -13,6 +13,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <work.folder>${project.basedir}/target</work.folder>
+    <tests.at.once>1</tests.at.once>
     <clusters.at.once>1</clusters.at.once>
     <kafka.version>4.4.0</kafka.version>
     <ratis.version>3.3.0</ratis.version>
@@ -102,11 +103,12 @@
       <plugin><artifactId>maven-compiler-plugin</artifactId><version>3.16.0</version></plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId><version>3.6.1</version>
-        <configuration><argLine>${jvm.flags}</argLine></configuration>
+        <!-- Each order starts the long classes early, so that no fork is left working alone at the end. -->
+        <configuration><argLine>${jvm.flags} -Dfork=${surefire.forkNumber}</argLine><forkCount>${tests.at.once}</forkCount><runOrder>reversealphabetical</runOrder></configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId><version>3.6.1</version>
-        <configuration><argLine>${jvm.flags}</argLine><forkCount>${clusters.at.once}</forkCount></configuration>
+        <configuration><argLine>${jvm.flags}</argLine><forkCount>${clusters.at.once}</forkCount><runOrder>alphabetical</runOrder></configuration>
         <executions>
           <execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution>
         </executions>
