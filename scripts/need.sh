@@ -1,0 +1,28 @@
+# shellcheck shell=bash
+# Sourced by the tests and the benchmark. Each function returns once its programs are there. As root on Debian it
+# installs those that are missing. Elsewhere it says how to, and exits.
+
+# The arguments are what is missing, and its Debian packages.
+install_or_exit() {
+  if ((EUID != 0)) || ! command -v apt-get >/dev/null; then
+    echo "ringwatch: this needs $1. On Debian: sudo apt-get install ${*:2}" >&2
+    exit 1
+  fi
+  echo "ringwatch: installing ${*:2}" >&2
+  apt-get update -qq
+  DEBIAN_FRONTEND=noninteractive apt-get install -qqy --no-install-recommends "${@:2}"
+}
+
+need_program() {
+  PATH=$PATH:/usr/sbin:/sbin command -v "$1" >/dev/null || install_or_exit "$1" "$2"
+}
+
+need_postgres() {
+  command -v initdb >/dev/null || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
+    install_or_exit "initdb of PostgreSQL 14 or newer on the PATH, but no running service" postgresql
+}
+
+need_chromium() {
+  [[ -x /usr/bin/chromium && -x /usr/bin/chromedriver ]] ||
+    install_or_exit "/usr/bin/chromium and /usr/bin/chromedriver" chromium chromium-driver
+}
