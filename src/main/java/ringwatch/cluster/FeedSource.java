@@ -36,6 +36,12 @@ final class FeedSource {
     /** So many questions in one silence pass over the source, and over the leader, which has enough to do. */
     private static final int CHOOSY_QUESTIONS = 2;
 
+    /** After a silence of the whole log the source gets longer, or whoever ends it would get every node to feed. */
+    private static final long GRACE_AFTER_HALT_NANOS = Nanos.millis(30);
+
+    /** An election leaves most nodes on one member, often the winner. They spread once the old leader's fate is known. */
+    private static final long SPREAD_NANOS = Nanos.millis(100);
+
     private final Loop loop;
     private final Mesh mesh;
     private final Ledger ledger;
@@ -44,6 +50,8 @@ final class FeedSource {
     private final LongSupplier through;
     private final BooleanSupplier isBackedUp;
     private int source = ReplicatedLog.NOBODY;
+    private int leader = ReplicatedLog.NOBODY;
+    private long electedNanos;
     private long choices;
     private long reviewNanos;
     private long returnedNanos;
@@ -77,6 +85,7 @@ final class FeedSource {
         this.askedNanos = quietSinceNanos;
         this.reviewNanos = quietSinceNanos;
         this.returnedNanos = quietSinceNanos - RETURN_NANOS;
+        this.electedNanos = returnedNanos;
         mesh.listen(FeedServer.Ahead.class, loop, this::onAhead);
     }
 
@@ -110,6 +119,7 @@ final class FeedSource {
 
     void tick() {
         long now = loop.nowNanos();
+        noteLeader(now);
         confirm();
         if (isBackedUp.getAsBoolean()) {
             return;
@@ -122,16 +132,25 @@ final class FeedSource {
         } else if (now - reviewNanos >= 0 && source != ReplicatedLog.NOBODY) {
             reviewNanos = now + RETURN_NANOS;
             int usual = usual();
-            if (usual != source && presence.isPrompt(usual)) {
+            if (usual != source) {
                 choose(usual);
                 returnedNanos = now;
             }
         }
     }
 
+    private void noteLeader(long now) {
+        int newest = leadership.current().node();
+        if (newest != leader && leader != ReplicatedLog.NOBODY) {
+            presence.doubt(leader);
+            electedNanos = now;
+            reviewNanos = now + SPREAD_NANOS;
+        }
+        leader = newest;
+    }
+
     private void ask(boolean isChoosy) {
         askedNanos = loop.nowNanos();
-        int leader = leadership.current().node();
         var members = members().stream()
                 .filter(node -> !isChoosy || (node != source && node != leader))
                 .toList();
@@ -142,6 +161,7 @@ final class FeedSource {
         long choicesBefore = choices;
         long graceNanos = GRACE_NANOS
                 + (askedInSilence > 0 ? 0 : LAG_NANOS)
+                + (source != ReplicatedLog.NOBODY && askedInSilence > CHOOSY_QUESTIONS ? GRACE_AFTER_HALT_NANOS : 0)
                 + Math.max(0, ahead.bytes() - SMALL_BYTES) * GRACE_NANOS_PER_BYTE;
         loop.after(turnedAway ? 0 : graceNanos, () -> {
             if (through.getAsLong() < ahead.through() && choices == choicesBefore && !isBackedUp.getAsBoolean()) {
@@ -163,16 +183,28 @@ final class FeedSource {
         choices++;
         turnedAway = false;
         quietSinceNanos = loop.nowNanos();
-        reviewNanos = quietSinceNanos + (quietSinceNanos - returnedNanos < RETURN_NANOS ? SHUN_NANOS : RETURN_NANOS);
+        reviewNanos = quietSinceNanos + stayNanos(quietSinceNanos);
         mesh.send(member, new FeedServer.Fetch(through.getAsLong()));
     }
 
+    private long stayNanos(long now) {
+        if (now - electedNanos < RETURN_NANOS) {
+            return SPREAD_NANOS;
+        }
+        return now - returnedNanos < RETURN_NANOS && source != leader ? SHUN_NANOS : RETURN_NANOS;
+    }
+
+    /** The nodes of a member that is not prompt are shared among those that are. */
     private int usual() {
-        int leader = leadership.current().node();
         var followers = ledger.placement().seats().stream()
                 .filter(node -> node != leader && node != mesh.self())
                 .toList();
-        return followers.get(mesh.self() % followers.size());
+        int first = followers.get(mesh.self() % followers.size());
+        var prompt = followers.stream().filter(presence::isPrompt).toList();
+        if (prompt.isEmpty()) {
+            return source;
+        }
+        return prompt.contains(first) ? first : prompt.get(mesh.self() / followers.size() % prompt.size());
     }
 
     /** The ledger's seats may be long out of date on a node that was away, so those who claim one count too. */

@@ -4,10 +4,15 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.ledger.BatchId;
 import ringwatch.ledger.Proposal;
+import ringwatch.loop.Nanos;
 import ringwatch.model.Chunk;
 import ringwatch.model.Event;
 
@@ -15,11 +20,9 @@ import ringwatch.model.Event;
 class FeedTest {
     private static final int READER = 6;
 
-    private final SimulatedCluster cluster =
-            SimulatedCluster.withSeed(9, new Shape(7, 0, 8, ofMillis(500), Duration.ofMinutes(10)));
-
     @Test
     void anEntryAfterAPauseIsSentToANodeOnce() {
+        var cluster = SimulatedCluster.withSeed(9, new Shape(7, 0, 8, ofMillis(500), Duration.ofMinutes(10)));
         var rows = Stream.generate(cluster.world::harmless)
                 .<Event>map(Event.History::new)
                 .limit(2000)
@@ -33,6 +36,30 @@ class FeedTest {
         cluster.runFor(ofMillis(50));
 
         assertThat(cluster.network.bytesSentTo(READER) - before).isBetween(bytes / 2L, bytes * 3L / 2);
+        cluster.healAndCheck();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void afterAnElectionTheFollowersShareTheNodesAndTheLeaderIsSpared(long seed) {
+        var cluster = SimulatedCluster.withSeed(seed, new Shape(21, 5, 8, ofMillis(500), Duration.ofMinutes(10)));
+        var members = new ArrayList<>(cluster.hosts.subList(0, 5));
+        members.forEach(member -> cluster.faults.lagInLog(member, Nanos.millis(8)));
+        cluster.flood(1000, Duration.ofSeconds(2));
+        cluster.runFor(ofMillis(500));
+        var old = cluster.leader();
+        cluster.faults.kill(old);
+        cluster.runUntil("another leads", () -> !cluster.leader().equals(old));
+        members.remove(old);
+
+        var sent = new HashMap<Host, Long>();
+        members.forEach(member -> sent.put(member, cluster.network.framesSentBy(member.id)));
+        cluster.runFor(Duration.ofSeconds(1));
+        sent.replaceAll((member, before) -> cluster.network.framesSentBy(member.id) - before);
+
+        long all = sent.values().stream().mapToLong(Long::longValue).sum();
+        assertThat(sent.remove(cluster.leader())).isLessThan(all / 6);
+        assertThat(sent.values()).allMatch(frames -> frames < all / 2);
         cluster.healAndCheck();
     }
 }

@@ -25,6 +25,7 @@ final class SimulatedNetwork {
     private final Link[][] links;
     private final Transport.Receiver[] receivers;
     private final long[] bytesTo;
+    private final long[] framesFrom;
     private double loss;
     private long mostDelayNanos = USUAL_DELAY_NANOS;
 
@@ -32,6 +33,7 @@ final class SimulatedNetwork {
         this.scheduler = scheduler;
         this.receivers = new Transport.Receiver[hosts];
         this.bytesTo = new long[hosts];
+        this.framesFrom = new long[hosts];
         this.links = new Link[hosts][hosts];
         for (var row : links) {
             Arrays.setAll(row, _ -> new Link());
@@ -45,6 +47,7 @@ final class SimulatedNetwork {
     void send(int from, int to, byte[] frame) {
         scheduler.note(Arrays.hashCode(frame));
         bytesTo[to] += frame.length;
+        framesFrom[from]++;
         var link = links[from][to];
         if (link.cuts > 0) {
             if (link.holds && link.held.size() < MAX_HELD_FRAMES) {
@@ -58,6 +61,10 @@ final class SimulatedNetwork {
 
     long bytesSentTo(int host) {
         return bytesTo[host];
+    }
+
+    long framesSentBy(int host) {
+        return framesFrom[host];
     }
 
     long delayNanos() {
