@@ -21,6 +21,9 @@ final class BusyAccount {
     /** The next page to read. */
     record Unread(EdgePage.Cursor from, long position) {}
 
+    /** A look in a sketch is cheap beside keeping an edge. */
+    private static final int LOOKS_IN_A_STEP = 4;
+
     long lastUsedNotice;
 
     private final long readAt;
@@ -137,7 +140,7 @@ final class BusyAccount {
             var arrivals = nearKeys.arrivals();
             int at = goal.ordinal();
             boolean lacksOne = hasUnlisted;
-            for (int left = steps; !lacksOne && cleared[at] < arrivals.size() && left > 0; left--) {
+            for (int left = LOOKS_IN_A_STEP * steps; !lacksOne && cleared[at] < arrivals.size() && left > 0; left--) {
                 long key = arrivals.getLong(cleared[at]);
                 lacksOne = own.mayTouch(key) && nearKeys.mayReach(key, goal);
                 cleared[at] += lacksOne ? 0 : 1;

@@ -104,13 +104,20 @@ final class Prober {
         }
         int steps = slow ? limits.pageEdges() : Math.ceilDiv(limits.pageEdges(), QUICK_DIVISOR);
         // Only a search that has run out of leads reads on, so an account that is near a mule is seldom read whole.
-        if (probe.retries() > 0 && (slow || isStillSmall(key))) {
+        if (probe.retries() > 0 && (slow || isStillSmall(key)) && mayNeedEarlierEdges(key, probe)) {
             filters.withBusy(busy -> busy.nextPage(key)).ifPresent(unread -> readPage(key, unread, steps));
         }
         if (slow) {
             filters.at(probe.position(), filter -> picking(filter, key, probe)).ifPresent(scan -> scan.run(edges));
         }
         return filters.at(probe.position(), filter -> sift(filter, key, probe, 2 * steps));
+    }
+
+    private boolean mayNeedEarlierEdges(long key, Probe probe) {
+        return filters.at(probe.position(), filter -> {
+            var own = filters.hub(key);
+            return own == null || !own.isRead() || picking(filter, key, probe).isPresent();
+        });
     }
 
     private Optional<Picking> picking(Filter filter, long key, Probe probe) {

@@ -308,6 +308,16 @@ class MuleCheckTest {
         assertThat(questionsToJudge(pay("A", "BUSY"), false)).isOne();
     }
 
+    @Test
+    void aForeseenPayeeIsClearedOfACrowdInAFewRounds() {
+        crowdPays("BUSY");
+        crowdShares("device:KIOSK");
+        flag("S1", Flag.MULE);
+        graph.settle();
+
+        assertThat(questionsToJudge(pay("A", "BUSY"), false)).isLessThan(CROWD / LIMITS.pageEdges() / 3);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void oneScanFindsAForeseenPayeesOldestEdgeToANewNeighbour(boolean muleIsHub) {
