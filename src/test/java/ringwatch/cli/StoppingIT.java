@@ -14,10 +14,12 @@ class StoppingIT {
     @Test
     void aLeaderHandsOverOnSigtermAndALostMachineNeedNotBeWaitedFor(@TempDir Path scratch) throws Exception {
         try (var cluster = LocalCluster.up(scratch, 5)) {
-            int leader = cluster.leader();
+            int leader;
             var load = new SteadyLoad(cluster.client(), "T");
             try (load) {
                 cluster.await("some rings", () -> load.answers().size() > 200);
+                // As late as can be: on a small machine the lead also moves by itself.
+                leader = cluster.leader();
                 ProcessHandle.of(cluster.pid(leader)).orElseThrow().destroy();
                 cluster.await("its end", () -> cluster.status().get(leader).pid() == null);
             }
