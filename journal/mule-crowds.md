@@ -11,7 +11,7 @@ crowd's keys have to be in memory, and what can change is when they are read.
 
 ## Holders: read ahead, and switch
 
-Every node sees each identifier given out, so a sample of one in 64 finds the wide ones. Their crowds are read slowly, ahead of any flag, and kept
+A sample of the events that give out identifiers finds the wide ones. Their crowds are read slowly, ahead of any flag, and kept
 apart. A crowd counts while one of its holders is a mule, which is one comparison.
 
 | Questions a check, in `MuleBenchmark` at seed 31 | Before | After (2a20efb) |
@@ -22,9 +22,12 @@ apart. A crowd counts while one of its holders is a mule, which is one compariso
 On five nodes at 8,000 a second, two runs with four such changes each had no timeout. They were at scale 0.005, and the earlier overload at 0.05. A crowd that
 was not read ahead still costs 20 questions a check.
 
-## A busy payee: four tries
+The sample was at first counted in each node's memory, so a node that built its filter from the shards knew of no crowd. Now the identifier's shard
+stores it (62b7134), and nodes ask. Copying the list from a peer would not have helped when all start together.
 
-Its neighbours are too many to read ahead for every such account. All runs are `bench/crowds.py`, each made once.
+## A busy payee: four tries at reading it after the flag
+
+We took its neighbours to be too many to read ahead. All runs are `bench/crowds.py`, each made once.
 
 | Try | Run | Result |
 | --- | --- | --- |
@@ -46,8 +49,39 @@ Its neighbours are too many to read ahead for every such account. All runs are `
 While a hub is flagged, a payee who held a wide identifier used to list all its holders. The filter now keeps which holders are also the hub's neighbours.
 We expected that to lower the mean, and it stayed at 7.97 questions. The sketch took it to 3.9.
 
+## A busy payee: sketch it ahead
+
+At 8,000 a second, 0.1 percent of five seconds is 40 transfers. So no wait much over 100 ms can pass, and a scan after the flag cannot be made to fit.
+Only the last of these was built, so the others have estimates alone.
+
+| Way | Why not, or why |
+| --- | --- |
+| Until the sketch comes, ask each of the payee's neighbours whether it touches the hub | About 30 questions a check, which had overloaded the second try. A neighbour that is busy itself needs a scan too |
+| Hold the flag back until the nodes have read the hub | It suits any size, but transfers to the mule pass meanwhile, and every way of setting a flag needs the extra step |
+| Sketches on the hub's shard, which checks ask | Memory grows only with a node's own edges, but three nodes would get a question from every check |
+| **Sketches on every node, within a budget** | A flag changes one number, as for holders. A hub that finds no room is read after its flag |
+
+With 4 bytes an edge in place of 2, a sketch should let a few wrong keys in a million through, where it was one in 700. So the exact keys went, with their
+parts, their notes on the tape, and the new filter that clearing a hub called for.
+
+The same sketch answers for the hub as a payee: the filter's keys are looked up in it, and the list stays unread. That has a price. A hub that had been read
+whole found a later mule's neighbour in 2 questions. Now that takes one scan and up to 7, in `MuleCheckTest`.
+
+These are three runs of each commit in turns, on a quiet machine, with the command in [the manual](../docs/mules.md#on-five-nodes). The nodes started with no stored filter.
+
+| Timeouts in the 5 s after | 64a9ede | 62b7134 |
+| --- | --- | --- |
+| the high-risk transfers begin, some to the busy payee, of 250 | 57, 48, 39 | 0, 0, 0 |
+| a holder is first flagged, in `bench` | 10,086, 1,695, 10,485. Two runs then refused until `bench` gave up | 0, 0, 0 |
+| the busy payee is first flagged, in `bench` | 3,168 in the run that got there | 0, 0, 0 |
+| it is cleared, in `bench` | 0 in that run | 0, 0, 0 |
+
+- **Each new run still had one or two high-risk timeouts**, when the holder was first flagged. We did not trace them. By the code, the first transfer to the hub then
+  looked up 100,000 keys in 13 rounds, and read a needless page in each. With 4 rounds and no pages (63e32a1), one run on a busy machine had none.
+- **Brute force alone was too weak.** Of 13 faults planted in the new code, 400 random worlds caught 8. One showed a needless line. Three fail stories of their own, among
+  them a filter that is ahead of its node while the sketch is not. Sharing one cursor between a search's two goals fails no test, and we found no input for which it should.
+
 ## Still open
 
-- The last try has not run at 8,000 a second.
 - A flagged hub makes every check list its payee's links. Reading the customers of 2 million neighbours would spare most of that, at millions of reads on each node.
-- A node that builds its filter from the shards does not learn of wide identifiers that no mule or neighbour holds. An index of them on the shards would tell it.
+- Each part of a sketch scans the whole list, and each node asks for its own. For a hub of 14 million edges that is 27 scans a node.

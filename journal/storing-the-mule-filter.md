@@ -37,6 +37,9 @@ worlds (444,674 checks, at ac0f72d) agreed with brute force.
 CPU in two runs. With no files and no crowd to read, a node was warm after 14,400 questions, where the old filter took 26,400: the other holders of the
 neighbours' identifiers moved to the last stage, which a start does not wait for. That count was taken later in the run than the old one.
 
+A hub's neighbours were on the tape at first, as 16 MB of keys for 2 million edges. They [moved to a sketch](mule-crowds.md#a-busy-payee-sketch-it-ahead) that
+all filters share and each start reads again, since a few scans cost less than storing what every new edge changes.
+
 ## Still open
 
 A pass that was under way is made again from its start. In one run that was 160,000 reads, which no check waited for.
