@@ -21,7 +21,6 @@ import ringwatch.config.Credentials;
 public final class Drill {
     private static final int TERMS = 3;
     private static final int ENTRIES_PER_TERM = 40;
-    private static final int LAST_TERMS_ENTRIES = 3000;
     private static final int ENTRY_BYTES = 2000;
     private static final Duration PAUSE = Duration.ofMillis(2);
     private static final Duration LONGEST = Duration.ofSeconds(12);
@@ -87,11 +86,6 @@ public final class Drill {
             leader.handOver();
         } else if (terms < TERMS) {
             leader.close();
-        } else {
-            for (int i = 0; i < LAST_TERMS_ENTRIES && !sinceStart.passed(LONGEST); i++) {
-                leader.append(new byte[ENTRY_BYTES]);
-                LockSupport.parkNanos(PAUSE.toNanos());
-            }
         }
     }
 }
