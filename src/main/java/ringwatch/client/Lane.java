@@ -27,6 +27,9 @@ final class Lane extends VerticleBase {
     private static final int UNAVAILABLE = 503;
     private static final int UNKNOWN = 504;
 
+    /** Vert.x prints a stack trace each second from then on. Merely loading classes takes seconds on a busy machine. */
+    private static final Duration STUCK_AFTER = Duration.ofSeconds(30);
+
     private final ClientSettings settings;
     private final boolean stays;
     private final HttpVersion version;
@@ -44,6 +47,7 @@ final class Lane extends VerticleBase {
     static Lane started(ClientSettings settings, boolean stays, HttpVersion version) {
         var vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
+                .setMaxEventLoopExecuteTime(STUCK_AFTER.toNanos())
                 .setPreferNativeTransport(true)
                 .setUseDaemonThread(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
