@@ -9,7 +9,9 @@ public interface Question<A> {
         /** Beside the long searches. */
         SLOW,
         /** Beside people's queries, and copying. */
-        QUERY
+        QUERY,
+        /** Beside the searches that are far past their deadline, and whose steps are long. */
+        LARGE
     }
 
     default Lane lane() {

@@ -19,8 +19,11 @@ public interface Reads {
     /** Goes on in the lane for long work, after what waits there. A long job calls it between slices. No answer may be outstanding. */
     void slowly(Consumer<Reads> rest);
 
-    /** The same, once the node has room for the job to hold much memory. It keeps the room until it is called off. */
-    default void slowlyWithRoom(Consumer<Reads> rest) {
+    /**
+     * The same, in a room and the lane for the tenant's size. It keeps the room until it leaves or takes another, or the job
+     * is called off. If no room is free, {@code rest} is dropped with all that it holds, and {@code afresh} runs once one is.
+     */
+    default void inRoom(Tenant tenant, Tenant.Size size, Consumer<Reads> rest, Consumer<Reads> afresh) {
         slowly(rest);
     }
 

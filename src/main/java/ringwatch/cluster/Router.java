@@ -96,8 +96,8 @@ public final class Router {
             }
 
             @Override
-            public void slowlyWithRoom(Consumer<Reads> rest) {
-                shards.rooms().enter(job, rest);
+            public void inRoom(Tenant tenant, Tenant.Size size, Consumer<Reads> rest, Consumer<Reads> afresh) {
+                shards.rooms(size).enter(job, tenant, rest, afresh);
             }
         };
     }

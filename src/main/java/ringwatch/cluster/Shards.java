@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import ringwatch.cluster.Questions.Asks;
@@ -20,7 +22,7 @@ public final class Shards {
     static final int LANES = Question.Lane.values().length;
 
     /** The loops that ask and answer. The front loop only asks. */
-    public record Loops(Loop front, List<Loop> quick, Loop slow, Loop query) {}
+    public record Loops(Loop front, List<Loop> quick, Loop slow, Loop query, Loop large) {}
 
     /** For each shard its copies, in the order that this node prefers them. */
     private record Preference(long version, int[][] copies) {}
@@ -30,11 +32,11 @@ public final class Shards {
     private final Presence presence;
     private final Questions questions;
     private final int quickLoops;
-    private final Rooms rooms;
+    private final Map<Tenant.Size, Rooms> rooms;
     private final Strain strain;
     private final Mishaps mishaps;
 
-    /** Those of the quick loops, then of the slow one, the query one and the front one. */
+    /** Those of the quick loops, then of the slow one, the query one, the front one and the large one. */
     private final List<Router> routers = new ArrayList<>();
 
     private final List<Desk> desks = new ArrayList<>();
@@ -55,12 +57,14 @@ public final class Shards {
         this.mishaps = new Mishaps(loops.front::nowNanos);
         this.quickLoops = loops.quick.size();
         this.strain = new Strain(loops.front.nowNanos());
-        for (var loop : Stream.concat(loops.quick.stream(), Stream.of(loops.slow, loops.query, loops.front))
+        for (var loop : Stream.concat(
+                        loops.quick.stream(), Stream.of(loops.slow, loops.query, loops.front, loops.large))
                 .toList()) {
             routers.add(new Router(loop, new Questions.Asker(incarnation, routers.size()), this, mishaps));
             desks.add(new Desk(loop, mesh, copies, mishaps));
         }
-        rooms = new Rooms(routers.get(quickLoops), Runtime.getRuntime().maxMemory());
+        rooms = Rooms.bySize(
+                routers.get(quickLoops), routers.getLast(), Runtime.getRuntime().maxMemory());
         mesh.listen(Asks.class, questions.asksCodec(), this::onAsks);
         mesh.listen(Replies.class, questions.repliesCodec(), this::onReplies);
     }
@@ -90,8 +94,8 @@ public final class Shards {
         return strain.update(front().loop().nowNanos(), writerLagNanos);
     }
 
-    Rooms rooms() {
-        return rooms;
+    Rooms rooms(Tenant.Size size) {
+        return Objects.requireNonNull(rooms.get(size));
     }
 
     Questions questions() {
@@ -213,6 +217,7 @@ public final class Shards {
             case QUICK -> Math.floorMod(asks.asker().router() + from - mesh.self(), quickLoops);
             case SLOW -> quickLoops;
             case QUERY -> quickLoops + 1;
+            case LARGE -> quickLoops + 3;
         };
         desks.get(desk).take(from, asks);
     }

@@ -121,7 +121,8 @@ final class Parts {
         var quickLoops = IntStream.range(0, machine.checkLoops())
                 .mapToObj(i -> machine.loop("check-" + i))
                 .toList();
-        var readLoops = new Shards.Loops(front, quickLoops, machine.loop("slow"), machine.loop("query"));
+        var readLoops =
+                new Shards.Loops(front, quickLoops, machine.loop("slow"), machine.loop("query"), machine.loop("large"));
         var questions = questions(stores, kept, allChecks, accounts, readers);
         shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
 

@@ -9,6 +9,7 @@ import ringwatch.check.Check;
 import ringwatch.cluster.Answers;
 import ringwatch.cluster.Question;
 import ringwatch.cluster.Reads;
+import ringwatch.cluster.Tenant;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Evidence;
 import ringwatch.model.Name;
@@ -51,7 +52,8 @@ record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil) im
         switch (bug.place) {
             case AT_THE_START -> bug.thrower.run();
             case AFTER_AN_ANSWER -> reads.ask(0, new Probe(false), _ -> bug.thrower.run());
-            case IN_THE_SLOW_LANE -> reads.slowlyWithRoom(_ -> bug.thrower.run());
+            case IN_THE_SLOW_LANE ->
+                reads.inRoom(new Tenant(), Tenant.Size.LARGE, _ -> bug.thrower.run(), _ -> bug.thrower.run());
             case IN_ANSWERING -> reads.ask(0, new Probe(true), _ -> real.judge(subject, reads, done));
         }
     }

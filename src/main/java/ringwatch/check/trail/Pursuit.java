@@ -35,6 +35,7 @@ record Pursuit(
     private void advance(Search search, Graph graph) {
         var probes = search.nextRound();
         if (probes.isEmpty()) {
+            reader.onSearchEnded();
             search.witness().ifPresentOrElse(found -> confirm(found, graph), () -> done.accept(Optional.empty()));
             return;
         }
@@ -47,7 +48,8 @@ record Pursuit(
                 () -> graph.list(probes, slices -> {
                     search.absorb(probes, slices);
                     advance(search, graph);
-                }));
+                }),
+                () -> start(graph));
     }
 
     private void confirm(List<Leg> found, Graph graph) {

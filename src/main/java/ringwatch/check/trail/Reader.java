@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import ringwatch.cluster.Question.Lane;
 import ringwatch.cluster.Reads;
+import ringwatch.cluster.Tenant;
+import ringwatch.cluster.Tenant.Size;
 import ringwatch.graph.Edges;
 import ringwatch.graph.Ref;
 import ringwatch.model.Keys;
@@ -19,11 +21,18 @@ import ringwatch.model.Transfer;
 /** One check's reads, all at its transfer's position. It counts their work, and gives way to other checks by it. */
 final class Reader {
     /** A few milliseconds' worth. After this much a search moves to the long lane, and there lets others take a turn. */
-    static final int TURN_WORK = 16_384;
+    private static final int TURN_WORK = 16_384;
 
-    /** Past this much work a search may hold many megabytes, and must wait until the node has room for it. */
+    /** Past this much work a search may hold megabytes, and needs a room. */
+    private static final int SMALL_WORK = 2 * TURN_WORK;
+
+    /** About a tenth of a second's worth, so the check has missed its deadline. */
     private static final int LARGE_WORK = 16 * TURN_WORK;
 
+    /** A second or two. Up to here its alert can still be in time. */
+    private static final int VAST_WORK = 256 * TURN_WORK;
+
+    private final Tenant tenant = new Tenant();
     private final Keys keys;
     private final long position;
     private final long forgottenThrough;
@@ -48,25 +57,41 @@ final class Reader {
         this.reads = reads;
     }
 
-    /** Runs a round of this much likely work, now or in a later turn. */
-    void inTurn(long work, Runnable round) {
+    /**
+     * Runs a search's round of this much likely work, now or in a later turn. If the node has no room for what the search
+     * holds, it later runs {@code afresh} instead, which must not refer to that.
+     */
+    void inTurn(long work, Runnable round, Runnable afresh) {
         workThisTurn += work;
         totalWork += work;
         if (workThisTurn <= TURN_WORK) {
             round.run();
             return;
         }
-        Consumer<Reads> nextTurn = slow -> {
-            reads = slow;
-            lane = Lane.SLOW;
-            workThisTurn = work;
-            round.run();
-        };
-        if (totalWork > LARGE_WORK) {
-            reads.slowlyWithRoom(nextTurn);
+        workThisTurn = work;
+        if (totalWork <= SMALL_WORK) {
+            slowly(round);
         } else {
-            reads.slowly(nextTurn);
+            var size = totalWork > VAST_WORK ? Size.VAST : totalWork > LARGE_WORK ? Size.LARGE : Size.SMALL;
+            reads.inRoom(tenant, size, in(size.lane(), round), in(size.lane(), afresh));
         }
+    }
+
+    /** For a step that holds little memory. */
+    void slowly(Runnable step) {
+        reads.slowly(in(Lane.SLOW, step));
+    }
+
+    void onSearchEnded() {
+        tenant.leave();
+    }
+
+    private Consumer<Reads> in(Lane nextLane, Runnable step) {
+        return nextReads -> {
+            reads = nextReads;
+            lane = nextLane;
+            step.run();
+        };
     }
 
     /** Asks each shard once, and gives the slices in the order wanted. */

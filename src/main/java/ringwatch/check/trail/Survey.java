@@ -53,13 +53,11 @@ record Survey(Edges.Slice slice, long[] followedFrom) {
             var next = Heading.FORWARD.band(edges[at], Heading.FORWARD.least(amount), amount, edges[at + 2], END);
             wanted.add(new Shards.Wanted(next, 1));
         }
-        reader.inTurn(
-                Reader.TURN_WORK + 1,
-                () -> reader.list(wanted, false, slices -> {
-                    for (int i = 0; i < slices.size(); i++) {
-                        followedFrom[first + i] = firstTimeOf(slices.get(i));
-                    }
-                    probeFrom(end, size, reader, then);
-                }));
+        reader.slowly(() -> reader.list(wanted, false, slices -> {
+            for (int i = 0; i < slices.size(); i++) {
+                followedFrom[first + i] = firstTimeOf(slices.get(i));
+            }
+            probeFrom(end, size, reader, then);
+        }));
     }
 }
