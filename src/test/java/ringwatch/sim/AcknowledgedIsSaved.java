@@ -98,7 +98,8 @@ final class AcknowledgedIsSaved implements Checker {
 
     private void checkLoaded(Event event, boolean inConflict, long sentNanos) {
         require(
-                witness.saved.stream().anyMatch(saved -> saved.event().equals(event)),
+                witness.saved.reversed().stream()
+                        .anyMatch(saved -> saved.event().equals(event)),
                 "An imported row is saved",
                 event);
         if (event instanceof Event.History(var transfer)) {
