@@ -3,6 +3,7 @@ package ringwatch.check.trail;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import ringwatch.model.Rules;
 
 /**
  * Decides which trails a ring search probes next. The search ends when either side runs out, or at the first join, so
@@ -30,7 +31,18 @@ final class Schedule {
 
     private static final int MAX_FIRST_LIMIT = 1024;
 
-    private record Grant(Trail trail, long edges) {}
+    /** A plan of fewer probes has too little to spare. */
+    private static final int MIN_PROBES_TO_SPARE = 64;
+
+    private record Grant(Trail trail, long edges) {
+        boolean isFor(Side side, int legs) {
+            return trail.heading == side.heading && trail.legs == legs;
+        }
+
+        boolean likelyFinishes() {
+            return !trail.isProbed() || edges >= trail.remaining();
+        }
+    }
 
     private final ArrayDeque<Grant> granted = new ArrayDeque<>();
     private long budget = FIRST_BUDGET;
@@ -53,6 +65,10 @@ final class Schedule {
         if (plans++ == 0) {
             // Nearly every transfer is the latest of its payee's, so the next plan mostly drops this twin unasked.
             granted.removeIf(grant -> grant.trail.heading == Heading.BACKWARD && grant.trail.stage == Trail.Stage.SEAM);
+        }
+        if (granted.size() >= MIN_PROBES_TO_SPARE) {
+            spareLastLegs(forward, backward);
+            spareLastLegs(backward, forward);
         }
         boolean tight = cheapest > budget;
         if (tight) {
@@ -81,6 +97,26 @@ final class Schedule {
         }
         granted.addAll(unfinished);
         return round;
+    }
+
+    /**
+     * A side's longest open trails lack just one leg to the opposite's shortest. If the plan finishes those, it will list that
+     * leg from their end.
+     */
+    private void spareLastLegs(Side side, Side opposite) {
+        int shortest = Rules.MAX_LEGS;
+        int unfinished = 0;
+        for (var trail : opposite.open) {
+            unfinished = trail.legs < shortest ? 1 : trail.legs == shortest ? unfinished + 1 : unfinished;
+            shortest = Math.min(shortest, trail.legs);
+        }
+        for (var grant : granted) {
+            unfinished -= grant.isFor(opposite, shortest) && grant.likelyFinishes() ? 1 : 0;
+        }
+        int longest = Rules.MAX_LEGS - 2 - shortest;
+        if (unfinished == 0) {
+            granted.removeIf(grant -> grant.isFor(side, longest));
+        }
     }
 
     private boolean isLate() {
@@ -112,15 +148,15 @@ final class Schedule {
 
     /** Few of many first probes meet a busy account, and a second slice would cost each of those a round. */
     private long firstLimit(long allowance, long probes) {
-        long limit = plans < 2 || isLate() ? 0 : allowance / 2 / (long) Math.sqrt((double) probes);
+        long limit = plans < 2 || isLate() ? 0 : allowance / 3 / (long) Math.sqrt((double) probes);
         return Math.clamp(limit, Probe.FIRST_LIMIT, MAX_FIRST_LIMIT);
     }
 
-    /** Spends a quarter on first probes and the rest on further slices, oldest first. What one part leaves, the other gets. */
+    /** Spends a third on first probes and the rest on further slices, oldest first. What one part leaves, the other gets. */
     private void share(List<Trail> open, long allowance) {
         var busy = open.stream().filter(Trail::isProbed).toList();
         long forFirsts = Math.max(
-                allowance / 4,
+                allowance / 3,
                 allowance - busy.stream().mapToLong(Probe::workLeft).sum());
         long first = firstLimit(allowance, Math.min(open.size(), forFirsts / Probe.LOOKUP_WORK));
         long left = allowance;
