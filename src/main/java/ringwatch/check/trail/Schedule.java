@@ -148,15 +148,15 @@ final class Schedule {
 
     /** Few of many first probes meet a busy account, and a second slice would cost each of those a round. */
     private long firstLimit(long allowance, long probes) {
-        long limit = plans < 2 || isLate() ? 0 : allowance / 3 / (long) Math.sqrt((double) probes);
+        long limit = plans < 2 || isLate() ? 0 : allowance / 2 / (long) Math.sqrt((double) probes);
         return Math.clamp(limit, Probe.FIRST_LIMIT, MAX_FIRST_LIMIT);
     }
 
-    /** Spends a third on first probes and the rest on further slices, oldest first. What one part leaves, the other gets. */
+    /** Spends a quarter on first probes and the rest on further slices, oldest first. What one part leaves, the other gets. */
     private void share(List<Trail> open, long allowance) {
         var busy = open.stream().filter(Trail::isProbed).toList();
         long forFirsts = Math.max(
-                allowance / 3,
+                allowance / 4,
                 allowance - busy.stream().mapToLong(Probe::workLeft).sum());
         long first = firstLimit(allowance, Math.min(open.size(), forFirsts / Probe.LOOKUP_WORK));
         long left = allowance;
