@@ -58,6 +58,7 @@ final class Witness {
     final Map<Name, First> firsts = new LinkedHashMap<>();
 
     final TreeMap<Long, First> byPosition = new TreeMap<>();
+    private final Map<Name, List<First>> usesById = new LinkedHashMap<>();
     /** The feeds, forgotten items included. */
     final List<Row> rows = new ArrayList<>();
 
@@ -135,8 +136,8 @@ final class Witness {
 
     /** The uses of an id that a request sent then can have met: those forgotten earlier are left out. */
     Stream<First> usesSince(long nanos, Name id) {
-        return byPosition.tailMap(cutoffBefore(nanos).records() + 1).values().stream()
-                .filter(first -> first.transfer().id().equals(id));
+        long forgottenThrough = cutoffBefore(nanos).records();
+        return usesById.getOrDefault(id, List.of()).stream().filter(first -> first.position() > forgottenThrough);
     }
 
     Cutoff cutoffBefore(long nanos) {
@@ -185,6 +186,7 @@ final class Witness {
             var id = payment.transfer().id();
             var first = new First(event.position(), payment, reasons, scheduler.now());
             firsts.put(id, first);
+            usesById.computeIfAbsent(id, _ -> new ArrayList<>()).add(first);
             byPosition.put(event.position(), first);
             reasons.forEach(reason -> owedAlerts.add(new Owed(alertKey(event.position(), reason), scheduler.now())));
             liveTransfers += live ? 1 : 0;
