@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import ringwatch.cluster.Job;
 import ringwatch.cluster.Mishaps;
 import ringwatch.cluster.Presence;
+import ringwatch.cluster.Relief;
 import ringwatch.cluster.Resend;
 import ringwatch.cluster.Router;
 import ringwatch.cluster.Uplink;
@@ -55,6 +56,7 @@ public final class Dispatcher {
     private final Ledger ledger;
     private final Uplink uplink;
     private final Presence presence;
+    private final Relief relief;
     private final List<Router> routers;
     private final List<Check> checks;
     private final int self;
@@ -79,6 +81,7 @@ public final class Dispatcher {
             Ledger ledger,
             Uplink uplink,
             Presence presence,
+            Relief relief,
             List<Router> routers,
             List<Check> checks) {
         this.loop = loop;
@@ -86,6 +89,7 @@ public final class Dispatcher {
         this.ledger = ledger;
         this.uplink = uplink;
         this.presence = presence;
+        this.relief = relief;
         this.routers = routers;
         this.checks = checks;
         this.nextSweepNanos = loop.nowNanos();
@@ -95,7 +99,7 @@ public final class Dispatcher {
 
     public void onAnnounced(Change.Announced notice) {
         if (!notice.subjects().isEmpty() && presence.isUp(self)) {
-            var rota = new Rota(ledger.placement().holders(), presence);
+            var rota = new Rota(ledger.placement().holders(), presence, relief);
             start(notice.subjects().stream()
                     .filter(subject -> rota.owner(subject.position()) == self)
                     .toList());
@@ -136,7 +140,7 @@ public final class Dispatcher {
         if (overdue.isEmpty()) {
             return 0;
         }
-        var rota = new Rota(ledger.placement().holders(), presence);
+        var rota = new Rota(ledger.placement().holders(), presence, relief);
         boolean isBacklog =
                 overdue.size() > MAX_STUCK && overdue.get(MAX_STUCK).position() <= announced.at(now - STUCK_NANOS);
         long secondFrom = now - (isBacklog ? Arrears.DUE_NANOS : 0) - STUCK_NANOS;

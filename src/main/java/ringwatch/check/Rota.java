@@ -1,9 +1,11 @@
 package ringwatch.check;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import ringwatch.cluster.Presence;
+import ringwatch.cluster.Relief;
 
 /**
  * Whose turn it is to check a position, as this node sees the cluster now. Turns go by position, not by account, so a
@@ -24,36 +26,38 @@ final class Rota {
     private final int[] nodes;
     private final boolean[] up;
     private final boolean[] prompt;
+    private final int[] reliefPercent;
 
-    Rota(List<Integer> holders, Presence presence) {
+    Rota(List<Integer> holders, Presence presence, Relief relief) {
         nodes = holders.stream().mapToInt(Integer::intValue).toArray();
         runLength = nodes.length < MIN_NODES_FOR_RUNS ? 1 : RUN_PER_NODE * nodes.length;
         up = new boolean[nodes.length];
         prompt = new boolean[nodes.length];
+        reliefPercent = new int[nodes.length];
         for (int i = 0; i < nodes.length; i++) {
             up[i] = presence.isUp(nodes[i]);
             prompt[i] = presence.takesTurns(nodes[i]);
+            reliefPercent[i] = relief.percentOf(nodes[i]);
         }
     }
 
     /** The first in line, or -1 if no node is up. */
     int owner(long position) {
-        int first = turn(position, 0);
-        if (prompt[first]) {
-            return nodes[first];
+        if (takes(position, 0)) {
+            return nodes[turn(position, 0)];
         }
         var line = line(position);
         return line.isEmpty() ? -1 : line.getInt(0);
     }
 
-    /** The first three nodes that are up, with those whose writers lag at the back. */
+    /** The first three nodes that are up, with those that do not take this turn at the back. */
     IntList line(long position) {
         var line = new IntArrayList(IN_LINE);
         int prompts = 0;
         for (int place = 0; place < nodes.length && line.size() < IN_LINE; place++) {
             int at = turn(position, place);
             if (up[at]) {
-                line.add(prompt[at] ? prompts++ : line.size(), nodes[at]);
+                line.add(takes(position, place) ? prompts++ : line.size(), nodes[at]);
             }
         }
         return line;
@@ -62,6 +66,13 @@ final class Rota {
     /** The positions of one run have the same line. */
     long run(long position) {
         return position / runLength;
+    }
+
+    /** A node whose writer lags takes no turn, and a strained one passes some of its own on. */
+    private boolean takes(long position, int place) {
+        int at = turn(position, place);
+        return prompt[at]
+                && (place > 0 || Math.floorMod(HashCommon.murmurHash3(run(position)), 100) >= reliefPercent[at]);
     }
 
     private int turn(long position, int place) {

@@ -8,6 +8,7 @@ package ringwatch.cluster;
  * @param edges how many list entries it holds: a transfer makes one at its payer and one at its payee
  * @param writtenIndex the log index that its writer has applied
  * @param strainNanos how long questions have lately waited for its threads
+ * @param reliefPercent how many of its turns at checking the others should take
  * @param wholeShards those that it can answer for
  * @param durableShards those that its last checkpoint, at {@code checkpointIndex}, holds whole
  * @param shortage why it has no room for more, for people; empty if it has
@@ -24,6 +25,7 @@ public record NodeStatus(
         long writtenIndex,
         long writerLagNanos,
         long strainNanos,
+        int reliefPercent,
         long checkpointIndex,
         int[] wholeShards,
         int[] durableShards,

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.ledger.Ledger;
@@ -131,6 +132,13 @@ public final class Presence {
     long strainNanos(int node) {
         var status = peer(node).status;
         return status == null ? 0 : status.strainNanos();
+    }
+
+    /** The same for each node that checks. */
+    public LongStream strainsNanos() {
+        return statuses()
+                .filter(status -> status.ready() && status.wholeShards().length > 0)
+                .mapToLong(NodeStatus::strainNanos);
     }
 
     /** How long it has said nothing, at most since this node started. */

@@ -27,6 +27,14 @@ public final class Router {
 
     private static final int MAX_BACKOFF_DOUBLINGS = 3;
 
+    /**
+     * Asking again is worth it while few answers are slow, but would feed an overload. So while a copy is up, only about one
+     * question in this many goes to another early, apart from a burst of the next size.
+     */
+    private static final int QUESTIONS_PER_HEDGE = 20;
+
+    private static final int MOST_HEDGES = 1000;
+
     private static final class Pending {
         final Ask ask;
         final Lane lane;
@@ -62,6 +70,7 @@ public final class Router {
     private final Coalescer flushing;
     private boolean sweeping;
     private long nextId;
+    private int hedgeCredit = MOST_HEDGES * QUESTIONS_PER_HEDGE;
 
     Router(Loop loop, Asker asker, Shards shards, Mishaps mishaps) {
         this.mishaps = mishaps;
@@ -133,6 +142,7 @@ public final class Router {
     }
 
     private void begin(Pending waiting) {
+        hedgeCredit = Math.min(hedgeCredit + 1, MOST_HEDGES * QUESTIONS_PER_HEDGE);
         pending.put(waiting.ask.id(), waiting);
         send(waiting);
     }
@@ -175,7 +185,7 @@ public final class Router {
                     shards.doubt(waiting.node);
                 }
                 waiting.mayBeLost |= shards.isAway(waiting.node);
-                if (isOverdue(waiting, now) || isMisplaced(waiting)) {
+                if ((isOverdue(waiting, now) || isMisplaced(waiting)) && mayAskAgain(waiting, now)) {
                     send(waiting);
                 }
             } else if (waiting.tries == 1) {
@@ -186,6 +196,19 @@ public final class Router {
         if (sweeping) {
             loop.after(SWEEP_NANOS, this::sweep);
         }
+    }
+
+    private boolean mayAskAgain(Pending waiting, long now) {
+        boolean isHopeless = waiting.turnedAway
+                || waiting.mayBeLost
+                || !shards.isUp(waiting.node)
+                || now - waiting.sentNanos >= BUSY_FACTOR * shards.quickPatienceNanos();
+        if (isHopeless) {
+            return true;
+        }
+        boolean hasCredit = hedgeCredit >= QUESTIONS_PER_HEDGE;
+        hedgeCredit -= hasCredit ? QUESTIONS_PER_HEDGE : 0;
+        return hasCredit;
     }
 
     /** Patience is for slow answers, not for a copy that is behind or away, or that was away when the question came. */

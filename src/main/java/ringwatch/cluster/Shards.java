@@ -56,7 +56,7 @@ public final class Shards {
         this.questions = questions;
         this.mishaps = new Mishaps(loops.front::nowNanos);
         this.quickLoops = loops.quick.size();
-        this.strain = new Strain(loops.front.nowNanos());
+        this.strain = new Strain(loops.quick, loops.front.nowNanos());
         for (var loop : Stream.concat(
                         loops.quick.stream(), Stream.of(loops.slow, loops.query, loops.front, loops.large))
                 .toList()) {
@@ -225,13 +225,7 @@ public final class Shards {
     private void onReplies(int from, Replies replies) {
         if (replies.asker().router() < routers.size()) {
             var router = routers.get(replies.asker().router());
-            long cameNanos = router.loop().nowNanos();
-            router.loop().execute(() -> {
-                if (replies.asker().router() < quickLoops) {
-                    strain.onWaited(router.loop().nowNanos() - cameNanos);
-                }
-                router.onReplies(from, replies);
-            });
+            router.loop().execute(() -> router.onReplies(from, replies));
         }
     }
 }

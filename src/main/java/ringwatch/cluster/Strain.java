@@ -1,6 +1,7 @@
 package ringwatch.cluster;
 
-import java.util.concurrent.atomic.LongAdder;
+import java.util.List;
+import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
 
 /**
@@ -19,12 +20,39 @@ final class Strain {
 
     private static final long DAMPING_NANOS = Nanos.millis(1);
 
-    private final LongAdder waitedNanos = new LongAdder();
-    private final LongAdder waits = new LongAdder();
+    /** A task that only notes how long it waited for a loop. */
+    private static final class Probe {
+        private final Loop loop;
+        private long sentNanos;
+        private volatile long waitedNanos;
+        private volatile boolean isWaiting;
+
+        Probe(Loop loop) {
+            this.loop = loop;
+        }
+
+        /** How long the last has waited. If it has run, the next is sent. */
+        long read(long nowNanos) {
+            if (isWaiting) {
+                return nowNanos - sentNanos;
+            }
+            long last = waitedNanos;
+            sentNanos = nowNanos;
+            isWaiting = true;
+            loop.execute(() -> {
+                waitedNanos = loop.nowNanos() - nowNanos;
+                isWaiting = false;
+            });
+            return last;
+        }
+    }
+
+    private final List<Probe> probes;
     private long updatedNanos;
     private double smoothNanos;
 
-    Strain(long nowNanos) {
+    Strain(List<Loop> checkLoops, long nowNanos) {
+        probes = checkLoops.stream().map(Probe::new).toList();
         updatedNanos = nowNanos;
     }
 
@@ -33,15 +61,9 @@ final class Strain {
         return Math.max(0.0, (double) (ownNanos - othersNanos - WORTHLESS_NANOS) / (double) (ownNanos + DAMPING_NANOS));
     }
 
-    /** From any thread. */
-    void onWaited(long nanos) {
-        waitedNanos.add(Math.min(nanos, LONGEST_WAIT_NANOS));
-        waits.increment();
-    }
-
     /** On the front loop. A question waits for the writer too. */
     long update(long nowNanos, long writerLagNanos) {
-        long lately = waitedNanos.sumThenReset() / Math.max(1, waits.sumThenReset()) + writerLagNanos;
+        long lately = probes.stream().mapToLong(probe -> probe.read(nowNanos)).sum() / probes.size() + writerLagNanos;
         double weight = Math.min(1.0, (double) (nowNanos - updatedNanos) / (double) MEMORY_NANOS);
         smoothNanos += weight * ((double) Math.min(lately, LONGEST_WAIT_NANOS) - smoothNanos);
         updatedNanos = nowNanos;

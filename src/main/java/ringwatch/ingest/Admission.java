@@ -45,6 +45,8 @@ final class Admission {
     private double trusted;
     private double trustedInCluster;
     private int unsaved;
+    private int savedInPeriod;
+    private double savedByAverageNode;
     private long lastTookNanos;
     private int slowPeriods;
     private int crowdedPeriodsLeft;
@@ -71,6 +73,16 @@ final class Admission {
         steering.onOwed(owed);
         boolean othersAreQuiet = owed - (underWay - unsaved) < trusted;
         trustedInCluster = othersAreQuiet ? trusted * checkers - owed : 0;
+    }
+
+    /** How long work has lately waited for the threads of the average node. */
+    void onStrain(long meanNanos) {
+        steering.usual().onStrain(meanNanos);
+    }
+
+    /** The log shows so many more transfers for each node that checks, whoever let them in. */
+    void onSavedInCluster(double perNode) {
+        savedByAverageNode += perNode;
     }
 
     /** Whether a request of this age that finds no room should wait for answers to make some. */
@@ -118,6 +130,7 @@ final class Admission {
 
     void onSaved() {
         unsaved--;
+        savedInPeriod++;
     }
 
     /** The time leaves out any wait for room. */
@@ -134,6 +147,7 @@ final class Admission {
         if (elapsed < Steering.PERIOD_NANOS) {
             return;
         }
+        steering.onShare(savedByAverageNode == 0 ? 1 : savedInPeriod / savedByAverageNode);
         var period = steering.endPeriod(refused);
         judgeCrowd(period, allowance.isStall(period, elapsed));
         allowance.onPeriod(period, elapsed);
@@ -150,6 +164,8 @@ final class Admission {
         mostUnderWay = underWay;
         refused = false;
         paused = false;
+        savedInPeriod = 0;
+        savedByAverageNode = 0;
     }
 
     boolean isCrowded() {
@@ -172,7 +188,9 @@ final class Admission {
         if (!period.isEmpty()) {
             slowPeriods = period.medianMillis() > SLOW_MEDIAN_MILLIS ? slowPeriods + 1 : 0;
         }
-        if ((!period.isEmpty() && slowPeriods >= SLOW_PERIODS_TO_CROWD) || (refused && !isStall)) {
+        boolean queueStands =
+                slowPeriods >= SLOW_PERIODS_TO_CROWD || steering.lateness().callsForRefusals();
+        if ((!period.isEmpty() && queueStands) || (refused && !isStall)) {
             crowdedPeriodsLeft = PERIODS_TO_CALM;
         } else if (isCrowded() && !refused && !paused) {
             crowdedPeriodsLeft--;

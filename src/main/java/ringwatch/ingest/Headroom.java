@@ -91,6 +91,10 @@ public final class Headroom {
                 && heard.stream().anyMatch(NodeStatus::rehearsing);
     }
 
+    long meanStrainNanos() {
+        return (long) presence.strainsNanos().average().orElse(0);
+    }
+
     boolean isLeadPassing() {
         return intermission.isOn();
     }

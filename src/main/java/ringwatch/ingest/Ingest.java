@@ -55,6 +55,7 @@ public final class Ingest implements Intake {
     private final ArrayDeque<Submission> atTheDoor = new ArrayDeque<>();
 
     private int checkers;
+    private long liveTransfers;
     private List<Ticket> batch = new ArrayList<>();
 
     public Ingest(Loop loop, Ledger ledger, Outbox outbox, Headroom headroom, TransferLookup lookup, int checkLoops) {
@@ -130,6 +131,9 @@ public final class Ingest implements Intake {
         headroom.tick(now);
         checkers = ledger.placement().holders().size();
         admission.onLogTrip(outbox.usualTripNanos());
+        admission.onStrain(headroom.meanStrainNanos());
+        admission.onSavedInCluster((double) (ledger.owed().liveTransfers() - liveTransfers) / checkers);
+        liveTransfers = ledger.owed().liveTransfers();
         admission.tick(now);
         pacer.onLogTrip(outbox.usualTripNanos());
         pacer.tick(now);

@@ -29,10 +29,12 @@ final class Steering {
     /** Answers lag the window by a round trip, so going the whole way at once would overshoot. */
     private static final double GAIN = 0.25;
 
-    private static final double UNQUEUED_GROWTH = 1.2;
+    private static final double UNQUEUED_GROWTH = 0.2;
 
     /** One quick period may be luck, so a slow tail holds growth back for a few more. */
     private static final double TAIL_MEMORY = 0.95;
+
+    private static final double MOST_SHARE = 2;
 
     /** One period's answers. The times are 0 if there were none. */
     record Period(
@@ -40,11 +42,17 @@ final class Steering {
         boolean isEmpty() {
             return inTime + late == 0;
         }
+
+        double lateShare() {
+            return (double) late / (double) (inTime + late);
+        }
     }
 
     private final int floor;
     private final Histogram tookMillis = new Histogram(2);
     private final Usual usual = new Usual();
+    private final Lateness lateness = new Lateness();
+    private double share = 1;
     private double window;
     private double recentTailMillis;
 
@@ -71,6 +79,18 @@ final class Steering {
     /** All nodes' transfers stand in the same queues. */
     void onOwed(int inCluster) {
         mostInCluster = Math.max(mostInCluster, inCluster);
+    }
+
+    /**
+     * How many times the average node's intake this one has. Above the average it widens more slowly and narrows faster, or
+     * the node that is slowest to see a queue would come to take in everything.
+     */
+    void onShare(double timesTheAverage) {
+        share = Math.clamp(timesTheAverage, 1 / MOST_SHARE, MOST_SHARE);
+    }
+
+    Lateness lateness() {
+        return lateness;
     }
 
     Usual usual() {
@@ -106,15 +126,21 @@ final class Steering {
                 percentile(TAIL_PERCENTILE));
         recentTailMillis = Math.max(period.tailMillis, recentTailMillis * TAIL_MEMORY);
         if (!period.isEmpty()) {
-            usual.onPeriod(period, heldBack, excess(period) > 1, window / floor);
+            lateness.onPeriod(period);
+            if (lateness.showsOverload()) {
+                usual.onOverload();
+            } else {
+                usual.onPeriod(period, heldBack, excess(period) > 1, window / floor);
+            }
 
             double safeMillis = Math.max(SAFE_MILLIS, TAIL_MARGIN * usual.tailMillis());
             double excess = Math.max(excess(period), heldBack ? period.tailMillis / safeMillis : 0);
+            excess = Math.max(excess, lateness.showsOverload() ? 1 + period.lateShare() : 0);
             // While a backlog drains, the late answers already keep the window shut.
             if (excess > 1 && !(wasAllLate && period.inTime == 0)) {
-                window = Math.max(floor, window / Math.sqrt(excess));
+                window = Math.max(floor, window / Math.pow(excess, share / 2));
             } else if (period.medianMillis <= UNQUEUED * usual.millis() && 2 * mostUnderWay >= window) {
-                window *= UNQUEUED_GROWTH;
+                window *= 1 + UNQUEUED_GROWTH / share;
             }
             wasAllLate = period.inTime == 0;
         }

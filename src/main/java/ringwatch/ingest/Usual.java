@@ -33,6 +33,13 @@ final class Usual {
     private static final double TAIL_GAIN = 0.1;
     private static final int NEAR_FLOOR = 4;
 
+    /** With less strain on the average node nothing queues, even if work is kept out. */
+    private static final long STRAINED_NANOS = Nanos.millis(2);
+
+    /** With more, a queue stands for sure, however little this node adds to it. */
+    private static final long QUEUED_NANOS = Nanos.millis(5);
+
+    private long strainNanos = STRAINED_NANOS;
     private double tailMillis;
     private int latePeriods;
     private double millis;
@@ -55,7 +62,19 @@ final class Usual {
         return expectedMillis;
     }
 
-    /** The 97th percentile when nothing is kept out, or nearly everything is. */
+    void onStrain(long meanNanos) {
+        strainNanos = meanNanos;
+    }
+
+    /** A load that rose slowly has taught it the queue's times. */
+    void onOverload() {
+        doubt();
+        tailMillis = Math.min(tailMillis, Steering.SAFE_MILLIS);
+        latePeriods++;
+        slowFrom = null;
+    }
+
+    /** The 97th percentile when nothing queues, or nearly everything is kept out. */
     double tailMillis() {
         return tailMillis;
     }
@@ -63,14 +82,15 @@ final class Usual {
     /** {@code heldBack} says whether any work was kept out, and {@code isSlow} whether the window shrinks. */
     void onPeriod(Steering.Period period, boolean heldBack, boolean isSlow, double windowInFloors) {
         boolean isAtFloor = windowInFloors <= 1;
-        if ((!heldBack || windowInFloors <= NEAR_FLOOR) && period.inTime() > period.late()) {
+        boolean isUnqueued = !heldBack || strainNanos < STRAINED_NANOS;
+        if ((isUnqueued || windowInFloors <= NEAR_FLOOR) && period.inTime() > period.late()) {
             tailMillis += (period.tailMillis() - tailMillis) * TAIL_GAIN;
         }
         // Machines with so slow a tail time some out at any load.
         boolean isTelling = tailMillis <= Steering.SAFE_MILLIS;
         latePeriods = isTelling && period.late() > LATE_PART * period.inTime() ? latePeriods + 1 : 0;
         if (heldBack && latePeriods > STALL_PERIODS) {
-            millis *= 1 - FALL;
+            doubt();
         }
         if (period.late() > period.inTime()) {
             slowFrom = null;
@@ -81,9 +101,9 @@ final class Usual {
         double credible = Math.min(period.medianMillis(), Math.min(MOST_MILLIS, SPREAD * expectedMillis));
         if (period.medianMillis() < millis) {
             millis += (period.medianMillis() - millis) * FALL;
-        } else if (isSlow && (isAtFloor || hasShrunkInVain(period))) {
+        } else if (isSlow && strainNanos < QUEUED_NANOS && (isAtFloor || hasShrunkInVain(period))) {
             millis = Math.max(millis, credible);
-        } else if (!heldBack) {
+        } else if (isUnqueued) {
             millis += Math.max(0, Math.min(period.medianMillis(), MOST_MILLIS) - millis) * RISE;
         }
         if (!isSlow) {
@@ -91,6 +111,11 @@ final class Usual {
         } else if (slowFrom == null || period.medianMillis() < TELLING_GAIN * slowFrom.medianMillis()) {
             slowFrom = period;
         }
+    }
+
+    /** No answer is quicker than its trips through the log, and a window that waited for one would close. */
+    private void doubt() {
+        millis = Math.max(millis * (1 - FALL), Math.min(millis, expectedMillis));
     }
 
     private boolean hasShrunkInVain(Steering.Period period) {

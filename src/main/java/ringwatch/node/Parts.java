@@ -10,6 +10,7 @@ import ringwatch.announce.Reporter;
 import ringwatch.announce.Resizer;
 import ringwatch.announce.Sequencer;
 import ringwatch.announce.Steward;
+import ringwatch.announce.Watchdog;
 import ringwatch.backtest.Backtester;
 import ringwatch.casework.Casework;
 import ringwatch.casework.Pulse;
@@ -31,6 +32,7 @@ import ringwatch.cluster.NodeStatus;
 import ringwatch.cluster.Outbox;
 import ringwatch.cluster.Presence;
 import ringwatch.cluster.Questions;
+import ringwatch.cluster.Relief;
 import ringwatch.cluster.Shards;
 import ringwatch.cluster.Uplink;
 import ringwatch.config.ClusterConfig;
@@ -65,6 +67,7 @@ final class Parts {
     final Mesh mesh;
     final Leadership leadership;
     final Presence presence;
+    final Relief relief;
     final Shards shards;
     final Outbox outbox;
     final Keyring keyring;
@@ -76,6 +79,7 @@ final class Parts {
     final Checkpointer checkpointer;
     final Sequencer sequencer;
     final HandOver handOver;
+    final Watchdog watchdog;
     final Steward steward;
     final Dispatcher dispatcher;
     final Ingest ingest;
@@ -101,6 +105,7 @@ final class Parts {
         ledger = new Ledger(storage.restoredFrom.ledger());
         mesh = new Mesh(id, machine.transport());
         presence = new Presence(front, mesh, ledger, leadership);
+        relief = new Relief(id, presence, front.nowNanos());
 
         var stores = storage.stores;
         var keys = stores.keys();
@@ -135,7 +140,7 @@ final class Parts {
         outbox = new Outbox(front, uplink, machine.incarnation());
         keyring = new Keyring(ledger, outbox, config.adminTokenHash());
         reporter = new Reporter(front, ledger, uplink);
-        dispatcher = new Dispatcher(front, id, ledger, uplink, presence, shards.quick(), checks);
+        dispatcher = new Dispatcher(front, id, ledger, uplink, presence, relief, shards.quick(), checks);
         sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros, machine.entriesUnderWay());
         var intermission = new Intermission(front, mesh, ledger);
         follower = new Follower(
@@ -195,6 +200,7 @@ final class Parts {
 
         var serveLoop = machine.loop("serve");
         storage.watchDisk(serveLoop);
+        watchdog = new Watchdog(serveLoop, machine.log(), id);
         feedServer = new FeedServer(serveLoop, mesh, machine.log());
         mesh.listen(Follower.LedgerWanted.class, front, (from, _) -> mesh.send(from, ledger.state()));
         updateStatus();
@@ -227,6 +233,7 @@ final class Parts {
         // Read first: the shards that follow are then no older than this index.
         long writtenIndex = storage.copies.writtenIndex();
         long writerLagNanos = storage.queue.lagNanos();
+        long strainNanos = shards.strainNanos(writerLagNanos);
         var durable = checkpointer.durable();
         return new NodeStatus(
                 id,
@@ -238,7 +245,8 @@ final class Parts {
                 ledger.announcedThrough(),
                 writtenIndex,
                 writerLagNanos,
-                shards.strainNanos(writerLagNanos),
+                strainNanos,
+                relief.ask(strainNanos, front.nowNanos()),
                 durable.index(),
                 storage.copies.whole().stream().toArray(),
                 durable.shards(),

@@ -51,6 +51,7 @@ final class Relay implements Follower.Listener {
             }
             parts.follower.start();
             parts.steward.start();
+            parts.watchdog.start();
             if (!parts.checks.isEmpty()) {
                 parts.loreFiles.start();
                 parts.legExchange.start();
@@ -150,6 +151,7 @@ final class Relay implements Follower.Listener {
         parts.gauges.tick(parts.front.nowNanos());
         parts.sequencer.wake();
         parts.handOver.tick();
+        parts.watchdog.tick();
         parts.ingest.tick();
         if (begun) {
             parts.outbox.tick();

@@ -33,6 +33,7 @@ class ManyMachinesTest {
         long stalledUntil;
         long sendersStalledUntil;
         double busyUntil;
+        double strainMillis;
         double owed;
         long refused;
         long inTime;
@@ -56,6 +57,7 @@ class ManyMachinesTest {
                     sendersStalledUntil = now + random.nextLong(100, 201);
                 }
                 answer();
+                reportStrain();
                 admission.tick(Nanos.millis(now));
                 owed += fromPerMilli + (toPerMilli - fromPerMilli) * at / millis;
                 for (; owed >= 0 && now >= sendersStalledUntil; owed -= lines * random.nextDouble(2)) {
@@ -66,6 +68,14 @@ class ManyMachinesTest {
                     atTheDoor.remove();
                     send();
                 }
+            }
+        }
+
+        /** As nodes do: the queue's wait, capped and smoothed, and heard four times a second. */
+        void reportStrain() {
+            strainMillis += (Math.clamp(busyUntil - (double) now, 0, 15) - strainMillis) / 1000;
+            if (now % 250 == 0) {
+                admission.onStrain((long) (strainMillis * Nanos.millis(1)));
             }
         }
 

@@ -38,6 +38,21 @@ class StallTest {
         cluster.healAndCheck();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aLeaderWhoseFrontLoopStandsStillIsReplaced(long seed) {
+        var cluster = SimulatedCluster.withSeed(seed);
+        var stalled = cluster.leader();
+        var other = cluster.hosts.get((stalled.id + 1) % cluster.hosts.size());
+
+        cluster.faults.stall(stalled, "front", ofSeconds(4).toNanos());
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(cluster.leader()).isNotSameAs(stalled);
+        assertThat(cluster.decide(other, cluster.world.harmless()).timedOut()).isFalse();
+        cluster.healAndCheck();
+    }
+
     /** In these runs a writer's lag hovers about the patience, so that the nodes disagree on whose turn a check is. */
     @ParameterizedTest
     @ValueSource(longs = {10, 20, 34})
