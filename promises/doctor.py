@@ -8,7 +8,7 @@ import beat
 import safety
 import timing
 from history import History
-from record import NOT_SENT, Call, Fault, Json, Record
+from record import NO_REPLY, NOT_SENT, Call, Fault, Json, Record
 
 Lie = Callable[[History], Record]
 
@@ -55,13 +55,17 @@ def _silent_fault(history: History) -> Record:
     return _with_fault(history, Fault("made up", "tolerated", [0], now, now, now + 2, now + 2))
 
 
-def _only_the_beat(history: History) -> Record:
-    """The beat is decided all through a fault, and a story's transfer only after it."""
-    now, start = history.record.calls[-1].ended + 10, beat.id_start(history.record.prefix)
-    calls = [_decision(f"{start}X{n}", now + n / 100, now + (n + 1) / 100) for n in range(200)]
-    calls.append(_decision("story", now, now + 2))
-    fault = Fault("made up", "tolerated", [1], now, now, now + 1, now + 2)
-    return replace(history.record, calls=history.record.calls + calls, faults=[fault])
+def _only_the_beat(status: int, seconds: float) -> Lie:
+    """The beat is decided all through a fault of 2 s. A story's transfer gets this status after so many seconds."""
+
+    def lie(history: History) -> Record:
+        now, start = history.record.calls[-1].ended + 10, beat.id_start(history.record.prefix)
+        calls = [_decision(f"{start}X{n}", now + n / 100, now + (n + 1) / 100) for n in range(200)]
+        calls.append(_decision("story", now, now + seconds)._replace(status=status))
+        fault = Fault("made up", "tolerated", [1], now, now, now + 1, now + 2)
+        return replace(history.record, calls=history.record.calls + calls, faults=[fault])
+
+    return lie
 
 
 def _decision(id: str, began: float, ended: float, *reasons: str) -> Call:
@@ -162,12 +166,12 @@ LIES: dict[safety.Check, Lie] = {
     timing.a_flood_is_ten_times_too_much: _weak_flood,
 }
 # These two must also see through the beat.
-SECOND_LIES: dict[safety.Check, Lie] = {
-    safety.two_nodes_down_stop_nothing: _only_the_beat,
-    timing.failover_is_quick: _only_the_beat,
+MORE_LIES: dict[safety.Check, list[Lie]] = {
+    safety.two_nodes_down_stop_nothing: [_only_the_beat(200, 2)],
+    timing.failover_is_quick: [_only_the_beat(*end) for end in ((200, 2), (202, 2), (NO_REPLY, 15), (429, 0.001))],
 }
 
 
 def is_caught(check: safety.Check, history: History) -> bool:
-    lies = [LIES[check], *([SECOND_LIES[check]] if check in SECOND_LIES else [])]
+    lies = [LIES[check], *MORE_LIES.get(check, [])]
     return all(set(check(History(lie(history)))) - set(check(history)) for lie in lies)

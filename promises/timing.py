@@ -4,10 +4,11 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import pairwise
 
+import beat
+from bank import SETTLED, answers
 from history import Attempt, History
 from record import NOT_SENT, OWES_SERVICE, Call, Fault
 from safety import Check
-from wire import REPLY_SECONDS
 
 P99_SECONDS = 0.150
 TIMEOUT_SHARE = 0.001
@@ -150,14 +151,21 @@ def _gap(history: History, fault: Fault) -> float:
     decided = history.decided_between(fault.begun, fault.recovered)
     stories = [attempt for attempt in decided if not history.is_beat(attempt)]
     gap = max(end - start for start, end in _silences(decided, fault))
-    later = history.decided_between(fault.begun, fault.recovered + REPLY_SECONDS)
-    calls = [a.call for a in later if _overlaps(a.call, fault) and not history.is_beat(a)]
-    waits = [call for call in calls if call.node not in fault.nodes]
+    beats = beat.id_start(history.record.prefix)
+    calls = [call for call in history.record.calls if call.path == "/v1/transfers" and _overlaps(call, fault)]
+    owed = [call for call in calls if call.node not in fault.nodes and beats not in call.sent]
     for start, end in _silences(stories, fault):
         if end - start > gap:
-            since = min((call.began for call in waits if call.ended >= end), default=end)
-            gap = max(gap, end - max(start, since))
+            gap = max([gap, *(_wait(call, start, end) for call in owed if start < call.ended and call.began < end)])
     return gap
+
+
+def _wait(call: Call, start: float, end: float) -> float:
+    """How much of a silence a call's sender waited. One who is refused or put off waits until its end."""
+    hung_up = call.reply == repr(TimeoutError())
+    if hung_up or all(answer["status"] in SETTLED for answer in answers(call)):
+        end = min(end, call.ended)
+    return end - max(start, call.began)
 
 
 def _silences(decided: list[Attempt], fault: Fault) -> Iterator[tuple[float, float]]:
