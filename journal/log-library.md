@@ -31,7 +31,8 @@ its stable API, so an upgrade means reading its source again. [Old disks](old-di
 - **The snapshot is a marker** of the trim point, so that a member that was trimmed past still gets every later entry.
 - **Votes travel on our own connections**, dropped after a failure, because gRPC backs off for up to two minutes. The
   leader redials a follower that is silent for 0.6 s, because TCP backs off too. We first waited 5 s, and the fault suite
-  showed why that is wrong: a leader elected just after a 3.7 s cut had healed could not commit for 5 s.
+  showed why that is wrong: a leader elected just after a 3.7 s cut had healed could not commit for 5 s. Each term also
+  [dials afresh, and a follower skips disputed entries many at a time](replacing-a-leader.md#a-second-fault-soon-after-a-cut).
 - **A slow leader hands over** when three followers have been ahead of its disk for about 400 ms. A fixed limit on sync
   time would pass the lead round and round when all five share one busy disk.
 - **The leader never removes itself**, since Ratis then closes it. It hands over, and its successor moves the seat.

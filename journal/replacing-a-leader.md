@@ -60,6 +60,72 @@ That run had no other election in two minutes, though its p99 was often over 150
 - **The hand-over from a slow disk did not fail**, as we had thought. Ratis reports a time-out after 300 ms, while the successor was leading after about 100.
   The time went into noticing. That disk synced every 100 or 200 ms, so commits never quite stopped. The leader now gives way after 250 ms, not 400, though the longest pause stayed at 0.4 s.
 
+## A second fault soon after a cut
+
+The promise check had seen [a new leader stand still](promise-check.md#a-new-leader-that-stood-still) for seconds, until about when a connection to the old
+one timed out. That was a coincidence: nothing waited for that connection. The fault before it had cut off a leader and a follower, so we played those two
+faults in turn, eight times each, with Ratis's own log lines on. Five nodes shared four cores.
+
+| Found | Cure |
+| --- | --- |
+| **Two that were cut off together held about 37 entries that never committed.** Ratis looks for where two logs agree by one entry a round trip, with 50 ms between trips after the tenth. A new leader that needed one of the two waited 2 s | A member that disputes an entry asks from its last commit, and goes back by 64 at most, since after a restart it knows of none |
+| A member that led again used its last term's connections, from which TCP was still backing off. It lost the term, or kept it by heartbeats and committed nothing | Each term dials afresh |
+| Replacing a silent connection took 3 s, for which Ratis went on sending on the old one | It is closed at once, but not within 2 s of being dialled |
+| A backer refused the winner's first entry, if a heartbeat had come before it | A new term ends the pledge |
+| A beaten candidate answers the winner only when its own election ends, up to 300 ms later if a voter is down | It stops waiting when it gives way |
+
+| Commit | From the fault until the new leader could commit, in 16 faults |
+| --- | --- |
+| `64a9ede`, before | 0.90 and 1.33 s, both on old connections. The rest 0.24 to 0.38 |
+| `bab7b39`, all but the first cure | **1.56 to 2.43 s in seven.** The rest 0.22 to 0.44 |
+| `67dd64c`, all | 0.23 to 0.41 s |
+| `75f4fdd`, again | 0.25 to 0.42 s |
+
+So our first answer, the old connections, was a real fault and the wrong one. The middle run showed what had been reported, with all nodes unready under a
+leader that the others had named. We take that for the same cause, but the first runs had no such logs, and `64a9ede` did not stand still here, in these faults or
+in four runs of the first command. Ten runs of that command on `75f4fdd` gave these, for "the leader is not heard":
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Until the new leader logged its lead, s | 0.35 | 0.27 | 0.35 | 0.39 | 0.29 | 0.28 | 0.50 | 0.26 | 0.26 | 0.38 |
+| The check's longest gap in decisions, s | 0.53 | 0.73 | 0.48 | 0.48 | 0.63 | 0.75 | 0.58 | 0.51 | 0.71 | 0.47 |
+
+Their other faults of the leader took 0.22 to 0.50 s by the first measure. The second reached 1.24 s there, but it counts time in which the light load sent
+nothing new. No transfer sent to a spared node waited over 0.59 s in any fault.
+
+Dialling afresh has a trap: a leader resigns if three have not answered in 300 ms, so slow handshakes could end every term. The connections of a term that never
+got going are therefore kept. One stalled connection for entries, beside a sound one for heartbeats, is still not noticed within a term.
+
+## Why a new leader was slow
+
+At full size a new leader was slow for two seconds, and we had guessed at cold code. We traced five log-only members and three graph nodes on four cores, with TLS, at
+500 transfers a second. A member that led for the first time loaded under 20 classes, threw away compiled code 10 to 70 times, and compiled for a fifth of a core.
+These are the first change of leader in each of three runs, made in turns:
+
+| Drill | Leader's processor time in its second second, against its warm predecessor's | Median trip through the log, before and in that second, ms | First member's warm-up, s |
+| --- | --- | --- | --- |
+| 120 entries, kept | +51, +30, +35% | 35 and 29; 50 and 47; 42 and 49 | 9.5, 9.2, 13.4 |
+| 3,000 more (`cba72e2`) | +22, +11, +43% | 30 and 28; 56 and 53; 43 and 45 | 15.2, 16.2, 13.3 |
+
+So cold code costs something, but it slowed no trip, and it fades over many seconds, not two. The cores were nearly full, and three readers are not 32.
+
+The simulator, with 37 nodes, showed something else. During an election every node asks every member for news, and moved to the first that had some. That is the
+new leader, which then fed most of the cluster until they went home a second later. Those whose home was the dead leader never left. These are the leader's messages in and out, on
+ten seeds, at 2,000 transfers a second with round trips of 5 ms, after a freeze of the old leader:
+
+| | Before the fault | First second | Second | Third | Most nodes fed, of 32 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 4,300 to 4,500 | 9,100 to 18,600 | 4,800 to 8,400 | 4,700 to 8,100 | 13 to 32 |
+| `b140b06` | 4,300 to 4,400 | 4,900 to 5,200 | 4,200 to 4,400 | 4,200 to 4,300 | 8, which it had fed as a follower |
+
+At about 100 µs a packet, the surplus was up to 1.4 cores on those machines. After a silence of the whole log a node now gives its source 30 ms more. It goes home 100 ms after
+it hears of a new leader, and the nodes of a member that is down are shared among the rest. **This has not been run at full size**, so that it was the cause there is an inference.
+
+## A leader whose host starves it
+
+It keeps the lead. Leading itself makes a member the most strained, so the members' own reports would pass the lead round and round, and each hand-over refuses transfers
+for [0.1 to 0.4 s](passing-the-lead.md). Nothing was built.
+
 ## The log's feed
 
 A node whose source died asked the members in turn, the dead one included, and then waited 200 ns for each byte that it had missed. It now passes over
