@@ -30,7 +30,7 @@ class OverloadTest {
 
         var rows = rowsOf(cluster, sent);
         assertThat(rows).hasSizeGreaterThan(5 * 2000);
-        assertThat(rows.stream().filter(Row::timedOut).count()).isLessThan(rows.size() / 20);
+        assertThat(rows.stream().filter(Row::timedOut).count()).isLessThan(rows.size() / 1000);
     }
 
     @ParameterizedTest
