@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.check.OneProcessGraph;
 import ringwatch.graph.MemoryDisk;
 import ringwatch.graph.reference.FlagState;
@@ -21,16 +23,22 @@ import ringwatch.model.Saved;
 import ringwatch.model.Transfer;
 import ringwatch.wire.Sealed;
 
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class FilterFilesTest {
-    /** With no census, which asks each shard one question at every start. */
-    private static final Limits LIMITS = new Limits(100, 10_000, 200, 0, 100, 64, 64, 0, 10, 2, 64, 10);
-
+    private static final int SHARDS = 8;
     private static final int NEIGHBOURS = 150;
 
-    private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8), 1);
+    private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, SHARDS), 1);
     private final MemoryDisk disk = new MemoryDisk();
-    private MuleCheck check = graph.start(newCheck(disk, "ours"));
+    private final boolean readsAhead;
+    private MuleCheck check;
     private int transfers;
+
+    FilterFilesTest(boolean readsAhead) {
+        this.readsAhead = readsAhead;
+        check = graph.start(newCheck(disk, "ours"));
+    }
 
     @BeforeEach
     void storeAMuleWithItsNeighbours() {
@@ -176,6 +184,7 @@ class FilterFilesTest {
                         + "02020401090304050200540604010203050102030607");
     }
 
+    /** Apart from the census, which asks each shard one question. */
     private long readsToRestart(MemoryDisk from, String cluster, List<Saved> replayed) {
         graph.settle();
         graph.stop(check);
@@ -183,12 +192,13 @@ class FilterFilesTest {
         check = graph.restart(newCheck(from, cluster), replayed);
         graph.settle();
         assertThat(check.isWarm()).isTrue();
-        return graph.background().questions() - before;
+        return graph.background().questions() - before - (readsAhead ? SHARDS : 0);
     }
 
     private MuleCheck newCheck(MemoryDisk from, String cluster) {
         var files = Optional.of(new FilterFiles(from, cluster));
-        return new MuleCheck(graph.keys(), graph.edges(), graph.facts(), LIMITS, files);
+        var limits = new Limits(100, 10_000, 200, readsAhead ? 20_000 : 0, 100, 64, 64, 0, 10, 2, 64, 10);
+        return new MuleCheck(graph.keys(), graph.edges(), graph.facts(), limits, files);
     }
 
     private Optional<List<Name>> pathFrom(String payee) {
