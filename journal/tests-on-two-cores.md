@@ -16,7 +16,7 @@ one session, and so a sixth of the machine between them. The background traffic 
 | --- | --- |
 | A longer time limit | It hides the starvation |
 | Slower timers in idle nodes. Five of them use 0.7 to 1.1 cores, mostly in the log and between peers | Not tried: the timers are what replaces a leader quickly |
-| **A session for each command and the broker, the launcher's quick compiler, and a longer pause in the traffic on four cores or fewer** | Chosen. The whole class took 421 s on that core |
+| **A session for each command and the broker, the launcher's quick compiler, and a longer pause in the traffic on two cores or fewer** | Chosen. The whole class took 421 s on that core |
 
 ## What one core also showed
 

@@ -30,7 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
  * kills every process that it started. Give it a {@code @TempDir}.
  */
 public final class LocalCluster implements AutoCloseable {
-    public static final boolean SMALL_MACHINE = Runtime.getRuntime().availableProcessors() <= 4;
+    private static final boolean SMALL_MACHINE = Runtime.getRuntime().availableProcessors() <= 4;
 
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 

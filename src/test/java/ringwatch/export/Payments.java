@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import ringwatch.cli.LocalCluster;
 import ringwatch.client.RingwatchClient;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -17,8 +16,8 @@ final class Payments implements AutoCloseable {
             List.of("'); DROP TABLE decisions; --", "\"{a,b}\"\\N\\", "NULL", "=1+1 $$ ? %s", "żółć 支付 \uD83D\uDCB6");
     private static final int MAX_ROUNDS = 5_000;
 
-    /** Five nodes that never pause leave the exporters none of a small machine. */
-    private static final Duration PAUSE = Duration.ofMillis(LocalCluster.SMALL_MACHINE ? 400 : 50);
+    /** Five nodes that never pause leave the exporters none of two slow cores. */
+    private static final Duration PAUSE = Duration.ofMillis(Runtime.getRuntime().availableProcessors() <= 2 ? 400 : 50);
 
     private final AtomicBoolean stop = new AtomicBoolean();
     private final CompletableFuture<Void> done;
