@@ -3,6 +3,7 @@ package ringwatch.check.mule;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import ringwatch.graph.Direction;
 import ringwatch.graph.Edges;
 
@@ -39,10 +40,13 @@ final class Picking implements Edges.Visitor {
                 .map(unread -> new Picking(filters, key, account, unread.position(), wanted));
     }
 
-    /** Without the lock. */
-    void run(Edges edges) {
+    /** Without the lock. It counts as done only if the account's edges are still here afterwards. */
+    void run(Edges edges, BooleanSupplier isStillHere) {
         for (var direction : Direction.values()) {
             edges.scan(key, direction, position, this);
+        }
+        if (!isStillHere.getAsBoolean()) {
+            return;
         }
         filters.withBusy(busy -> {
             keepBatch(busy);

@@ -3,6 +3,7 @@ package ringwatch.check.mule;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import ringwatch.check.mule.Ask.Leads;
@@ -49,9 +50,10 @@ final class Prober {
         long degree = EdgePage.degree(edges, key);
         if (probe.retries() > 0) {
             // The first answer gave the account's standing.
-            return new Probed(false, null, degree > limits.busyEdges() ? fromKept(key, probe) : byScanning(key, probe));
+            return new Probed(
+                    false, null, degree > limits.busyEdges() ? fromKept(key, degree, probe) : byScanning(key, probe));
         } else if (degree > limits.busyEdges()) {
-            return unlessExempt(key, probe, () -> fromKept(key, probe));
+            return unlessExempt(key, probe, () -> fromKept(key, degree, probe));
         } else if (degree > FEW_EDGES) {
             return unlessExempt(key, probe, () -> byScanning(key, probe));
         }
@@ -92,7 +94,7 @@ final class Prober {
         return sieve.leads();
     }
 
-    private Leads fromKept(long key, Probe probe) {
+    private Leads fromKept(long key, long degree, Probe probe) {
         if (probe.goal() == Goal.MULE
                 && filters.at(
                         probe.position(), filter -> filter.hasNoLegToMule(probe.account(), key, probe.position()))) {
@@ -103,12 +105,16 @@ final class Prober {
             return byScanning(key, probe);
         }
         int steps = slow ? limits.pageEdges() : Math.ceilDiv(limits.pageEdges(), QUICK_DIVISOR);
+        // The shard may be dropped under a read. What is kept would outlast that, and serve again if the shard came
+        // back.
+        BooleanSupplier isStillHere = () -> EdgePage.degree(edges, key) >= degree;
         // Only a search that has run out of leads reads on, so an account that is near a mule is seldom read whole.
         if (probe.retries() > 0 && (slow || isStillSmall(key)) && mayNeedEarlierEdges(key, probe)) {
-            filters.withBusy(busy -> busy.nextPage(key)).ifPresent(unread -> readPage(key, unread, steps));
+            filters.withBusy(busy -> busy.nextPage(key)).ifPresent(unread -> readPage(key, unread, steps, isStillHere));
         }
         if (slow) {
-            filters.at(probe.position(), filter -> picking(filter, key, probe)).ifPresent(scan -> scan.run(edges));
+            filters.at(probe.position(), filter -> picking(filter, key, probe))
+                    .ifPresent(scan -> scan.run(edges, isStillHere));
         }
         return filters.at(probe.position(), filter -> sift(filter, key, probe, 2 * steps));
     }
@@ -184,7 +190,10 @@ final class Prober {
         return whole;
     }
 
-    private void readPage(long key, BusyAccount.Unread unread, int limit) {
-        filters.onPage(key, unread, EdgePage.read(edges, key, unread.from(), limit, unread.position()));
+    private void readPage(long key, BusyAccount.Unread unread, int limit, BooleanSupplier isStillHere) {
+        var page = EdgePage.read(edges, key, unread.from(), limit, unread.position());
+        if (isStillHere.getAsBoolean()) {
+            filters.onPage(key, unread, page);
+        }
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.check.OneProcessGraph;
 import ringwatch.model.Event;
@@ -332,6 +333,26 @@ class MuleCheckTest {
         graph.settle();
 
         assertThat(questionsToJudge(pay("B", "BUSY"), true)).isLessThanOrEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SLICE", "SCAN"})
+    void aReadUnderWhichTheShardLeftIsNotKeptForItsReturn(LeavingShard.Read read) {
+        var shard = new LeavingShard(graph.edges(), graph.keys().key(Name.of("BUSY")));
+        graph.stop(check);
+        check = graph.start(new MuleCheck(graph.keys(), shard, graph.facts(), LIMITS, Optional.empty()));
+        crowdPays("BUSY");
+        pay("BUSY0", "M");
+        flag("M", Flag.MULE);
+        calmDown();
+        shard.dropUnderNext(read);
+        // A real node would throw these answers away.
+        var _ = judge(pay("A", "BUSY"));
+        assertThat(shard.isDropped()).isTrue();
+
+        shard.rebuild();
+
+        assertThat(judge(pay("B", "BUSY"))).map(Evidence::accounts).contains(names("BUSY", "BUSY0", "M"));
     }
 
     private void restart(Limits limits) {
