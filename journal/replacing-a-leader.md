@@ -99,7 +99,7 @@ got going are therefore kept. One stalled connection for entries, beside a sound
 ## Why a new leader was slow
 
 At full size a new leader was slow for two seconds, and we had guessed at cold code. We traced five log-only members and three graph nodes on four cores, with TLS, at
-500 transfers a second. A member that led for the first time loaded under 20 classes, threw away compiled code 10 to 70 times, and compiled for a fifth of a core.
+500 transfers a second. A member that led for the first time loaded 15 to 22 classes in three seconds, threw away compiled code 17 to 64 times, and spent 0.1 to 0.3 of a core compiling.
 These are the first change of leader in each of three runs, made in turns:
 
 | Drill | Leader's processor time in its second second, against its warm predecessor's | Median trip through the log, before and in that second, ms | First member's warm-up, s |
