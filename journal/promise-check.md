@@ -205,6 +205,36 @@ The changes to tests after `3b3ee3d` were reviewed in the same way. No limit of 
 | Random runs also spoil the mule filter | Nearly. Old disks are as frequent, and the other faults fall from 92 to 86 percent of the draws |
 | On eight machines, 80 s more calm after starts | Stricter for a node just started, whose 15 s were cut short. Ordinary load has about a seventh more calm transfers to dilute its timeouts |
 
+The changes after `64a9ede` were reviewed in the same way. No time limit of a test and no bound on the ring search's work was raised.
+
+| Change | As strict? |
+| --- | --- |
+| `eb16618`: pauses are measured against the beat | No. Only a story's call that got a decision counted as waiting. In made-up records, 2 s of 202, 429, 503, 504 or silence for the stories showed as 0.01 s. Since `debcf71` they show as 2 s, and `doctor.py` tries three of them |
+| `eb16618`: a stronger flood, the beat as its own group, and four new checks | Yes, or stricter |
+| `62b7134`: `FilterFilesTest` runs without reading ahead | No, since nodes read ahead. Since `9fc715a` it runs both ways, and allows only the census's one question for each shard |
+| `62b7134`: so does the test of a busy payee | Yes for a payee with no sketch. With one, the same story takes 5 questions, not 2, and a new test allows 7. It bounds cost, not answers |
+| `62b7134`: `MuleOracleTest` draws other limits | Yes, and it tries more paths. With the old sizes of a hub, 2,000 worlds pass too |
+| `b20ce79`: `ExportIT`'s traffic pauses 400 ms, not 50, on four cores or fewer | No: a kill less often meets a write. Since `55cbbe8` that holds only on two cores or fewer, and there it is still looser |
+| `b20ce79`, `75f4fdd`, `7d8fec1`: sessions, the quick compiler for commands, a later look for the leader, and parallel tests | Yes. Nodes and assertions are the same |
+| `cef2a3d`, `c2d1819`, `dc48459`: the simulator reads 200 accounts at a time, and looks rows up faster | Yes. The same reads must give the same answers |
+| The log's tests, `ShelfTest` and `EdgeModel` | Yes, or stricter |
+| `c14633e`: `RoomsTest` was rewritten | Yes, for a new rule: a job's second search now waits for the room of its first |
+| `2f59ef4`: `ManyMachinesTest` reports strain | The limits are the same, but the model is kinder: its strain comes only from the queue. With a fixed 2 ms, 4 of its 9 cases fail. It does not model a node's share of the intake |
+| `2f59ef4`: new tests of a slow node and of a leader's stalled front loop | Both fail on the code before, on every seed |
+| `2f59ef4`: a new test of a creeping load | It passed on the code before, which timed out 0.9 and 2.6 percent against a limit of 5. Since `dbc5523` the limit is 0.1 percent. But see below |
+| `2f59ef4`: the limit on asking again early had no test | `RouterTest` counts 11,000 questions with it, and 30,000 without |
+
+That test of a creeping load judges only the 5 s after the rise, which are the best. Held longer, a load a little over the capacity still
+misses the limit of 0.1 percent. These are percentages of timeouts among decisions, in the simulator, with one run for each seed.
+
+| Load a second, and capacity | Judged | Seeds | Before `2f59ef4` | With it |
+| --- | --- | --- | --- | --- |
+| The test's: 2,800, and 2,300 | The rise | 1 to 6, 11, 12 | 23 to 26 | 11 to 14 |
+| The same | The next 5 s | The same | 0.3 to 9.7 | 0 to 0.02 |
+| The same | The next 25 s | 1, 11 | 2.3, 0.6 | 4.4, 1.1 |
+| Up by 20 each second to 2,600, and 2,300 | The next 25 s | 1, 3, 5 | 2.1, 3.6, 12.6 | 2.6, 1.9, 2.4 |
+| Up by 10 each second to 1,300, and 1,150 | The next 25 s | 1, 3, 5, 6, 11 | 15 to 29 | 12 to 20 |
+
 ## When a node counts as just started
 
 The first form of this check began to count when the last node was ready after an outage, and passed on `f71d2fb`. The same record,
