@@ -164,6 +164,48 @@ is the same within the noise.
 - Sampling only legs into accounts with at least 32, 256 or 2,048 next legs gave 13.34, 13.05 and 13.29 questions against 13.55, with the
   same p99.9 of probes within 2%. It needs a second set of marks, and was dropped.
 
+## Under 20 ms
+
+On a quiet machine at full size the code so far took 24 to 29 ms at p99.9. Earlier profiles had mixed all checks. This time I kept only the
+samples that fell inside the dearest 0.4%: half were in the store, 11% in learning legs, 11% in the hunt and 10% in filing trails. A loop in C showed
+what the store waits for. A load from the mapped files took 430 ns alone, and 66 ns when sixteen were issued together.
+
+Seed 9 at scale 0.28, which gives a shard three runs as full size does, and the 150,000 checks after 30,000. The machine was overloaded, so
+variants ran side by side, and only the ratio to the one beside is given. Losers without a commit were switches in a working copy.
+
+| Change | Probes, p99.9 | CPU, p99.9 |
+| --- | --- | --- |
+| None | 1,550 | |
+| One search for each bucket, a branch-free search within a zone, and no look at recent edges outside the band's time | 1,550 | -10% |
+| And touching a question's lists first, through the usual accessors | 1,550 | -6% |
+| Instead, noting the addresses and loading them in one tight loop (35aee1e) | 1,550 | -7% more |
+| Thinned lists know when each payment is first followed (ad51a8e) | 1,300 | -8% |
+| 32 unproven legs of a kind, not 16, and a search stops offering legs after 128 refusals (7762271) | 1,180 | -7% |
+| A slice merges its buckets, instead of reading each up to a moving cut (1e7b8a3). Kept since it is simpler, and gives the edges in order | 1,180 | Same |
+| A ring's last missing leg is listed from one end only (2a45522) | 1,130 | -3% of counted work |
+| Lost: also a third of the budget on first probes, and shorter ones (in 2a45522). 2% more questions, and 0.29% over six rounds against 0.25% | 1,170 | -5%, with the row above |
+| Lost: shortest trails first, not oldest | 1,590 against 1,550 | +7% |
+| Lost: a dear side gets 40% of the cheap side's work. 0.39% over six rounds against 0.29% | 1,350 against 1,550 | -2% |
+| Lost: 40 unproven legs and four times the hunt. The mean rose by 12% | 1,320 against 1,550 | -4% |
+| Lost: stopping after 32 refusals | 1,260 against 1,170 | Same |
+| Lost: copying edges in bulk in the codec | Same | Same |
+
+- I had concluded above that overlapping the misses was worth only 3%. The likely reason is that each touch went through some forty instructions of
+  checks and decoding, so that few loads were in flight at once. With the directories loaded ahead, a slice no longer asks the runs' filters.
+- In traces, most dear checks with no ring still began at the payroll hub. The salaries that the thinned list kept were followed by some leg, but
+  later than the other side could use. The bound must be the time of that side's last listed legs, not of its cursor. With the cursor, `DeadEndsTest` fails.
+- Not built: prefetching for a whole message instead of one question. The loads are still 16% of a dear check.
+
+Then at full size on a quiet machine, on two new seeds, taking turns with the old code. The benchmark's workload, warm-up and accounting are unchanged.
+Its graph only passes the new prefetch on to the store.
+
+| Seed | Commit | Probes, mean | Questions, mean | Rounds, mean | CPU in ms, mean | p99.9 in each run |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5281 | 64a9ede | 21.0 | 12.85 | 1.62 | 0.36 | 28.7, 25.7, 26.6 |
+| 5281 | 1e7b8a3 | 19.4 | 12.41 | 1.62 | 0.28 | 17.3, 17.5, 16.8 |
+| 7723 | 64a9ede | 21.7 | 13.01 | 1.61 | 0.31 | 25.9, 25.1, 23.7 |
+| 7723 | f7b2431 | 19.2 | 12.45 | 1.61 | 0.25 | 16.7, 14.4, 15.7 |
+
 ## Two unconnected regions: not solved
 
 `RegionsBenchmark` pays from one copy of the graph into another. At 75 million transfers each, 43 of 300 checks were still
@@ -192,6 +234,21 @@ The checks fall into two heaps, under 0.1 s and over 10 s, with little between. 
 check across, though stopping at 10 s hides any gain beyond that. I think what is left is not reading the region at all, which would take an
 index of reachability kept by the writers.
 
+### Keeping them out of the way
+
+Reading the code against the promise that such a search delays no other showed three faults. It shared one thread with the checks of 10 to 100 ms, on
+every node that it asked. It kept its room for hours, so a search of a second waited behind it and missed its 5 s. And each search that waited for
+a room held up to 30 MB outside any limit.
+
+| Option | Outcome |
+| --- | --- |
+| Order the long lane by least work done | Not built. One step of a large search cannot be interrupted, and a round waits for the slowest of all the nodes that it asks |
+| A newcomer takes the room of the search that has done most | Not built. Under steady arrivals that one would start again for ever, and never raise its alert |
+| A thread for large searches, and rooms for each of three sizes. A search that waits forgets its trails (c14633e) | Chosen. It starts again at most once for each size |
+
+The gain was shown in the simulator, and not measured on real nodes. Ingest still refuses past 256 old checks. A search is only known to be
+endless after seconds of work, so a steady flow of them cannot be told from a backlog that threatens every alert.
+
 ## Colliding keys
 
 A false join is caught by name and leads to a second search on names. The opposite case, two accounts of one ring with one
@@ -218,3 +275,40 @@ None was built. The docs state the chance, 2^-64 for a pair.
 
 Five faults were put in on purpose. A plain visited set, dominance with one family, and the missing replay were caught. A known
 leg above the judged position and a thinned slice that hides its remainder were not, so each got a test.
+
+## Earlier figures
+
+From `SearchBenchmark` on seed 9, which was also used for tuning, at full size unless a row says otherwise. Each row is one run. A message is all that one
+round asks of one of ten nodes.
+
+Cells are mean / p99 / p99.9 / p99.99 for each check. The first table is of commit `8e844cf`, where each node learnt alone.
+
+| Checks | Probes | Messages | Rounds | CPU, ms | Over 8 rounds | Over 15 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Ring, a node's first 30,000 | 56 / 795 / 4.4k / 41k | 5.5 / 44 / 63 / 190 | 1.7 / 6 / 8 / 21 | 0.59 / 9.8 / 43 / 234 | 0.086% | 0.54% |
+| Ring, the next 150,000 | 24 / 436 / 2.6k / 5.9k | 4.9 / 41 / 58 / 71 | 1.6 / 6 / 7 / 9 | 0.29 / 5.5 / 24 / 49 | 0.014% | 0.25% |
+| Flow, the same 150,000 | 0.03 / 0 / 9 / 10 | 1.0 / 1 / 9 / 11 | 1.0 / 1 / 5 / 7 | 0.004 / 0.02 / 0.2 / 0.3 | 0.001% | 0 |
+
+The first row includes the wait for the payroll
+hub's survey.
+
+Later code was measured only while other work shared the machine, which can double the CPU times. The counts do not depend on that.
+A question is all that one round asks of one of the 256 shards. Cells are mean / p99 / p99.9.
+
+| Ring checks, after 200,000 others | Commit | Probes | Questions | CPU, ms |
+| --- | --- | --- | --- | --- |
+| Seed 9 at full size: 100,000 on a node that has copied its legs, with all live transfers inserted beforehand | `38c1004` | 22 / 408 / 2.4k | 13.5 / 289 / 724 | 0.28 / 5.3 / 22 |
+| Seed 31, not used for tuning, at scale 0.1: 200,000, with `-Dnodes=2 -Dstores=8` | `38c1004` | 9.8 / 77 / 832 | 7.1 / 74 / 446 | 0.13 / 1.6 / 9.1 |
+| The same, with the three changes that were kept | `0f1828e` | 9.1 / 66 / 840 | 6.6 / 63 / 429 | 0.13 / 1.6 / 8.6 |
+
+The first of these rows is from a variant of the benchmark that is not in the repository.
+
+These runs have the narrower rounds of commit `9992cda`, and show what changes the cost. They are the same 150,000 checks.
+
+| Ring checks | Probes | Rounds | CPU, ms | Busiest of ten nodes, over the mean |
+| --- | --- | --- | --- | --- |
+| Default rules; the two largest hubs have 5% of the traffic each | 22 / 440 / 2.3k / 6.4k | 1.6 / 6 / 8 / 9 | 0.31 / 5.7 / 24 / 58 | 1.28 |
+| One hub has 11% of the traffic (`-DhotHub=true`) | 23 / 435 / 2.3k / 6.9k | 1.6 / 6 / 8 / 10 | 0.29 / 5.2 / 22 / 47 | 1.30 |
+| A window of 7 days (`-DwindowMicros=604800000000`) | 8 / 63 / 1.0k / 4.9k | 1.2 / 4 / 7 / 9 | 0.11 / 1.1 / 9.8 / 35 | 1.37 |
+
+The last column counts the probes and edges that a node serves. Checks themselves go to nodes by position, not by account.
