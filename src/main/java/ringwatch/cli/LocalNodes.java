@@ -30,7 +30,8 @@ public final class LocalNodes {
     private static final Duration REMIND_EVERY = Duration.ofSeconds(15);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(15);
     private static final Duration REAP_PATIENCE = Duration.ofSeconds(2);
-    private static final int LOG_TAIL_BYTES = 3000;
+    private static final int LOG_TAIL_BYTES = 64 << 10;
+    private static final int LOG_TAIL_LINES = 20;
 
     private final ClusterFolder folder;
     private final PrintWriter progress;
@@ -145,16 +146,18 @@ public final class LocalNodes {
                 .collect(Collectors.joining());
     }
 
+    /** Leaves out the frames of stack traces, which would crowd out the cause. */
     private Failure died(Started node) throws IOException {
         var log = logFile(node.claim().id());
         try (var in = Files.newInputStream(log)) {
             in.skipNBytes(Math.max(node.logStart(), Files.size(log) - LOG_TAIL_BYTES));
+            var lines = new String(in.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.startsWith("\tat "))
+                    .toList();
+            var last = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
             return new Failure("Node %d ended with status %d. The end of %s:%n%s"
-                    .formatted(
-                            node.claim().id(),
-                            node.process().exitValue(),
-                            log,
-                            new String(in.readAllBytes(), UTF_8).strip()));
+                    .formatted(node.claim().id(), node.process().exitValue(), log, String.join("\n", last)));
         }
     }
 
