@@ -108,7 +108,7 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId><version>3.6.1</version>
-        <configuration><argLine>${jvm.flags}</argLine><forkCount>${clusters.at.once}</forkCount><runOrder>alphabetical</runOrder></configuration>
+        <configuration><argLine>${jvm.flags} -Djunit.jupiter.tempdir.cleanup.mode.default=ON_SUCCESS</argLine><forkCount>${clusters.at.once}</forkCount><runOrder>alphabetical</runOrder></configuration>
         <executions>
           <execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution>
         </executions>
