@@ -26,6 +26,7 @@ public record NodeStatus(
         long writerLagNanos,
         long strainNanos,
         int reliefPercent,
+        int largeSearchesWaiting,
         long checkpointIndex,
         int[] wholeShards,
         int[] durableShards,

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import ringwatch.cluster.Tenant.Size;
 import ringwatch.loop.Coalescer;
@@ -28,6 +29,7 @@ final class Rooms {
     private final List<Stay> inside = new ArrayList<>();
     private final ArrayDeque<Waiter> waiting = new ArrayDeque<>();
     private final Coalescer looking;
+    private final AtomicInteger outside = new AtomicInteger();
 
     private Rooms(Router router, long rooms) {
         this.router = router;
@@ -52,9 +54,11 @@ final class Rooms {
     void enter(Job job, Tenant tenant, Consumer<Reads> rest, Consumer<Reads> afresh) {
         var stay = new Stay(job, tenant);
         tenant.moveTo(this);
+        outside.incrementAndGet();
         router.loop().execute(() -> {
             letIn();
             if (inside.contains(stay) || (inside.size() < rooms && inside.add(stay))) {
+                outside.decrementAndGet();
                 router.runNow(job, rest);
             } else {
                 waiting.add(new Waiter(stay, afresh));
@@ -63,11 +67,17 @@ final class Rooms {
         });
     }
 
+    /** From any thread: how many searches wait for a room. */
+    int waiters() {
+        return outside.get();
+    }
+
     private void letIn() {
         inside.removeIf(stay -> stay.job.isCalledOff() || !stay.tenant.wants(this));
         while (!waiting.isEmpty()
                 && (inside.size() < rooms || waiting.element().stay.job.isCalledOff())) {
             var next = waiting.remove();
+            outside.decrementAndGet();
             if (!next.stay.job.isCalledOff()) {
                 inside.add(next.stay);
                 router.run(next.stay.job, next.afresh);

@@ -98,6 +98,14 @@ public final class Shards {
         return Objects.requireNonNull(rooms.get(size));
     }
 
+    public int largeSearchesWaiting() {
+        return Stream.of(Tenant.Size.LARGE, Tenant.Size.VAST)
+                .map(rooms::get)
+                .distinct()
+                .mapToInt(Rooms::waiters)
+                .sum();
+    }
+
     Questions questions() {
         return questions;
     }

@@ -21,8 +21,10 @@ public final class Headroom {
     /** A stall's checks may be put off, so only older ones show that checks have backed up. */
     private static final long BACKED_UP_NANOS = Arrears.DUE_NANOS + Nanos.millis(500);
 
-    /** A few searches that run very long must not stop the banks. */
     private static final int MAX_OVERDUE_CHECKS = 256;
+
+    /** Large searches queue apart from other checks, so they stop the banks only when they are far more. */
+    private static final int MAX_LARGE_SEARCHES = 10_000;
 
     private static final long MAX_UNSAVED_BYTES = 16 << 20;
 
@@ -136,12 +138,18 @@ public final class Headroom {
             return "Every copy of some shard is behind";
         } else if (ledger.owed()
                 .through(saved.at(nowNanos - BACKED_UP_NANOS))
-                .skip(MAX_OVERDUE_CHECKS)
+                .skip(MAX_OVERDUE_CHECKS + largeSearchesWaiting())
                 .findAny()
                 .isPresent()) {
             return "Unfinished checks have backed up";
         }
         return null;
+    }
+
+    private int largeSearchesWaiting() {
+        return Math.min(
+                MAX_LARGE_SEARCHES,
+                presence.statuses().mapToInt(NodeStatus::largeSearchesWaiting).sum());
     }
 
     private static boolean isLow(NodeStatus status) {

@@ -247,6 +247,7 @@ final class Parts {
                 writerLagNanos,
                 strainNanos,
                 relief.ask(strainNanos, front.nowNanos()),
+                shards.largeSearchesWaiting(),
                 durable.index(),
                 storage.copies.whole().stream().toArray(),
                 durable.shards(),

@@ -127,7 +127,24 @@ class FakeService implements Service, Intake, Results {
 
     private NodeStatus status(int id) {
         return new NodeStatus(
-                id, problem, 1, 0, true, 0, peerAnnouncedThrough, 0, 0, 0, 0, 0, new int[1], new int[0], 0, "", false);
+                id,
+                problem,
+                1,
+                0,
+                true,
+                0,
+                peerAnnouncedThrough,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                new int[1],
+                new int[0],
+                0,
+                "",
+                false);
     }
 
     @Override

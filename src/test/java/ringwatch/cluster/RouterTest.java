@@ -93,8 +93,8 @@ class RouterTest {
 
     private void allSay(String problem) {
         for (int id = 0; id < SELF; id++) {
-            presence.hear(
-                    new NodeStatus(id, problem, 1, 0, true, 0, 0, 0, 0, 0, 0, 0, new int[1], new int[1], 0, "", false));
+            presence.hear(new NodeStatus(
+                    id, problem, 1, 0, true, 0, 0, 0, 0, 0, 0, 0, 0, new int[1], new int[1], 0, "", false));
         }
     }
 

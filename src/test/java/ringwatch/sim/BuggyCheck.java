@@ -2,6 +2,7 @@ package ringwatch.sim;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,10 @@ import ringwatch.model.Name;
 import ringwatch.model.Saved;
 import ringwatch.model.Subject;
 
-/** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} spends the time that it takes. */
-record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil) implements Check {
+/** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} spends the time that it takes.
+ * The transfers in {@code large} are judged as large searches are.
+ */
+record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil, Set<Name> large) implements Check {
     enum Place {
         AT_THE_START,
         AFTER_AN_ANSWER,
@@ -45,7 +48,15 @@ record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil) im
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
         toil.run();
         var bug = planted.get();
-        if (bug == null || !bug.transfer.equals(subject.transfer().id())) {
+        if (large.contains(subject.transfer().id())) {
+            var tenant = new Tenant();
+            Consumer<Reads> rest = inside -> {
+                tenant.leave();
+                real.judge(subject, inside, done);
+            };
+            reads.inRoom(tenant, Tenant.Size.LARGE, rest, rest);
+            return;
+        } else if (bug == null || !bug.transfer.equals(subject.transfer().id())) {
             real.judge(subject, reads, done);
             return;
         }

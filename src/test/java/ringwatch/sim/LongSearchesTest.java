@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import ringwatch.ingest.Outcome;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Chunk;
 import ringwatch.model.Event;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
+import ringwatch.model.Row;
 import ringwatch.model.Transfer;
 
 /** Simulated work takes no time, so a stalled loop stands for one that endless searches keep busy. */
@@ -34,6 +36,21 @@ class LongSearchesTest {
 
         cluster.runFor(ofSeconds(4));
         assertThat(cluster.alertsFor(large)).hasSize(1);
+    }
+
+    @Test
+    void aFlowOfLargeSearchesDoesNotStopIngest() {
+        cluster.runUntilCalm();
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "large", Nanos.seconds(8)));
+        var large = cluster.flood(500, ofSeconds(2));
+        cluster.hosts.forEach(host -> large.forEach(transfer -> host.largeSearches.add(transfer.id())));
+        cluster.runFor(ofSeconds(6));
+
+        assertThat(cluster.rows()).filteredOn(Row::timedOut).hasSizeGreaterThan(512);
+        assertThat(cluster.submit(cluster.leader(), cluster.world.harmless()))
+                .isInstanceOfSatisfying(
+                        Outcome.Decided.class,
+                        decided -> assertThat(decided.row().timedOut()).isFalse());
     }
 
     /** Gives the closing leg. Each side comes to the one leg between the two crowds last of all. */
