@@ -31,7 +31,7 @@ With the rest of the machine busy, the same two cores ran at half their speed or
 
 - **A node stopped itself during an election.** Saving a vote failed when Ratis renamed the temporary file of its term and vote. By Ratis 3.3.0's
   source, `LeaderElection.askForVotes` locks a wrapper of the server and not the server, so a member that stands can write that file while it
-  also answers a vote or a new leader. The log's tail had lost the exception's name, so this cause is a reading. Stopping is the safe reaction, and a
+  also answers a vote or a new leader. A second run failed alike, with a `NoSuchFileException` for `raft-meta.tmp`. Stopping is the safe reaction, and a
   supervisor restarts the node, but `up` fails. Taking the wrapper's lock in `Inbox` would deadlock, as a vote waits for the member's own election to end.
 - **Five new nodes were not ready in 180 s.** Two had not opened their ports after 30 s, so they may only have been starved. Their logs were not kept.
 
