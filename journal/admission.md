@@ -125,6 +125,38 @@ for that long each left the check to the other. A node now keeps its turns until
 | Without the twin, and with the old rota | 8 |
 | With the new rota | 0 |
 
+## A load that creeps
+
+Every flood that we had tried came at once, and loaded the writers. On eight machines at 30,000 a second the checks grew dearer as the graph did, and
+the cluster slid into overload over a minute. It then timed out 30 to 60 percent for as long as the load lasted. A log of each window showed why. While
+nobody was refused, each node had learnt the queue's times as usual: a median of 90 ms, and a tail of 130. The windows also drifted apart, from 10 on one
+node to 1,800 on another. And a third of all questions were hedges. The simulator did the same once checks were given a cost and the load rose by steps.
+
+| Tried | In the simulator | In the model of slow machines |
+| --- | --- | --- |
+| Doubt the usual time after 4 periods in a row with 3 percent late, and refuse after 10 | No timeouts after 2 s | 3 of 9 cases fail: a stall's backlog looks the same |
+| Wait 6, 8 or 10 periods | Bursts of timeouts return | 2 or 3 fail |
+| Forget all that was learnt | Up to 14 percent time out | Collapses to a fifth of the capacity |
+| **Count only periods that are late in part, and learn again whenever the nodes report no queue** | 0 to 2 percent | Passes |
+
+The real machines then found three more faults, one run each. Doubt took the usual time down to 27 ms where 42 was true, and the windows closed: so it
+stops at what the log's trips explain. A second of lateness, as one merge causes, began refusals that retries kept going: so it takes 1.5 s. And one node
+came to take in everything: so a node's share of the intake now weighs its steps.
+
+Old and new then took turns on one load of scale 0.01. Each was restarted and ramped to 36,000 a second, far past what these hosts could take by then.
+Their speed fell through the series, and the compilers were still at work.
+
+| Turn | Old, `f7b2431`: in time; timeouts | New, `2f59ef4`: in time; timeouts |
+| ---: | --- | --- |
+| 1 | 558,894; 23% | 430,310; 1.5% |
+| 2 | 636,812; 19% | 348,096; 1.7% |
+| 3 | 383,741; 15% | 281,461; 2.4% |
+
+So it times out a tenth as much, and decides a quarter to a half fewer in time. We took that trade, since a timeout is a transfer sent to an analyst, and a refusal is
+not. It is a partial cure. A second reading found that the test judges only the best 5 s: over the next 25 s, 1 to 4 percent time out, and 12 to 20 on a
+cluster of half the capacity, where it had been 15 to 29. The controller has many special cases by now. Nodes measure their queues directly, so a window
+steered by that alone would be the next design to build.
+
 ## Large requests
 
 Lines of a request of over 100 are not refused but wait, and their deadline starts when they are let in. They have a window of their

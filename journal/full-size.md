@@ -156,12 +156,19 @@ A model with one slow answer in eight showed the same, and an older fault behind
 cut in every period. A node now learns the tail that it has when it refuses nobody, and applies neither rule below that (`cc53323`). In the model,
 under twice its capacity, it decides 71 percent of the capacity or more, against 3 before. From idle the worst of 20 seeds is still 31.
 
+## Scaling on less data
+
+At `cc53323`, on the second run's busy hosts and at scale 0.01, 8 graph nodes passed 12,000 a second, 16 passed 16,000, and 32 passed nothing: 1.7 percent
+timed out at 12,000 while they warmed. Before those, a busy client had spoiled a series. At `60d1003`, on other hosts and at scale 0.02, it was
+[25,000, 30,000 and 30,000](../docs/performance.md#from-8-to-32-nodes). The hosts differ too much to call that a gain: one set of eight machines carried
+28,000 a second with a median of 32 ms, and an hour later, under another leader, refused at 4,000.
+
 ## What is left
 
 - Packets and their tunnels take more of each node than the checks do.
 - Each of a decision's three trips through the log has five hops. The leader could tell nodes of a commit in the acknowledgements that it sends
   them anyway, if followers passed entries on before the commit. That would save three hops of the fifteen.
-- A new leader is slow for about two seconds at full size. We think that it is compiling, since the drill at its start has no 32 senders.
+- Near the highest rate, a frozen leader still costs most of a second's transfers, and then seconds of refusals. We had blamed its compiler,
+  [wrongly](replacing-a-leader.md#why-a-new-leader-was-slow).
 - The lead stays with a member whose host starves it.
-- A strained node is spared questions, but still gets its full share of checks.
 - A copy that answers some questions is given 16 times the usual patience, so one that its host starves holds up checks until its strain is known.

@@ -97,7 +97,7 @@ On one 4-core machine, the short suite passed on `cc70975`, but "the leader is n
 `promises/run --only 'follower$|not heard'`, made to find the cause, gave 0.36, 2.01, 1.78, 1.11, 0.53, 0.54 and 0.48 s. That light load
 has gaps of half a second by itself. In the runs with 2.01 and 1.78 s, a follower stood within 0.4 s, and the others named it as leader
 about 0.1 s later. The new leader logged its own lead only 1.3 to 1.6 s after they did, about when the connections to the old leader
-were closed. All five nodes stopped being ready meanwhile. The cause inside the node is not known.
+were closed. All five nodes stopped being ready meanwhile. [The cause](replacing-a-leader.md#a-second-fault-soon-after-a-cut) lay in the fault before.
 
 ## Was the flood measuring itself?
 

@@ -121,3 +121,10 @@ comes back. At first any silence counted, which on a starved machine could resen
 Seed 37 later failed by a fault of the simulator. Its last reads were the first to meet a file that it had corrupted, and it took the node's
 restart for a missing answer. Such a read is now sent again.
 The traces of seeds 520241 and 520250 showed the same. A node is excused only for giving no answer, never for saying that a record is missing.
+
+## A leader whose own loop stood still
+
+In seed 722905 the leader's front loop stalled for 3.6 s. Its log still answered the followers, so nobody replaced it, and an alert came late. A watchdog on
+another loop now gives up the lead after half a second.
+
+Seed 770718, on a draft that was not kept, showed a fault of the simulator that is still there: a slow sync can outlast its cure, and the cluster counts as calm meanwhile.
