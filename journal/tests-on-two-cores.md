@@ -25,14 +25,14 @@ one session, and so a sixth of the machine between them. The background traffic 
 - In `ApiIT`, 6 MB of reference rows in one request were refused in part, and so was the next call. That is allowed under overload,
   and does not happen on two cores, so the test still demands that all are saved.
 
-## Open: two starts that failed
+## Two starts that failed
 
 With the rest of the machine busy, the same two cores ran at half their speed or less. A whole run at `7d8fec1` then lost two starts in a row.
 
 - **A node stopped itself during an election.** Saving a vote failed when Ratis renamed the temporary file of its term and vote. By Ratis 3.3.0's
   source, `LeaderElection.askForVotes` locks a wrapper of the server and not the server, so a member that stands can write that file while it
-  also answers a vote or a new leader. A second run failed alike, with a `NoSuchFileException` for `raft-meta.tmp`. Stopping is the safe reaction, and a
-  supervisor restarts the node, but `up` fails. Taking the wrapper's lock in `Inbox` would deadlock, as a vote waits for the member's own election to end.
-- **Five new nodes were not ready in 180 s.** Two had not opened their ports after 30 s, so they may only have been starved. Their logs were not kept.
+  also answers a vote or a new leader. A second run failed alike, with a `NoSuchFileException` for `raft-meta.tmp`.
+  `VoteFile` now lets one thread write at a time, and the test that had failed twice passed twice on those cores. Taking the wrapper's lock in `Inbox` would deadlock, as a vote waits for the member's own election to end.
+- **Five new nodes were not ready in 180 s.** Two had not opened their ports after 30 s, so they may only have been starved. Their logs were not kept, and this stays unexplained.
 
 Both fall in the warm-up, which takes all the cores while the log elects again and again. Four such starts reached terms 6 to 36.

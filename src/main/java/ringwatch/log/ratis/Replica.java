@@ -38,6 +38,7 @@ final class Replica implements AutoCloseable {
         this.context = context;
         this.server = server;
         division = server.getDivision(context.group());
+        VoteFile.install(division);
     }
 
     static Replica start(Context context, Seat self, Gate gate, Peers peers) throws IOException {
