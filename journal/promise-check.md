@@ -87,7 +87,8 @@ clients had 4 cores again, and from `cc70975` on the flood comes from three proc
 - `cc70975` failed only checks of time. One pause was 0.11 s, and 33 of 5,376 and 28 of 4,695 timed out after the two power losses on all,
   most of them 1 to 6 s after the nodes were ready. Those are half of the ordinary load's timeouts.
 
-The run on `b12c76f`, 22 minutes after `cc70975` on the same machines, is in [the manual](../docs/promise-check.md#eight-machines). It was
+The run on `b12c76f`, 22 minutes after `cc70975` on the same machines, failed five checks of time. Ordinary load had a p99 of 156 ms and 423 timeouts
+in 97,847, the flood had 173 ms and 117 in 51,653, and one restart had 100. The leader's pause was 0.16 to 0.27 s. It was
 made because admission and the forcing of files had changed, and was worse: its flood got a third as many decisions. One run of each
 cannot tell the code from the machines' changing speed.
 
@@ -176,6 +177,14 @@ since the record has neither tokens nor headers.
 | `f71d2fb` | 32 shared cores, at a load of 120 to 200 | Recovered from all 46 faults, and gave no wrong answer in 135,706 transfers. In two faults every new decision was a timeout, which fails the strict form below. Nine in ten were timing out in the 3 s before each |
 | `640313c` | 32 shared cores, at a load of up to 160 | Passed all 46 faults, with 603,547 transfers, and met neither bug of the fifth run on eight machines. On five nodes ordinary load had a p99 of 271 ms, and 8.9 percent timed out. The rolling restart had no timeout |
 | `7f9a714` | 32 shared cores, at a load of 83 to 135 | Passed all 46 faults, split over four clusters, with 124,967 transfers. Alerts took at most 2.6 s. Ordinary load had a p99 of 198 to 287 ms, and 2.9 percent timed out; the flood had 308 ms and 3.7 percent. A leader that heard nothing cost 1.37 s, and a rolling restart 7 timeouts. After a kill of all with two empty disks, 1,883 of 2,219 timed out |
+
+## The same machines, two hours later
+
+The run on `ae880d5` is in [the manual](../docs/promise-check.md#eight-machines). Every pause was within its limit, that of a leader with a slow disk too. But the
+hosts had slowed, and the checks that had passed with room to spare on `64a9ede` failed: the flood, now 18 times what was decided, and the seconds after a start of
+all, in which the five members' machines were 76 to 91 percent busy. One run of each cannot tell the code from the hosts, and it was not repeated.
+
+On one 4-core machine the short suite passed on `b12c76f`, but five nodes and their clients overload it: 36 percent of the ordinary load timed out.
 
 ## A second look at the changes to the check
 
