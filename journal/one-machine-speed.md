@@ -101,6 +101,22 @@ At `614c1fa`, on seed 4271, which loaded in 269 s, no rate was sustained. The no
 Of the long run's 10,800 timeouts, 10,618 fell in three seconds in which all five nodes were due to trim their C heaps, as did the stall
 at 14,000. [Stalls](stalls.md) takes it from there.
 
-At `ac0f72d` the first attempt at 20,000 a second held for ten minutes: see [performance](../docs/performance.md#one-machine). Much changed
+At `ac0f72d` the first attempt at 20,000 a second held for ten minutes, as the table below shows. Much changed
 between the two commits, so no one change can take the credit. NDJSON at 28,000 did no better than before: 0.102% timed out in 30 s, against
 0.041% in 20 s. The seeds differed, and the later graph held 20 million live transfers by then.
+
+These are those runs, on seed 8363, with a restart before the first and each long one. [Performance](../docs/performance.md#one-machine) has later ones.
+
+| Request | Rate a second | Seconds | p50 ms | p99 ms | Timeouts | Refusals | Slowest alert, s | Result |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| JSON | 14,000 | 30 | 26 | 45 | 0.000% | 0 | 0.2 | pass |
+| JSON | 17,500 | 30 | 27 | 51 | 0.000% | 0 | 0.2 | pass |
+| JSON | 20,000 | 30 | 28 | 48 | 0.000% | 0 | 0.2 | pass |
+| JSON | **20,000** | **600** | 30 | 61 | 0.046% | 0 | 0.7 | **pass** |
+| JSON | 10,000 | 540 | 25 | 43 | 0.0001% | 0 | 0.3 | pass |
+| NDJSON of 100 | 28,000 | 30 | 57 | 141 | 0.102% | 0 | 0.7 | miss, by the timeouts |
+| NDJSON of 100 | 40,000 | under 30 | 3,193 | 16,319 | 0.25% | 19,823 | 21.3 | gave up |
+
+No checked answer was wrong in any run, and every planted case came out right: 49,145 in the ten minutes. Only the two long runs made the separate search
+of approvals. Of the ten minutes' 5,482 timeouts, 5,003 fell in three seconds of the ninth minute, for a cause that was not traced. Two more such
+spells would have made it a miss. No sustained rate is shown for NDJSON.
