@@ -137,3 +137,12 @@ node now also compares it with another member every 100 ms.
 - The leader's thread for a follower spins while it has no stream: one test counted 28,000 rounds in 80 ms. It now waits 1 ms after a round with nothing to send.
 - A leader that steps down while it applies an entry can log `available = -8 < 0`. That count belongs to the replies to Ratis's clients, which we
   ignore, and the entry is applied.
+
+## A leader that never became ready
+
+In one run of the fault suite on two starved cores, at `75f4fdd`, all nodes were killed and started with an old and an empty disk. After two dozen elections, a member
+won term 41, and the cluster then stood still for good. All five logs had reached that term's first entry, the leader's streams were alive, and nothing was being proposed.
+By our reading the entry never counted as committed, perhaps because its acknowledgements were lost with a connection. That was not confirmed, nor whether older code could do it.
+
+Nothing replaced that leader, because it told its followers that it led well. One that is not ready after 5 s now says that it does not, so they elect another.
+We could not stage the standstill, so no test shows this cure.

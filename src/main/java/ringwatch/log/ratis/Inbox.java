@@ -35,6 +35,9 @@ final class Inbox {
     /** A member that has restarted knows of no commit, and must not ask for the whole log again. */
     static final int LONGEST_STEP_BACK = 64;
 
+    /** A leader whose first entry does not commit appends nothing more, yet its heartbeats would keep it in place for good. */
+    private static final long LONGEST_START_MILLIS = 5_000;
+
     private final Context context;
     private final Gate gate;
     private final TrimPoint trimPoint;
@@ -196,7 +199,9 @@ final class Inbox {
     boolean leadsWell(Peers.Hail hail) throws IOException {
         hear(hail.from());
         var division = division();
-        return division.getInfo().isLeader()
+        var info = division.getInfo();
+        return info.isLeader()
+                && (info.isLeaderReady() || info.getRoleInfoProto().getRoleElapsedTimeMs() < LONGEST_START_MILLIS)
                 && GatedRpc.of(division).onThreeOthers()
                         <= division.getRaftLog().getFlushIndex();
     }
