@@ -3,26 +3,19 @@ package ringwatch.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import ringwatch.config.ClusterConfig;
 import ringwatch.graph.Damaged;
 import ringwatch.ledger.Envelope;
-import ringwatch.ledger.Ledger;
 import ringwatch.ledger.LedgerState;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.ManualLoop;
 import ringwatch.loop.Nanos;
-import ringwatch.model.Grant;
 import ringwatch.model.Member;
 
 /** A node without a seat, among scripted members. The simulator's entries are too small for these stories. */
@@ -123,13 +116,7 @@ class FollowerTest {
     }
 
     private void startFollower() {
-        var members = IntStream.rangeClosed(0, SELF)
-                .mapToObj(id -> new Member(id, "node" + id, 1, true))
-                .toList();
-        var config = new ClusterConfig(
-                new UUID(0, 0), 0, 1, Currency.getInstance("EUR"), ZoneOffset.UTC, members, "", Duration.ZERO);
-        var ledger =
-                new Ledger(LedgerState.first(config).restoredInto(config, new Grant("", "admin", Grant.Role.ADMIN)));
+        var ledger = Ledgers.ofNodes(SELF + 1);
         var mesh = meshOf(SELF);
         var leadership = new Leadership(mesh.self());
         var log = new NoSeat();

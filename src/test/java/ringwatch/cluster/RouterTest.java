@@ -3,19 +3,11 @@ package ringwatch.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.esotericsoftware.kryo.io.Input;
-import java.time.Duration;
-import java.time.ZoneOffset;
-import java.util.Currency;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import ringwatch.config.ClusterConfig;
-import ringwatch.ledger.Ledger;
-import ringwatch.ledger.LedgerState;
 import ringwatch.loop.ManualLoop;
 import ringwatch.loop.Nanos;
-import ringwatch.model.Grant;
 import ringwatch.model.Member;
 
 /** A node that holds no shard asks copies that say they are ready, but answer nothing. */
@@ -32,13 +24,7 @@ class RouterTest {
     private int sent;
 
     RouterTest() {
-        var members = IntStream.range(0, SELF)
-                .mapToObj(id -> new Member(id, "node" + id, 1, true))
-                .toList();
-        var config = new ClusterConfig(
-                new UUID(0, 0), 0, 1, Currency.getInstance("EUR"), ZoneOffset.UTC, members, "", Duration.ZERO);
-        var ledger =
-                new Ledger(LedgerState.first(config).restoredInto(config, new Grant("", "admin", Grant.Role.ADMIN)));
+        var ledger = Ledgers.ofNodes(SELF);
         var mesh = new Mesh(SELF, new CountingTransport());
         presence = new Presence(loop, mesh, ledger, new Leadership(SELF));
         questions.serve(Knock.class, Knock.class, (_, knock) -> knock);

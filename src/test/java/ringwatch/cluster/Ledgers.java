@@ -1,0 +1,26 @@
+package ringwatch.cluster;
+
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.Currency;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import ringwatch.config.ClusterConfig;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.LedgerState;
+import ringwatch.model.Grant;
+import ringwatch.model.Member;
+
+final class Ledgers {
+    private Ledgers() {}
+
+    /** Of a new cluster with one shard. */
+    static Ledger ofNodes(int count) {
+        var members = IntStream.range(0, count)
+                .mapToObj(id -> new Member(id, "node" + id, 1, true))
+                .toList();
+        var config = new ClusterConfig(
+                new UUID(0, 0), 0, 1, Currency.getInstance("EUR"), ZoneOffset.UTC, members, "", Duration.ZERO);
+        return new Ledger(LedgerState.first(config).restoredInto(config, new Grant("", "admin", Grant.Role.ADMIN)));
+    }
+}
