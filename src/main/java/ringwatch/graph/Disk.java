@@ -22,12 +22,15 @@ public interface Disk {
         work.run();
     }
 
-    /** A finished file's bytes. They stay readable after it is deleted, for as long as the segment is reachable. */
-    MemorySegment map(String name);
+    /**
+     * A finished file's bytes: a private copy while there is memory for it, and otherwise a mapping, which changes if the
+     * file rots. They stay readable after the file is deleted, for as long as the segment is reachable.
+     */
+    MemorySegment load(String name);
 
     /** Part of a finished file, past every cache if the device allows it. The offset is a whole number of MiB. */
     default MemorySegment readUncached(String name, long offset, int length) {
-        return map(name).asSlice(offset, length);
+        return load(name).asSlice(offset, length);
     }
 
     /** Replaces a small file in one durable step. */

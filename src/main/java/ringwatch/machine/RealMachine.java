@@ -21,7 +21,6 @@ import ringwatch.graph.disk.GraphFolder;
 import ringwatch.graph.disk.RocksFactStore;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Loop;
-import ringwatch.loop.Nanos;
 import ringwatch.node.Machine;
 import ringwatch.write.Checkpoint;
 
@@ -39,7 +38,10 @@ public final class RealMachine implements Machine, AutoCloseable {
             "ringwatch.memory.bytes",
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
 
-    private static final long TOUCH_NANOS = Nanos.seconds(20);
+    /** A tenth stays for the JVM's own needs, the facts' filters and the kernel. */
+    private static final long EDGE_BYTES =
+            Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - MEMORY_BYTES / 10 - HEAP_BYTES - FACT_BYTES);
+
     private static final long CHECKPOINT_SPREAD_MILLIS = 5_000;
 
     private final long incarnation = new SecureRandom().nextLong();
@@ -59,12 +61,11 @@ public final class RealMachine implements Machine, AutoCloseable {
         this.onFailure = onFailure;
         this.log = log;
         var factsFolder = new GraphFolder(graph).facts();
-        disk = new FolderDisk(new GraphFolder(graph).edges());
+        disk = new FolderDisk(new GraphFolder(graph).edges(), EDGE_BYTES);
         if (disk.read(Checkpoint.FILE).isPresent() && !Files.exists(factsFolder.resolve("CURRENT"))) {
             throw new Damaged("There is a checkpoint, but its facts are missing from " + factsFolder);
         }
         facts = RocksFactStore.open(factsFolder, FACT_BYTES);
-        loop("touch").every(TOUCH_NANOS, disk::keepInMemory);
     }
 
     @Override
@@ -108,9 +109,10 @@ public final class RealMachine implements Machine, AutoCloseable {
         return incarnation;
     }
 
+    /** The rest is for a merge, which loads its run before the old ones go. */
     @Override
     public long edgeMemoryBytes() {
-        return Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - HEAP_BYTES - FACT_BYTES);
+        return EDGE_BYTES - EDGE_BYTES / 16;
     }
 
     /** During an import, it carries the cluster through one writer's stall. */

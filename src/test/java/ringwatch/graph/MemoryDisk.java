@@ -42,7 +42,7 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public MemorySegment map(String name) {
+    public MemorySegment load(String name) {
         return MemorySegment.ofArray(read(name).orElseThrow(() -> new Damaged("The file " + name + " is missing")))
                 .asReadOnly();
     }

@@ -29,8 +29,8 @@ record SimulatedStorage(SimulatedMachine machine, Drive drive) implements Disk, 
     }
 
     @Override
-    public MemorySegment map(String name) {
-        return drive.disk.map(name);
+    public MemorySegment load(String name) {
+        return drive.disk.load(name);
     }
 
     @Override

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -27,7 +26,6 @@ public final class FolderDisk implements Disk {
     /** A long file is forced as it grows, or its last sync would hold up the log's syncs on the same device. */
     private static final int FORCE_EVERY_BYTES = 8 << 20;
 
-    private static final long TOUCH_BYTES = 64 << 20;
     private static final String DRAFT_SUFFIX = ".draft";
 
     private interface Io<T> {
@@ -40,11 +38,17 @@ public final class FolderDisk implements Disk {
 
     private final Path folder;
     private final Map<String, FileChannel> unfinished = new ConcurrentHashMap<>();
-    private final Map<String, MemorySegment> mapped = new ConcurrentHashMap<>();
-    private final Unmapper unmapper = new Unmapper();
+    private final Map<String, Long> loadedBytes = new ConcurrentHashMap<>();
+    private final FileMemory memory;
 
     /** Creates the folder if need be. */
     public FolderDisk(Path folder) {
+        this(folder, Long.MAX_VALUE);
+    }
+
+    /** The same, with a limit on the memory for the copies that it {@linkplain #load loads}. */
+    public FolderDisk(Path folder, long memoryBytes) {
+        this.memory = new FileMemory(memoryBytes);
         this.folder = folder.toAbsolutePath();
         step(() -> Folders.create(this.folder));
     }
@@ -86,11 +90,10 @@ public final class FolderDisk implements Disk {
     }
 
     @Override
-    public MemorySegment map(String name) {
+    public MemorySegment load(String name) {
         try (var channel = FileChannel.open(folder.resolve(name), READ)) {
-            var segment = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
-            segment.load();
-            mapped.put(name, segment);
+            var segment = memory.load(channel);
+            loadedBytes.put(name, segment.byteSize());
             return segment;
         } catch (NoSuchFileException e) {
             throw new Damaged("The file " + folder.resolve(name) + " is missing", e);
@@ -99,12 +102,9 @@ public final class FolderDisk implements Disk {
         }
     }
 
-    /**
-     * Touches every mapped page. The kernel then makes room by dropping other files' pages, and no check waits for the disk
-     * to read an edge, and megabytes around it.
-     */
-    public void keepInMemory() {
-        Pace.keep(() -> true, () -> mapped.values().forEach(FolderDisk::touch));
+    /** The memory that loaded files take, with that of deleted ones which is not yet given back. */
+    long heldBytes() {
+        return memory.heldBytes();
     }
 
     @Override
@@ -150,22 +150,15 @@ public final class FolderDisk implements Disk {
             close(name);
             Files.deleteIfExists(folder.resolve(name));
         });
-        var segment = mapped.remove(name);
-        if (segment != null) {
-            unmapper.onDeleted(segment.byteSize(), freeBytes());
+        var bytes = loadedBytes.remove(name);
+        if (bytes != null) {
+            memory.onDeleted(bytes);
         }
     }
 
     @Override
     public long freeBytes() {
         return io(() -> Files.getFileStore(folder).getUsableSpace());
-    }
-
-    private static void touch(MemorySegment file) {
-        for (long at = 0; at < file.byteSize(); at += TOUCH_BYTES) {
-            file.asSlice(at, Math.min(TOUCH_BYTES, file.byteSize() - at)).load();
-            Pace.breathe();
-        }
     }
 
     private void close(String name) throws IOException {

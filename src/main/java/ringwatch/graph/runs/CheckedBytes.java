@@ -3,30 +3,39 @@ package ringwatch.graph.runs;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 import ringwatch.graph.Damaged;
 
-/** Bytes whose blocks are each verified when first read, so that opening a file costs nothing. For any thread. */
+/**
+ * Bytes that are read only from a verified copy in the process's own memory, which the disk can no longer change. That is
+ * the whole file, unless it did not fit and is only mapped: then each block is copied and verified as it is needed. For any thread.
+ */
 final class CheckedBytes {
     static final int BLOCK_BITS = 16;
     static final int BLOCK_BYTES = 1 << BLOCK_BITS;
-
     /** A checksum reaches one word into the next block, so a word is covered by the block in which it starts. */
     static final int COVERED_BYTES = BLOCK_BYTES + Long.BYTES;
 
     static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
+    private static final int CACHED_BLOCKS = 7;
+
+    private record Copy(int block, MemorySegment bytes) {}
+
     private final String name;
     private final MemorySegment bytes;
     private final int[] checksums;
-
-    /** Shared without a lock: at worst two threads verify the same block. */
-    private final boolean[] verified;
+    /** Only for a mapped file. Shared without a lock: at worst two threads copy the same block. */
+    private final @Nullable Copy @Nullable [] cache;
 
     CheckedBytes(String name, MemorySegment bytes, int[] checksums) {
         this.name = name;
         this.bytes = bytes;
         this.checksums = checksums;
-        this.verified = new boolean[checksums.length];
+        cache = bytes.isMapped() ? new Copy[CACHED_BLOCKS] : null;
+        if (cache == null) {
+            verify(0, bytes.byteSize(), bytes);
+        }
     }
 
     long size() {
@@ -34,11 +43,9 @@ final class CheckedBytes {
     }
 
     long word(long offset) {
-        int block = (int) (offset >>> BLOCK_BITS);
-        if (!verified[block]) {
-            verify(block);
-        }
-        return bytes.get(WORD, offset);
+        return cache == null
+                ? bytes.get(WORD, offset)
+                : copyOf((int) (offset >>> BLOCK_BITS), cache).get(WORD, offset & (BLOCK_BYTES - 1));
     }
 
     /** Not verified, so of use only to bring it into the processor's cache. An offset past the end counts as the last. */
@@ -46,27 +53,28 @@ final class CheckedBytes {
         return bytes.get(ValueLayout.JAVA_BYTE, Math.min(offset, bytes.byteSize() - 1));
     }
 
-    /** The same bytes, with no block taken as verified. */
-    CheckedBytes afresh() {
-        return new CheckedBytes(name, bytes, checksums);
-    }
-
     /** Verifies the blocks that start in a stretch, from a copy that begins there and reaches one word further. */
-    void verify(long offset, int length, MemorySegment copy) {
+    void verify(long offset, long length, MemorySegment copy) {
         for (long at = 0; at < Math.min(length, copy.byteSize()); at += BLOCK_BYTES) {
-            verify((int) ((offset + at) >>> BLOCK_BITS), copy.asSlice(at));
+            if (Envelope.checksum(covered(copy, at).asByteBuffer())
+                    != checksums[(int) ((offset + at) >>> BLOCK_BITS)]) {
+                throw new Damaged("Wrong checksum in " + name + " at byte " + (offset + at));
+            }
         }
     }
 
-    private void verify(int block) {
-        verify(block, bytes.asSlice((long) block << BLOCK_BITS));
-        verified[block] = true;
+    private MemorySegment copyOf(int block, @Nullable Copy[] copies) {
+        var copy = copies[block % CACHED_BLOCKS];
+        if (copy == null || copy.block != block) {
+            long offset = (long) block << BLOCK_BITS;
+            copy = new Copy(block, MemorySegment.ofArray(covered(bytes, offset).toArray(ValueLayout.JAVA_BYTE)));
+            verify(offset, BLOCK_BYTES, copy.bytes);
+            copies[block % CACHED_BLOCKS] = copy;
+        }
+        return copy.bytes;
     }
 
-    private void verify(int block, MemorySegment fromItsStart) {
-        var covered = fromItsStart.asSlice(0, Math.min(COVERED_BYTES, fromItsStart.byteSize()));
-        if (Envelope.checksum(covered.asByteBuffer()) != checksums[block]) {
-            throw new Damaged("Wrong checksum in " + name + " at byte " + ((long) block << BLOCK_BITS));
-        }
+    private static MemorySegment covered(MemorySegment all, long offset) {
+        return all.asSlice(offset, Math.min(COVERED_BYTES, all.byteSize() - offset));
     }
 }

@@ -51,7 +51,6 @@ final class Run extends SortedEdges implements Source {
         firstKeysOffset = footer.firstKeysOffset();
     }
 
-    /** Reads only the footer. */
     static Run open(String name, MemorySegment file) {
         long end = file.byteSize() - Long.BYTES;
         long length = end < 0 ? -1 : file.get(CheckedBytes.WORD, end);
@@ -121,7 +120,7 @@ final class Run extends SortedEdges implements Source {
 
     @Override
     public Accounts accountsFrom(long account) {
-        return new Run(name, footer, bytes.afresh()).new Slots(account);
+        return new Slots(account);
     }
 
     @Override

@@ -35,7 +35,7 @@ final class RunFiles {
         Run finish() {
             writer.finish();
             file.finish();
-            return Run.open(name, disk.map(name));
+            return Run.open(name, disk.load(name));
         }
     }
 
@@ -54,7 +54,7 @@ final class RunFiles {
     }
 
     Run open(Manifest.Entry entry) {
-        var run = Run.open(entry.file(), disk.map(entry.file()));
+        var run = Run.open(entry.file(), disk.load(entry.file()));
         if (run.fingerprint() != entry.fingerprint()) {
             throw new Damaged(entry.file() + " is not the run that the manifest names");
         }

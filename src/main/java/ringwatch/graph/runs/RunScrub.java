@@ -13,7 +13,7 @@ final class RunScrub implements Scrub {
     private final Disk disk;
     private final Shards shards;
 
-    /** Only names, so that a run that is merged away can be unmapped. */
+    /** Only names, so that a run that is merged away can leave memory. */
     private final Queue<String> names;
 
     private long offset;

@@ -25,7 +25,6 @@ sealed interface Source permits Run, RecentLists {
     /** Gives the parts of one list. None is empty. */
     void find(long account, Direction direction, Parts parts);
 
-    /** For copying: it checks stored bytes afresh, so that damage does not spread under a new checksum. */
     Accounts accountsFrom(long account);
 
     /** Accounts with at least this many edges here, perhaps repeated. It looks at few others. */

@@ -91,7 +91,7 @@ public final class MuleBenchmark {
         System.out.printf(
                 "From %d bytes of files:%n",
                 disk.list().stream()
-                        .mapToLong(name -> disk.map(name).byteSize())
+                        .mapToLong(name -> disk.load(name).byteSize())
                         .sum());
         restartOnSameDisk(Limits.DEFAULT);
         measure("right after restart", _ -> {});

@@ -32,15 +32,15 @@ class DiskContractTest {
     }
 
     @Test
-    void aMappedFileStaysReadableAfterItIsDeleted() {
+    void aLoadedFileStaysReadableAfterItIsDeleted() {
         write("a", "one ", "two").finish();
-        var mapped = disk.map("a");
+        var loaded = disk.load("a");
 
         disk.delete("a");
 
-        assertThat(mapped.toArray(ValueLayout.JAVA_BYTE)).asString(UTF_8).isEqualTo("one two");
+        assertThat(loaded.toArray(ValueLayout.JAVA_BYTE)).asString(UTF_8).isEqualTo("one two");
         assertThat(disk.list()).isEmpty();
-        assertThatThrownBy(() -> disk.map("a")).isInstanceOf(Damaged.class);
+        assertThatThrownBy(() -> disk.load("a")).isInstanceOf(Damaged.class);
     }
 
     @Test
@@ -48,7 +48,7 @@ class DiskContractTest {
         write("a").finish();
 
         assertThatThrownBy(() -> disk.create("a")).isInstanceOf(RuntimeException.class);
-        assertThat(disk.map("a").byteSize()).isZero();
+        assertThat(disk.load("a").byteSize()).isZero();
     }
 
     @Test

@@ -3,28 +3,26 @@ package ringwatch.graph.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class FolderDiskTest {
-    private static final Path MAPPINGS = Path.of("/proc/self/maps");
-
     @Test
     @Timeout(60)
-    void aLargeFileThatWasDeletedIsUnmappedThoughNothingElseMakesGarbage(@TempDir Path folder) throws Exception {
-        var path = folder.resolve("large").toString();
-        try (var sparse = new RandomAccessFile(path, "rw")) {
-            sparse.setLength(1L << 30);
+    void aLargeFileThatWasDeletedLeavesMemoryThoughNothingElseMakesGarbage(@TempDir Path folder) throws Exception {
+        try (var sparse = new RandomAccessFile(folder.resolve("large").toString(), "rw")) {
+            sparse.setLength(1L << 28);
         }
         var disk = new FolderDisk(folder);
-        assertThat(disk.map("large").isMapped()).isTrue();
+        var loaded = new MemorySegment[] {disk.load("large")};
+        assertThat(disk.heldBytes()).isEqualTo(loaded[0].byteSize());
 
+        loaded[0] = null;
         disk.delete("large");
-
-        while (Files.readString(MAPPINGS).contains(path)) {
+        while (disk.heldBytes() > 0) {
             Thread.sleep(500);
         }
         assertThat(disk.list()).isEmpty();

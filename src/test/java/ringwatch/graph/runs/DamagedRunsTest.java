@@ -56,8 +56,7 @@ class DamagedRunsTest {
 
         for (int at = CheckedBytes.BLOCK_BYTES - 10; at < CheckedBytes.BLOCK_BYTES + 10; at++) {
             disk.replace(name, flipped(sound, at));
-            var opened = RunEdgeStore.open(disk, KEYS, manifest);
-            assertThatThrownBy(() -> check(opened)).as("byte %d", at).isInstanceOf(Damaged.class);
+            assertThatThrownBy(() -> readAll(disk)).as("byte %d", at).isInstanceOf(Damaged.class);
         }
     }
 
@@ -101,18 +100,34 @@ class DamagedRunsTest {
     }
 
     @Test
-    void mergesAndPagesVerifyEvenBlocksThatReadersAlreadyDid(@TempDir Path folder) throws Exception {
+    void rotUnderARunningStoreReachesNoReadPageOrMerge(@TempDir Path folder) throws Exception {
         var real = new FolderDisk(folder);
         for (int run = 0; run < 4; run++) {
             addRun(real, 20);
         }
         var store = readAll(real);
+        var soundPage = store.page(0, position, new byte[0], 1_000).edges();
 
         var name = real.list().getLast();
         Files.write(folder.resolve(name), flipped(real.read(name).orElseThrow(), 0), StandardOpenOption.WRITE);
 
+        check(store);
+        assertThat(store.page(0, position, new byte[0], 1_000).edges()).isEqualTo(soundPage);
+        assertThat(store.compact()).isTrue();
+        check(store);
+    }
+
+    @Test
+    void aRunThatDoesNotFitInMemoryIsVerifiedEachTimeItIsReadFromItsFile(@TempDir Path folder) throws Exception {
+        var real = new FolderDisk(folder, 0);
+        addRun(real, 100_000);
+        var store = readAll(real);
+
+        var name = real.list().getLast();
+        Files.write(folder.resolve(name), flipped(real.read(name).orElseThrow(), 0), StandardOpenOption.WRITE);
+
+        assertThatThrownBy(() -> check(store)).isInstanceOf(Damaged.class);
         assertThatThrownBy(() -> store.page(0, position, new byte[0], 1_000)).isInstanceOf(Damaged.class);
-        assertThatThrownBy(store::compact).isInstanceOf(Damaged.class);
     }
 
     @Test

@@ -135,7 +135,7 @@ public final class EdgeBenchmark {
         System.out.printf("rebuild, ns an entry: page %d, load %d%n", pageNanos / copy.size(), loadNanos / copy.size());
         var disk = new FolderDisk(folder);
         long openNanos = nanos(() -> store = RunEdgeStore.open(disk, keys, checkpoint.join()));
-        System.out.printf("CPU ms: open %d, touch %d%n", openNanos / 1_000_000, nanos(disk::keepInMemory) / 1_000_000);
+        System.out.printf("CPU ms: open %d%n", openNanos / 1_000_000);
     }
 
     private void add(long time, boolean throughHub) {
