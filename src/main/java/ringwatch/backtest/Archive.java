@@ -17,12 +17,14 @@ import ringwatch.model.Cutoff;
 import ringwatch.model.Keys;
 import ringwatch.model.Policy;
 import ringwatch.model.Transfer;
+import ringwatch.wire.WireId;
 
 /** Finds saved transfers by position. Nothing leads from a position to its id's shard, so every shard is asked. */
 final class Archive {
     /** A transfer, with the countries that were high-risk at its position, and the present cutoff. */
     record Entry(long position, Transfer transfer, List<String> highRiskCountries, Cutoff cutoff) {}
 
+    @WireId(800)
     record TransfersAt(long[] positions) implements Question.Query<Held> {}
 
     record Held(List<Placed> transfers) {}
@@ -30,6 +32,7 @@ final class Archive {
     record Placed(long position, Transfer transfer) {}
 
     /** The positions rise. */
+    @WireId(801)
     record CountriesAt(long[] positions) implements Question.Query<CountryLists> {}
 
     record CountryLists(List<List<String>> lists) {}

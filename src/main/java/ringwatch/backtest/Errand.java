@@ -1,6 +1,7 @@
 package ringwatch.backtest;
 
 import ringwatch.cluster.Question;
+import ringwatch.wire.WireId;
 
 /**
  * A check's question in a wrapper that takes it to the query loop, and there to the workbench instead of the live checks.
@@ -9,6 +10,7 @@ import ringwatch.cluster.Question;
  * @param notice one that does, should the node need a new workbench
  * @param kind the name of the question's class
  */
+@WireId(802)
 record Errand(long position, Notice notice, String kind, byte[] question, long delayNanos)
         implements Question.Query<Errand.Done> {
     record Done(byte[] answer) {}

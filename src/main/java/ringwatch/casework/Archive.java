@@ -21,18 +21,22 @@ import ringwatch.model.Row;
 import ringwatch.sink.AlertSink;
 import ringwatch.sink.Results;
 import ringwatch.wire.Codec;
+import ringwatch.wire.WireId;
 
 /** Reads single things from this node's shards, and answers the questions that ask for one. Any thread may call. */
 final class Archive {
     private static final Codec<Alert> ALERT = Codec.of(Alert.class);
     private static final Codec<Row> ROW = Codec.of(Row.class);
 
+    @WireId(702)
     record HistoryOf(Action.Target target, Name subject) implements Question.Query<History> {}
 
+    @WireId(703)
     record TransferNamed(Name id) implements Question.Query<MaybeTransfer> {}
 
     record MaybeTransfer(@Nullable TransferFile file) {}
 
+    @WireId(704)
     record TransferAt(long position) implements Question.Query<TransferFile> {}
 
     final Keys keys;

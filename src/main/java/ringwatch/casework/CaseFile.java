@@ -13,6 +13,7 @@ import ringwatch.cluster.Reads;
 import ringwatch.model.Alert;
 import ringwatch.model.Name;
 import ringwatch.sink.AlertSink;
+import ringwatch.wire.WireId;
 
 /**
  * A case with a page of its alerts, oldest first, and the transfers that those cite.
@@ -24,6 +25,7 @@ public record CaseFile(CaseState state, List<Exhibit> exhibits, long alertsThrou
     /** An alert, its own transfer, and the transfers of its evidence in their order, or none of those if any is forgotten. */
     public record Exhibit(Alert alert, TransferFile subject, List<TransferFile> legs) {}
 
+    @WireId(705)
     record PageOf(String caseId, long after, long through, int limit) implements Question.Query<Page> {}
 
     record Page(CaseState state, List<Alert> alerts, boolean more) {}

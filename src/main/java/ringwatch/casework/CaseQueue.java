@@ -21,6 +21,7 @@ import ringwatch.model.Alert;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
 import ringwatch.sink.AlertSink;
+import ringwatch.wire.WireId;
 
 /**
  * Lists cases. The indexes hold alerts, and a case stands where the first of its open alerts that passes the filter does.
@@ -47,6 +48,7 @@ public final class CaseQueue {
     /** A case, and the alert that it is listed for. */
     public record Row(CaseState state, Alert alert) {}
 
+    @WireId(700)
     record Scan(Filter filter, long through, Rank from, int wanted) implements Question.Query<Hits> {}
 
     record Hit(Rank rank, String caseId, long number) implements Merge.Item {
@@ -58,6 +60,7 @@ public final class CaseQueue {
 
     record Hits(List<Hit> items, @Nullable Rank next) implements Merge.Part<Hit> {}
 
+    @WireId(701)
     record RowOf(String caseId, long number, long through) implements Question.Query<Row> {}
 
     private final Archive archive;

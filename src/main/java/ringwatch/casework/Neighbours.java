@@ -27,21 +27,25 @@ import ringwatch.model.Keys;
 import ringwatch.model.Name;
 import ringwatch.sink.AccountLookup;
 import ringwatch.sink.Inquiries;
+import ringwatch.wire.WireId;
 
 /** Looks one step around. A hub costs no more than any other account: its lists are counted, not read. */
 final class Neighbours {
     /** Counting the names on a list stops after this many pages. */
     private static final int MAX_PAGES = 20;
 
+    @WireId(707)
     record RefsOf(Name account, Direction direction, long position) implements Question.Query<Refs> {}
 
     /** A hub's are left out. */
     record Refs(long count, List<Long> refs) {}
 
+    @WireId(708)
     record GlanceAt(Name account, long position) implements Question.Query<Glance> {}
 
     record Glance(long transfers, boolean mule, @Nullable Name customer) {}
 
+    @WireId(709)
     record NamesOf(Tie tie, Name owner, @Nullable Name from, long position) implements Question.Query<Names> {}
 
     private final Keys keys;

@@ -11,9 +11,11 @@ import ringwatch.graph.Table;
 import ringwatch.model.Action;
 import ringwatch.model.Name;
 import ringwatch.sink.Results;
+import ringwatch.wire.WireId;
 
 /** The feed of releases and rejections. Its cursor is a position, and it lists only the one that counted for each transfer. */
 final class Resolutions {
+    @WireId(706)
     record Scan(String bank, long through, Rank from, int wanted) implements Question.Query<Hits> {}
 
     record Hit(History.Entry entry) implements Merge.Item {

@@ -11,6 +11,7 @@ import ringwatch.cluster.Question;
 import ringwatch.cluster.Reads;
 import ringwatch.graph.FactKey;
 import ringwatch.graph.Table;
+import ringwatch.wire.WireId;
 
 /** Lists the transfers that timed out and that nobody has released or rejected, in the order of their decisions. */
 public final class TimeoutQueue {
@@ -29,6 +30,7 @@ public final class TimeoutQueue {
     public record Row(TransferFile file, LateCheck check) {}
 
     /** The checks of all transfers through {@code checkedThrough} have ended, and their alerts are stored. */
+    @WireId(710)
     record Scan(List<LateCheck> wantedChecks, long checkedThrough, Rank from, int wanted)
             implements Question.Query<Hits> {}
 

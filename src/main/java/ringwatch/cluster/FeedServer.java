@@ -9,6 +9,7 @@ import java.util.function.Function;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Coalescer;
 import ringwatch.loop.Loop;
+import ringwatch.wire.WireId;
 
 /**
  * Lets other nodes follow this member's log. It pushes entries as they commit, a few spans ahead of what the reader has
@@ -26,21 +27,27 @@ public final class FeedServer {
     sealed interface Request {}
 
     /** Asks for the committed entries above an index. It replaces the asker's stream from this member. */
+    @WireId(201)
     record Fetch(long after) implements Request {}
 
     /** The asker has all through an index, and wants the stream to go on. */
+    @WireId(202)
     record Confirm(long through) implements Request {}
 
     /** The asker has another source. If this is lost, the stream ends when its window is full. */
+    @WireId(203)
     record Stop() implements Request {}
 
     /** Asks only to be told, once, when there are entries above an index. */
+    @WireId(204)
     record Watch(long after) implements Request {}
 
     /** Part of a stream, and who leads. */
+    @WireId(205)
     record Fetched(long after, ReplicatedLog.Span span, long term, int leader) {}
 
     /** The answer to a watch, with the end and the size of the first span that a fetch would bring. */
+    @WireId(206)
     record Ahead(long through, int bytes) {}
 
     private record Sent(long through, int bytes) {}

@@ -11,6 +11,7 @@ import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Coalescer;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
+import ringwatch.wire.WireId;
 
 /**
  * Brings this node every committed entry, once and in order: from its own seat in the log if it has one, and from
@@ -33,7 +34,11 @@ public final class Follower {
     }
 
     /** Asks a node for its ledger. */
+    @WireId(207)
     public record LedgerWanted() {}
+
+    @WireId(208)
+    public record LedgerCopy(LedgerState state) {}
 
     private final Loop loop;
     private final Mesh mesh;
@@ -77,7 +82,7 @@ public final class Follower {
         this.source = new FeedSource(loop, mesh, ledger, presence, leadership, () -> through, this::isBackedUp);
         this.copyAskedNanos = loop.nowNanos() - COPY_RETRY_NANOS;
         mesh.listen(FeedServer.Fetched.class, loop, this::onFetched);
-        mesh.listen(LedgerState.class, loop, (_, state) -> onLedgerCopy(state));
+        mesh.listen(LedgerCopy.class, loop, (_, copy) -> onLedgerCopy(copy.state));
     }
 
     public void start() {

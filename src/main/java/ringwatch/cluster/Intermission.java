@@ -3,6 +3,7 @@ package ringwatch.cluster;
 import ringwatch.ledger.Ledger;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
+import ringwatch.wire.WireId;
 
 /**
  * A leader's word that it is about to pass the lead on. Until the next leader's first entry, a transfer that was let in
@@ -12,6 +13,7 @@ public final class Intermission {
     /** It ends by itself after this long, in case the leader has died or given up. */
     public static final long LONGEST_NANOS = Nanos.seconds(1);
 
+    @WireId(100)
     record Call(long term) {}
 
     private final Loop loop;

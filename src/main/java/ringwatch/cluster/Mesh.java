@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import ringwatch.model.Invariant;
 import ringwatch.wire.Codec;
+import ringwatch.wire.WireId;
 
 /** Typed messages between nodes. A message to this node itself is handed over as it is. Any may be lost. */
 public final class Mesh {
@@ -43,9 +44,10 @@ public final class Mesh {
         this.transport = transport;
     }
 
-    /** What stands for a type on the wire. It follows from the name, so adding a type renumbers none. */
+    /** What stands for a type on the wire. */
     static int tagOf(Class<?> type) {
-        return type.getName().hashCode();
+        return Objects.requireNonNull(type.getAnnotation(WireId.class), () -> type + " needs a @WireId")
+                .value();
     }
 
     public int self() {
@@ -59,7 +61,10 @@ public final class Mesh {
     /** The handler runs on the thread that the message arrives on, and must only pass it on. */
     <M> void listen(Class<M> type, Codec<M> codec, Handler<M> handler) {
         var kind = new Kind<>(tagOf(type), type, codec, handler);
-        Invariant.check(byTag.put(kind.tag, kind) == null, "each kind of message has its own tag and one listener");
+        Invariant.check(
+                byTag.put(kind.tag, kind) == null,
+                "each kind of message has its own @WireId and one listener",
+                kind.tag);
         byType.put(type, kind);
     }
 
@@ -74,12 +79,17 @@ public final class Mesh {
         });
     }
 
+    /** In the link's next packet, which leaves at once if the link is idle. */
     public void send(int to, Object message) {
+        send(to, message, Transport.Way.NEXT_PACKET);
+    }
+
+    public void send(int to, Object message, Transport.Way way) {
         var kind = Objects.requireNonNull(byType.get(message.getClass()));
         if (to == self) {
             kind.deliver(self, message);
         } else {
-            transport.send(to, kind.frame(message));
+            transport.send(to, kind.frame(message), way);
         }
     }
 }

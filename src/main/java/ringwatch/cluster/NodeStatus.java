@@ -1,5 +1,7 @@
 package ringwatch.cluster;
 
+import ringwatch.wire.WireId;
+
 /**
  * What a node says of itself.
  *
@@ -14,6 +16,7 @@ package ringwatch.cluster;
  * @param shortage why it has no room for more, for people; empty if it has
  * @param rehearsing its cores are busy with the warm-up
  */
+@WireId(4)
 public record NodeStatus(
         int id,
         String problem,

@@ -11,6 +11,7 @@ import ringwatch.ledger.Ledger;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Member;
+import ringwatch.wire.WireId;
 
 /**
  * Which nodes answer, and what they say of themselves. It asks everyone a few times a second, and at once when work
@@ -30,6 +31,7 @@ public final class Presence {
 
     private static final long MAX_ROUND_TRIP_NANOS = Nanos.millis(50);
 
+    @WireId(3)
     record Ping() {}
 
     private static final class Peer {

@@ -8,10 +8,12 @@ public interface Question<A> {
         QUICK,
         /** Beside the long searches. */
         SLOW,
-        /** Beside people's queries, and copying. */
+        /** Beside people's queries and the feeds. */
         QUERY,
         /** Beside the searches that are far past their deadline, and whose steps are long. */
-        LARGE
+        LARGE,
+        /** Beside other work that nobody waits for: sketches, rebuilds, backups and backtests. */
+        BACKGROUND
     }
 
     default Lane lane() {
@@ -23,11 +25,19 @@ public interface Question<A> {
         return 0;
     }
 
-    /** A question for a person, an exporter or a rebuild, which must not delay checks. */
+    /** A question for a person or an exporter, which must not delay checks. */
     interface Query<A> extends Question<A> {
         @Override
         default Lane lane() {
             return Lane.QUERY;
+        }
+    }
+
+    /** A question that must delay neither checks nor people. */
+    interface Background<A> extends Question<A> {
+        @Override
+        default Lane lane() {
+            return Lane.BACKGROUND;
         }
     }
 }

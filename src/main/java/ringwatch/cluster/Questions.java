@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import ringwatch.model.Invariant;
 import ringwatch.wire.Codec;
+import ringwatch.wire.WireId;
 
 /** The kinds of question that nodes answer, and how questions and answers travel. Filled before the node starts. */
 public final class Questions implements Answers {
@@ -27,8 +28,10 @@ public final class Questions implements Answers {
     record Asker(long incarnation, int router) {}
 
     /** Questions to answer once the log's entry at {@code index} is written. */
+    @WireId(1)
     record Asks(Asker asker, Question.Lane lane, long index, List<Ask> asks) {}
 
+    @WireId(2)
     record Replies(Asker asker, Question.Lane lane, List<Reply> replies) {}
 
     private record Header(Asker asker, Question.Lane lane, long index, int count) {}
@@ -45,7 +48,7 @@ public final class Questions implements Answers {
                 (Kind<?, ?>) new Kind<>(Mesh.tagOf(type), Codec.of(type), Codec.of(answerType), handler);
         // Checks that share a search each serve its questions, in the same way.
         if (byType.putIfAbsent(type, kind) == null) {
-            Invariant.check(byTag.put(kind.tag, kind) == null, "each kind of question has its own tag");
+            Invariant.check(byTag.put(kind.tag, kind) == null, "each kind of question has its own @WireId", kind.tag);
         }
     }
 

@@ -3,6 +3,7 @@ package ringwatch.cluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -15,6 +16,23 @@ import java.util.stream.IntStream;
 public interface Reads {
     /** Asks some copy, and others if it is slow, until one answers or the job is called off. Questions to one node travel together. */
     <A> void ask(int shard, Question<A> question, Consumer<A> then);
+
+    /**
+     * Asks about many items with one question for each group of shards that have the same copies. Item {@code i} lies on
+     * {@code shards[i]}. Each answer comes with the items that its question was made for, and each item is answered once.
+     * If shards move meanwhile, {@code question} is called again for smaller parts. The handler is told the first item's
+     * shard, and may read them all.
+     */
+    default <A> void askGroups(int[] shards, Function<int[], Question<A>> question, BiConsumer<int[], A> then) {
+        for (int[] items : Groups.split(shards, Groups.allOf(shards), shard -> shard)) {
+            ask(shards[items[0]], question.apply(items), answer -> then.accept(items, answer));
+        }
+    }
+
+    /** From any thread: whether nobody wants the job's result any more. */
+    default boolean isCalledOff() {
+        return false;
+    }
 
     /** Goes on in the lane for long work, after what waits there. A long job calls it between slices. No answer may be outstanding. */
     void slowly(Consumer<Reads> rest);

@@ -100,6 +100,11 @@ public final class Router {
             }
 
             @Override
+            public boolean isCalledOff() {
+                return job.isCalledOff();
+            }
+
+            @Override
             public void slowly(Consumer<Reads> rest) {
                 shards.slow().run(job, rest);
             }

@@ -22,7 +22,7 @@ public final class Shards {
     static final int LANES = Question.Lane.values().length;
 
     /** The loops that ask and answer. The front loop only asks. */
-    public record Loops(Loop front, List<Loop> quick, Loop slow, Loop query, Loop large) {}
+    public record Loops(Loop front, List<Loop> quick, Loop slow, Loop query, Loop large, Loop background) {}
 
     /** For each shard its copies, in the order that this node prefers them. */
     private record Preference(long version, int[][] copies) {}
@@ -36,7 +36,7 @@ public final class Shards {
     private final Strain strain;
     private final Mishaps mishaps;
 
-    /** Those of the quick loops, then of the slow one, the query one, the front one and the large one. */
+    /** Those of the quick loops, then of the slow one, the query one, the front one, the background one and the large one. */
     private final List<Router> routers = new ArrayList<>();
 
     private final List<Desk> desks = new ArrayList<>();
@@ -58,7 +58,8 @@ public final class Shards {
         this.quickLoops = loops.quick.size();
         this.strain = new Strain(loops.quick, loops.front.nowNanos());
         for (var loop : Stream.concat(
-                        loops.quick.stream(), Stream.of(loops.slow, loops.query, loops.front, loops.large))
+                        loops.quick.stream(),
+                        Stream.of(loops.slow, loops.query, loops.front, loops.background, loops.large))
                 .toList()) {
             routers.add(new Router(loop, new Questions.Asker(incarnation, routers.size()), this, mishaps));
             desks.add(new Desk(loop, mesh, copies, mishaps));
@@ -83,6 +84,10 @@ public final class Shards {
 
     public Router front() {
         return routers.get(quickLoops + 2);
+    }
+
+    public Router background() {
+        return routers.get(quickLoops + 3);
     }
 
     public Mishaps mishaps() {
@@ -225,7 +230,8 @@ public final class Shards {
             case QUICK -> Math.floorMod(asks.asker().router() + from - mesh.self(), quickLoops);
             case SLOW -> quickLoops;
             case QUERY -> quickLoops + 1;
-            case LARGE -> quickLoops + 3;
+            case BACKGROUND -> quickLoops + 3;
+            case LARGE -> quickLoops + 4;
         };
         desks.get(desk).take(from, asks);
     }

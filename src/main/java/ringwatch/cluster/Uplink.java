@@ -8,6 +8,7 @@ import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Coalescer;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
+import ringwatch.wire.WireId;
 
 /**
  * Carries all that a node has for the leader, as one message a tick. Any message may be lost, so whoever offers
@@ -26,6 +27,7 @@ public final class Uplink {
     public record Budget(BatchId batch, long leftNanos) {}
 
     /** The proposals are packed, and in order. */
+    @WireId(200)
     public record Message(
             List<byte[]> proposals,
             List<Budget> budgets,

@@ -14,6 +14,9 @@ public interface Loop extends Executor {
     /** This machine's monotonic clock. */
     long nowNanos();
 
+    /** From any thread, and cheap: how long the oldest task that has not started has been waiting, or 0 if none waits. */
+    long queueDelayNanos();
+
     default void every(long periodNanos, Runnable task) {
         after(periodNanos, () -> {
             task.run();

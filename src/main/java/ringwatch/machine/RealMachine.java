@@ -70,7 +70,7 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     @Override
     public Loop loop(String name) {
-        loops.add(new ThreadLoop(name, onFailure));
+        loops.add(ThreadLoop.started(name, onFailure));
         return loops.getLast();
     }
 

@@ -1,32 +1,68 @@
 package ringwatch.machine;
 
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import ringwatch.loop.Loop;
 
-/** A loop on a thread of its own. */
+/** A loop on a thread of its own. Handing it a task takes no lock, and no system call unless it sleeps. */
 final class ThreadLoop implements Loop {
-    private final ScheduledThreadPoolExecutor executor;
+    private record Task(Runnable work, long queuedNanos) {}
+
+    private record Timer(Runnable work, long dueNanos, long order) implements Comparable<Timer> {
+        @Override
+        public int compareTo(Timer other) {
+            return dueNanos != other.dueNanos
+                    ? Long.signum(dueNanos - other.dueNanos)
+                    : Long.compare(order, other.order);
+        }
+    }
+
+    private final Thread thread;
     private final Consumer<Throwable> onFailure;
+    private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean asleep = new AtomicBoolean();
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private volatile boolean stopped;
 
-    ThreadLoop(String name, Consumer<Throwable> onFailure) {
-        this.executor = new ScheduledThreadPoolExecutor(
-                1, Thread.ofPlatform().name(name).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    // Owned by the thread.
+    private final PriorityQueue<Timer> timers = new PriorityQueue<>();
+    private long timersSet;
+
+    private ThreadLoop(String name, Consumer<Throwable> onFailure) {
+        this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
         this.onFailure = onFailure;
+    }
+
+    static ThreadLoop started(String name, Consumer<Throwable> onFailure) {
+        var loop = new ThreadLoop(name, onFailure);
+        loop.thread.start();
+        return loop;
     }
 
     @Override
     public void execute(Runnable task) {
-        after(0, task);
+        if (!stopped) {
+            tasks.add(new Task(task, System.nanoTime()));
+            if (asleep.get() && asleep.compareAndSet(true, false)) {
+                LockSupport.unpark(thread);
+            }
+        }
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // Failures go to the handler instead.
     public void after(long delayNanos, Runnable task) {
-        executor.schedule(() -> run(task), delayNanos, TimeUnit.NANOSECONDS);
+        long dueNanos = System.nanoTime() + delayNanos;
+        if (Thread.currentThread().equals(thread)) {
+            timers.add(new Timer(task, dueNanos, timersSet++));
+        } else {
+            execute(() -> timers.add(new Timer(task, dueNanos, timersSet++)));
+        }
     }
 
     @Override
@@ -34,26 +70,62 @@ final class ThreadLoop implements Loop {
         return System.nanoTime();
     }
 
+    @Override
+    public long queueDelayNanos() {
+        var oldest = tasks.peek();
+        return oldest == null ? 0 : System.nanoTime() - oldest.queuedNanos;
+    }
+
     /** No further task starts. */
     void stop() {
         stopped = true;
-        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-        executor.shutdown();
+        LockSupport.unpark(thread);
     }
 
     void awaitStopped() {
-        executor.close();
+        ended.join();
     }
 
     /** The state that a failed task leaves cannot be trusted, so nothing runs after it. */
-    private void run(Runnable task) {
+    private void run() {
         try {
-            if (!stopped) {
-                task.run();
+            while (!stopped) {
+                var work = next();
+                if (work != null) {
+                    work.run();
+                } else {
+                    sleep();
+                }
             }
         } catch (Throwable failure) {
             stopped = true;
             onFailure.accept(failure);
+        } finally {
+            ended.complete(true);
         }
+    }
+
+    /** Whichever has been runnable for longest, so that neither tasks nor timers starve. */
+    private @Nullable Runnable next() {
+        var task = tasks.peek();
+        var timer = timers.peek();
+        if (timer != null && timer.dueNanos - (task != null ? task.queuedNanos : System.nanoTime()) <= 0) {
+            return timers.remove().work;
+        }
+        return task == null ? null : tasks.remove().work;
+    }
+
+    private void sleep() {
+        asleep.set(true);
+        // A task that came before the flag was up has not woken anyone.
+        if (tasks.isEmpty() && !stopped) {
+            var timer = timers.peek();
+            if (timer == null) {
+                LockSupport.park(this);
+            } else {
+                LockSupport.parkNanos(this, timer.dueNanos - System.nanoTime());
+            }
+        }
+        asleep.set(false);
     }
 }

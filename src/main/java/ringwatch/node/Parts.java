@@ -126,8 +126,13 @@ final class Parts {
         var quickLoops = IntStream.range(0, machine.checkLoops())
                 .mapToObj(i -> machine.loop("check-" + i))
                 .toList();
-        var readLoops =
-                new Shards.Loops(front, quickLoops, machine.loop("slow"), machine.loop("query"), machine.loop("large"));
+        var readLoops = new Shards.Loops(
+                front,
+                quickLoops,
+                machine.loop("slow"),
+                machine.loop("query"),
+                machine.loop("large"),
+                machine.loop("background"));
         var questions = questions(stores, kept, allChecks, accounts, readers);
         shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
 
@@ -202,7 +207,10 @@ final class Parts {
         storage.watchDisk(serveLoop);
         watchdog = new Watchdog(serveLoop, machine.log(), id);
         feedServer = new FeedServer(serveLoop, mesh, machine.log());
-        mesh.listen(Follower.LedgerWanted.class, front, (from, _) -> mesh.send(from, ledger.state()));
+        mesh.listen(
+                Follower.LedgerWanted.class,
+                front,
+                (from, _) -> mesh.send(from, new Follower.LedgerCopy(ledger.state())));
         updateStatus();
     }
 

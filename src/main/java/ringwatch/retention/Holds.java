@@ -4,6 +4,7 @@ import ringwatch.cluster.Mesh;
 import ringwatch.ledger.Ledger;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
+import ringwatch.wire.WireId;
 
 /**
  * Keeps all nodes from erasing while a backup reads their shards. The word may be lost, so the backup also checks each
@@ -12,6 +13,7 @@ import ringwatch.loop.Nanos;
 public final class Holds {
     private static final long EVERY_NANOS = Nanos.seconds(1);
 
+    @WireId(5)
     record Hold() {}
 
     private final Loop loop;

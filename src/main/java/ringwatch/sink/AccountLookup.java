@@ -20,13 +20,17 @@ import ringwatch.graph.reference.Span;
 import ringwatch.model.Flag;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
+import ringwatch.wire.WireId;
 
 /** Shows an account to people, from its own shard and its customer's. */
 public final class AccountLookup {
+    @WireId(520)
     record StateOf(Name account, long position) implements Question.Query<AccountState> {}
 
+    @WireId(521)
     record IdentifiersOf(Name customer, @Nullable Name from, long position) implements Question.Query<Names> {}
 
+    @WireId(522)
     record HasTransfers(Name account, long position) implements Question.Query<Boolean> {}
 
     private final Keys keys;

@@ -19,6 +19,7 @@ import ringwatch.model.Alert;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
 import ringwatch.wire.Codec;
+import ringwatch.wire.WireId;
 
 /** Alerts and the cases that gather them, on the case's shard. */
 public final class AlertSink {
@@ -26,6 +27,7 @@ public final class AlertSink {
     private static final int MAX_LOOKS_PER_QUESTION = 1024;
 
     /** Asks for a shard's part of the feed of alerts, above one number and through another. */
+    @WireId(212)
     record Stretch(long after, long through) implements Question.Query<Alerts> {}
 
     record Alerts(List<Alert> alerts) {}
@@ -35,6 +37,7 @@ public final class AlertSink {
      *
      * @param anyForgotten then a case stands at its oldest alert that is kept, which the table of openings cannot know
      */
+    @WireId(213)
     record Opened(long after, long through, int limit, boolean anyForgotten) implements Question.Query<Openings> {}
 
     record Opening(long number, String caseId) {}
@@ -43,6 +46,7 @@ public final class AlertSink {
     record Openings(List<Opening> cases, long completeThrough) {}
 
     /** Asks for a case, with its alerts in a range. */
+    @WireId(214)
     record Contents(String caseId, long after, long through, int limit) implements Question.Query<Found> {}
 
     record Found(Results.@Nullable Case found) {}

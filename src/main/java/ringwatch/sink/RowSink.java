@@ -14,17 +14,20 @@ import ringwatch.ledger.Change;
 import ringwatch.model.Name;
 import ringwatch.model.Row;
 import ringwatch.wire.Codec;
+import ringwatch.wire.WireId;
 
 /** Decision rows, on the shard of their transfer's id: found by position, and in the order of the feed. */
 public final class RowSink {
     private static final Codec<Row> ROW = Codec.of(Row.class);
 
     /** Asks for the first transfer with an id, if it is at or below a position. */
+    @WireId(210)
     record Find(Name id, long lastPosition, Question.Lane lane) implements Question<Finding> {}
 
     record Finding(Results.@Nullable Stored stored) {}
 
     /** Asks for a shard's part of the feed, above one number and through another. */
+    @WireId(211)
     record Stretch(long after, long through) implements Question.Query<Rows> {}
 
     record Rows(List<Change.Decided> rows) {}

@@ -10,6 +10,7 @@ import ringwatch.graph.FactStore;
 import ringwatch.graph.Facts;
 import ringwatch.graph.Table;
 import ringwatch.retention.Cutoffs;
+import ringwatch.wire.WireId;
 
 /** Hands out a shard in pages. It keeps no state, so whoever is copying can go on at any other copy. */
 public final class ShardPages {
@@ -17,12 +18,14 @@ public final class ShardPages {
     private static final int FACT_BYTES_PER_PAGE = 512 << 10;
 
     /** Asks for the next of a shard's edges at or below a position. */
+    @WireId(215)
     public record EdgesFrom(long position, byte[] from) implements Question.Query<EdgePage> {}
 
     /** It lacks nothing that the cutoff set at position {@code erasedSince} keeps. */
     public record EdgePage(EdgeStore.Page edges, long erasedSince) {}
 
     /** Asks for the next facts of a table. */
+    @WireId(216)
     public record FactsFrom(Table table, byte[] from) implements Question.Query<FactPage> {}
 
     /** Facts in the order of their keys, as whole as an {@link EdgePage}. */

@@ -9,12 +9,14 @@ import org.junit.jupiter.api.Test;
 import ringwatch.loop.ManualLoop;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Member;
+import ringwatch.wire.WireId;
 
 /** A node that holds no shard asks copies that say they are ready, but answer nothing. */
 class RouterTest {
     private static final int SELF = 5;
     private static final int QUESTIONS = 10_000;
 
+    @WireId(901)
     record Knock(int number) implements Question<Knock> {}
 
     private final ManualLoop loop = new ManualLoop();
@@ -28,7 +30,7 @@ class RouterTest {
         var mesh = new Mesh(SELF, new CountingTransport());
         presence = new Presence(loop, mesh, ledger, new Leadership(SELF));
         questions.serve(Knock.class, Knock.class, (_, knock) -> knock);
-        var loops = new Shards.Loops(loop, List.of(loop), loop, loop, loop);
+        var loops = new Shards.Loops(loop, List.of(loop), loop, loop, loop, loop);
         reads = new Shards(loops, mesh, ledger, presence, new Copies(), questions, 1)
                 .quick()
                 .getFirst()

@@ -24,6 +24,12 @@ public final class ManualLoop implements Loop {
         return nowNanos;
     }
 
+    /** Tasks run at the very time that they are due. */
+    @Override
+    public long queueDelayNanos() {
+        return 0;
+    }
+
     public void runFor(long nanos) {
         long end = nowNanos + nanos;
         while (!tasks.isEmpty() && tasks.firstKey() <= end) {

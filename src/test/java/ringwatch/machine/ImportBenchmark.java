@@ -203,7 +203,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
     }
 
     private static Loop loop(String name) {
-        return new ThreadLoop(name, failure -> {
+        return ThreadLoop.started(name, failure -> {
             Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), failure);
             Runtime.getRuntime().halt(1);
         });

@@ -16,6 +16,7 @@ import ringwatch.model.Evidence;
 import ringwatch.model.Name;
 import ringwatch.model.Saved;
 import ringwatch.model.Subject;
+import ringwatch.wire.WireId;
 
 /** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} spends the time that it takes.
  * The transfers in {@code large} are judged as large searches are.
@@ -30,6 +31,7 @@ record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil, Se
 
     record Bug(Name transfer, Place place, Runnable thrower) {}
 
+    @WireId(900)
     record Probe(boolean fails) implements Question<Boolean> {}
 
     @Override

@@ -109,6 +109,23 @@ final class Faults {
         });
     }
 
+    /** Leaves a host this share of its processor's time, across restarts too. */
+    Runnable starve(Host host, double share) {
+        host.processor.starve(share, scheduler);
+        return curable("starve " + host.id, host.processor::restore);
+    }
+
+    Runnable starveAll(double share) {
+        var ends = hosts.stream().map(host -> starve(host, share)).toList();
+        return () -> ends.forEach(Runnable::run);
+    }
+
+    /** All that a host sends takes this much longer, and so does every round trip with it. */
+    Runnable slowNetwork(Host host, long extraNanos) {
+        network.setExtraNanos(host.id, extraNanos);
+        return curable("slow network " + host.id, () -> network.setExtraNanos(host.id, 0));
+    }
+
     Runnable lagInLog(Host host, long nanos) {
         host.logMember.lagNanos = nanos;
         return curable("lag " + host.id, () -> host.logMember.lagNanos = 0);

@@ -85,6 +85,8 @@ final class Health {
         return !host.machine().isRunning()
                 || host.stopping
                 || host.cuts > 0
+                || host.processor.isStarved()
+                || network.extraNanos(host.id) > 0
                 || host.drive.isImpaired()
                 || host.heapIsFull
                 || host.bug != null

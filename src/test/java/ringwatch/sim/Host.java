@@ -33,6 +33,7 @@ final class Host {
     final ClusterConfig config;
     final SimulatedNetwork network;
     final Drive drive = new Drive();
+    final Processor processor = new Processor();
     final LogMember logMember;
     final List<CrashPoint> crashes = new ArrayList<>();
     long wallSkewMicros;

@@ -10,10 +10,12 @@ final class SimulatedLoop implements Loop {
     private static final long HICCUP_NANOS = Nanos.millis(4);
     private static final double HICCUP_CHANCE = 0.002;
 
+    private record Task(Runnable work, long queuedNanos) {}
+
     final String name;
     private final Scheduler scheduler;
     private final SimulatedMachine machine;
-    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Task> tasks = new ArrayDeque<>();
     private final Runnable turn = this::takeTurn;
     private long busyUntilNanos;
     private boolean hasTurn;
@@ -27,7 +29,7 @@ final class SimulatedLoop implements Loop {
     @Override
     public void execute(Runnable task) {
         machine.pass(CrashPoint.BEFORE_HANDING_ON);
-        tasks.add(task);
+        tasks.add(new Task(task, scheduler.now()));
         wake();
     }
 
@@ -41,10 +43,15 @@ final class SimulatedLoop implements Loop {
         return machine.monotonicNanos();
     }
 
+    @Override
+    public long queueDelayNanos() {
+        return tasks.isEmpty() ? 0 : scheduler.now() - tasks.element().queuedNanos;
+    }
+
     /** From outside the process: runs the task at once if this loop is free. */
     void deliver(Runnable task) {
         if (machine.isAlive()) {
-            tasks.add(task);
+            tasks.add(new Task(task, scheduler.now()));
             if (!hasTurn) {
                 takeTurn();
             }
@@ -55,18 +62,26 @@ final class SimulatedLoop implements Loop {
         busyUntilNanos = Math.max(busyUntilNanos, scheduler.now()) + nanos;
     }
 
+    /** Like {@link #occupy}, but a starved processor takes longer over it. */
+    void compute(long nanos) {
+        busyUntilNanos = machine.processor().endOf(Math.max(busyUntilNanos, scheduler.now()), nanos);
+    }
+
     void wake() {
         if (!hasTurn && !tasks.isEmpty()) {
             hasTurn = true;
             long most = scheduler.chance(HICCUP_CHANCE) ? HICCUP_NANOS : MOST_WAIT_NANOS;
-            scheduler.at(Math.max(busyUntilNanos, scheduler.now()) + scheduler.between(1, most), turn);
+            long freeNanos = Math.max(busyUntilNanos, scheduler.now());
+            scheduler.at(machine.processor().endOf(freeNanos, scheduler.between(1, most)), turn);
         }
     }
 
     private void takeTurn() {
-        if (machine.isRunning() && busyUntilNanos <= scheduler.now()) {
+        if (machine.isRunning()
+                && busyUntilNanos <= scheduler.now()
+                && machine.processor().endOf(scheduler.now(), 0) == scheduler.now()) {
             hasTurn = true;
-            machine.run(this, tasks.remove());
+            machine.run(this, tasks.remove().work);
         }
         hasTurn = false;
         if (machine.isRunning()) {

@@ -127,6 +127,10 @@ final class SimulatedMachine implements Machine, Transport {
         io.deliver(() -> receiver.receive(from, frame));
     }
 
+    Processor processor() {
+        return host.processor;
+    }
+
     /** It starts anywhere, and may wrap round. */
     long monotonicNanos() {
         return scheduler.now() + clockOffsetNanos;
@@ -150,7 +154,7 @@ final class SimulatedMachine implements Machine, Transport {
     /** Keeps the loop whose task is running from its next one. */
     void spend(long nanos) {
         if (running != null) {
-            running.occupy(nanos);
+            running.compute(nanos);
         }
     }
 

@@ -26,6 +26,7 @@ final class SimulatedNetwork {
     private final Transport.Receiver[] receivers;
     private final long[] bytesTo;
     private final long[] framesFrom;
+    private final long[] extraNanos;
     private double loss;
     private long mostDelayNanos = USUAL_DELAY_NANOS;
 
@@ -34,6 +35,7 @@ final class SimulatedNetwork {
         this.receivers = new Transport.Receiver[hosts];
         this.bytesTo = new long[hosts];
         this.framesFrom = new long[hosts];
+        this.extraNanos = new long[hosts];
         this.links = new Link[hosts][hosts];
         for (var row : links) {
             Arrays.setAll(row, _ -> new Link());
@@ -54,7 +56,7 @@ final class SimulatedNetwork {
                 link.held.add(frame);
             }
         } else if (!scheduler.chance(loss)) {
-            link.lastArrivalNanos = Math.max(link.lastArrivalNanos, scheduler.now() + delayNanos());
+            link.lastArrivalNanos = Math.max(link.lastArrivalNanos, scheduler.now() + delayNanos() + extraNanos[from]);
             scheduler.at(link.lastArrivalNanos, () -> receivers[to].receive(from, frame));
         }
     }
@@ -69,6 +71,15 @@ final class SimulatedNetwork {
 
     long delayNanos() {
         return scheduler.between(LEAST_DELAY_NANOS, mostDelayNanos);
+    }
+
+    /** How much longer than usual a host's packets take to arrive. */
+    long extraNanos(int from) {
+        return extraNanos[from];
+    }
+
+    void setExtraNanos(int from, long nanos) {
+        extraNanos[from] = nanos;
     }
 
     /** Cuts one way of one wire. Cuts add up. */

@@ -14,6 +14,7 @@ import ringwatch.graph.reference.Span;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Name;
 import ringwatch.model.Transfer;
+import ringwatch.wire.WireId;
 
 /** The questions of searches and filters, and their answers. */
 final class Ask {
@@ -26,6 +27,7 @@ final class Ask {
      * @param retries how often the answer was unsure. A retry pays for a step of the work that would make it sure
      * @param patient the last answer said to wait
      */
+    @WireId(500)
     record Probe(Name account, Goal goal, long position, long beforeRef, int retries, boolean patient)
             implements Question<Probed> {
         private static final int QUICK_RETRIES = 16;
@@ -98,6 +100,7 @@ final class Ask {
         SLOWLY
     }
 
+    @WireId(501)
     record TransferAt(long position, Lane lane) implements Question<Leg> {}
 
     /** As much of a transfer as makes a step. */
@@ -116,15 +119,19 @@ final class Ask {
         }
     }
 
+    @WireId(503)
     record AccountsOf(Name customer, @Nullable Name from, long position, Lane lane) implements Question<Names> {}
 
+    @WireId(504)
     record IdentifiersOf(Name customer, @Nullable Name from, Span span, Lane lane) implements Question<Names> {}
 
+    @WireId(505)
     record HoldersOf(Name identifier, @Nullable Name from, Span span, Lane lane) implements Question<Holders> {}
 
     /** None is listed if the identifier was exempt all through the span. */
     record Holders(FlagState exempt, Names page) {}
 
+    @WireId(506)
     record Holds(Name identifier, Name customer, long position) implements Question<Holding> {}
 
     enum Holding {
@@ -134,6 +141,7 @@ final class Ask {
     }
 
     /** Lets a round go by. */
+    @WireId(507)
     record Pause() implements Question<Boolean> {
         @Override
         public long delayNanos() {
@@ -149,21 +157,26 @@ final class Ask {
         }
     }
 
+    @WireId(502)
     record AnyTransferAt(long position) implements Background<AnyLeg> {}
 
     /** It has none if the transfer is erased, and then no check can use it as a step. */
     record AnyLeg(@Nullable Leg leg) {}
 
+    @WireId(508)
     record MulesOf(@Nullable Name from, Span span) implements Background<Names> {}
 
+    @WireId(509)
     record StateOf(Name account, Span span) implements Background<AccountState> {}
 
+    @WireId(510)
     record EdgesOf(long account, EdgePage.Cursor from, long position) implements Background<Refs> {}
 
     /** A hub's are not listed. */
     record Refs(boolean isHub, long[] refs, EdgePage.@Nullable Cursor next) {}
 
     /** With no {@code parts}, the answer chooses how many there are. Unless it is awaited, it keeps out of the checks' way. */
+    @WireId(511)
     record SketchOf(long hub, int parts, int part, long position, boolean awaited) implements Question<Sketch.Part> {
         @Override
         public Lane lane() {
@@ -176,6 +189,7 @@ final class Ask {
         }
     }
 
+    @WireId(512)
     record CrowdsOf(long position) implements Question.Query<Found> {}
 
     /** A shard's hubs and wide identifiers, as far as it can tell cheaply. */

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import ringwatch.cluster.Mesh;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
+import ringwatch.wire.WireId;
 
 /**
  * Lets all nodes profit from the legs that any of them learns. Each tells the others its news a few times a second, and
@@ -23,11 +24,14 @@ public final class LegExchange {
     /** A rest after each page, which has up to 160 KB, leaves the links free for checks. */
     private static final long REST_NANOS = Nanos.millis(5);
 
+    @WireId(400)
     record News(List<Lesson> lessons) {}
 
+    @WireId(401)
     record PageWanted(int from) {}
 
     /** The first page that has anything, of those wanted. */
+    @WireId(402)
     record Page(int number, List<Lesson> lessons) {}
 
     private final Loop loop;

@@ -13,6 +13,7 @@ import ringwatch.graph.reference.Span;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
 import ringwatch.model.Transfer;
+import ringwatch.wire.WireId;
 
 /** The questions that searches ask of a shard, and this node's answers. Shards keep nothing between questions. */
 final class Shards {
@@ -30,10 +31,12 @@ final class Shards {
     }
 
     /** All of one round's probes for one shard. With {@code skipExempt}, an exempt account has no edges. */
+    @WireId(403)
     record Listing(long position, boolean skipExempt, List<Wanted> wanted, Question.Lane lane)
             implements Question<Listed> {}
 
     /** A listing for the ring check's {@link DeadEnds}. */
+    @WireId(404)
     record OnwardListing(Listing listing) implements Question<Listed> {
         @Override
         public Lane lane() {
@@ -43,8 +46,10 @@ final class Shards {
 
     record Listed(List<Edges.Slice> slices) {}
 
+    @WireId(405)
     record TransferAt(long position, Question.Lane lane) implements Question<Transfer> {}
 
+    @WireId(406)
     record Describe(Name account, long position) implements Question<Description> {}
 
     record Description(boolean exempt, @Nullable String country) {}
