@@ -162,6 +162,7 @@ public final class ChunkLoader {
                     Event.TokenGranted _,
                     Event.TokenRevoked _,
                     Event.Acted _,
+                    Event.Condition _,
                     Event.RetentionChanged _,
                     Event.Forgot _ ->
                 throw new IllegalArgumentException("Only history and reference data can be imported");

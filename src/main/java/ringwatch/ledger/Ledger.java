@@ -30,6 +30,7 @@ public final class Ledger {
     private long trimmedThrough;
     private OwedChecks owed;
     private Repeats repeats;
+    private Conditions conditions;
     private Policy policy;
     private Aging aging;
     private Cutoff announcedCutoff;
@@ -52,6 +53,7 @@ public final class Ledger {
         unannounced.add(SavedEvents.of(state.unannounced()));
         owed = new OwedChecks(state.decisions());
         repeats = new Repeats(state.seen());
+        conditions = new Conditions(state.kept());
         policy = state.policy();
         aging = new Aging(state.aging());
         announcedCutoff = state.announcedCutoff();
@@ -66,7 +68,7 @@ public final class Ledger {
                 lastPosition,
                 lastStampMicros,
                 announcedThrough,
-                unannounced.all(),
+                conditions.before(unannounced.all(), announcedThrough),
                 owed.state(),
                 repeats.state(),
                 policy,
@@ -204,6 +206,7 @@ public final class Ledger {
         }
         var stamped = new ArrayList<Event>(plain.size());
         plain.forEach(event -> stamped.add(stamp(event, wallMicros)));
+        conditions.rule(lastPosition + 1, stamped);
         return new Events.Plain(stamped);
     }
 

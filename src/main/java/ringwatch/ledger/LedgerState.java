@@ -12,14 +12,18 @@ import ringwatch.model.Row;
 import ringwatch.model.Saved;
 import ringwatch.model.Subject;
 
-/** The whole ledger after the entry at an index: what a checkpoint stores, and what an empty node starts from. */
+/**
+ * The whole ledger after the entry at an index: what a checkpoint stores, and what an empty node starts from.
+ *
+ * @param kept the announced events that {@link Conditions} still needs, and then all that are not announced
+ */
 public record LedgerState(
         long index,
         long term,
         long lastPosition,
         long lastStampMicros,
         long announcedThrough,
-        List<Saved> unannounced,
+        List<Saved> kept,
         Decisions decisions,
         Seen seen,
         Policy policy,
@@ -64,6 +68,12 @@ public record LedgerState(
                 Cutoff.NONE);
     }
 
+    public List<Saved> unannounced() {
+        return kept.stream()
+                .filter(saved -> saved.position() > announcedThrough)
+                .toList();
+    }
+
     /** What neither an owed check nor a replay from this state can need. */
     public Cutoff erasable() {
         return decisions.owed.isEmpty()
@@ -83,7 +93,7 @@ public record LedgerState(
                 lastPosition,
                 lastStampMicros,
                 announcedThrough,
-                unannounced,
+                kept,
                 new Decisions(decisions.liveTransfers, decisions.rows, decisions.alerts, owed),
                 new Seen(List.of(), seen.files),
                 policy,

@@ -44,4 +44,10 @@ public sealed interface Event {
 
     /** The ledger itself saves this, whenever more has outlived the retention. */
     record Forgot(Cutoff cutoff) implements Event {}
+
+    /**
+     * The next {@code events} events of its batch are saved only if none of these cases was acted on, and none of these
+     * accounts flagged, after the position {@code readAt}. Otherwise copies of this, which change nothing, take their places.
+     */
+    record Condition(long readAt, List<Name> unchanged, int events) implements Event {}
 }

@@ -50,6 +50,7 @@ public final class Oracle {
                     Event.TokenGranted _,
                     Event.TokenRevoked _,
                     Event.Acted _,
+                    Event.Condition _,
                     Event.RetentionChanged _,
                     Event.Forgot _ -> {}
         }
