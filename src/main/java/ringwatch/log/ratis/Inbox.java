@@ -80,11 +80,21 @@ final class Inbox {
         var request = withProvenCommit(sent);
         var reply = request.getEntriesCount() == 0 ? submit(request) : appendInOrder(request);
         var log = division().getRaftLog();
-        return reply.thenApply(answer -> pastDisputedEntries(log, request, answer))
+        return reply.thenApply(answer -> pastDisputedEntries(log, request, onlySynced(log, answer)))
                 .whenComplete((_, failure) -> {
                     stopIfDiskFailed(failure);
                     context.changed().run();
                 });
+    }
+
+    /**
+     * After it has cut off disputed entries, Ratis takes their replacements for synced as soon as they are buffered. The
+     * last message in the queue does wait for the disk, and its reply covers the others.
+     */
+    private static AppendEntriesReplyProto onlySynced(RaftLog log, AppendEntriesReplyProto reply) {
+        return reply.toBuilder()
+                .setMatchIndex(Math.min(reply.getMatchIndex(), log.getFlushIndex()))
+                .build();
     }
 
     /**

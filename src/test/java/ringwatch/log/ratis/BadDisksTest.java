@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,37 @@ class BadDisksTest extends OnMembers {
             assertThat(secondAcknowledged.join()).isTrue();
         } finally {
             disk.complete(null);
+        }
+    }
+
+    @Test
+    void aFollowerAcknowledgesNoEntryThatReplacesADisputedOneBeforeItIsSynced() {
+        var agreed = end(c);
+        members.stop(List.of(a, b, d, e));
+        long lost = agreed.term() + 10;
+        long next = lost + 1;
+        var syncs = new Semaphore(0);
+
+        try (var deposed = members.script(a, c);
+                var successor = members.script(b, c)) {
+            var last = agreed;
+            for (int i = 0; i < 5; i++) {
+                assertThat(deposed.append(lost, last).join()).isTrue();
+                last = new Place(lost, last.index() + 1);
+            }
+            members.beforeEachSync(c, syncs::acquireUninterruptibly);
+            var _ = deposed.append(lost, last);
+            members.await("the disk is busy", syncs::hasQueuedThreads);
+            var first = successor.append(next, agreed);
+            var second = successor.append(next, new Place(next, agreed.index() + 1));
+            successor.heartbeat(next);
+            syncs.release();
+
+            members.watch(() -> assertThat(List.of(first, second)).noneMatch(reply -> reply.getNow(false)));
+            syncs.release();
+            assertThat(second.join()).isTrue();
+        } finally {
+            syncs.release(1000);
         }
     }
 

@@ -64,10 +64,12 @@ final class Script implements AutoCloseable {
 
     /** Sends the entry that follows a place, and completes with whether it was acknowledged. */
     CompletableFuture<Boolean> append(long term, Place previous) {
-        return send(AppendEntriesRequestProto.newBuilder()
-                .setLeaderTerm(term)
-                .setPreviousLog(proto(previous))
-                .addEntries(LogProtoUtils.toLogEntryProto(0, term, previous.index() + 1)));
+        return call(AppendEntriesRequestProto.newBuilder()
+                        .setLeaderTerm(term)
+                        .setPreviousLog(proto(previous))
+                        .addEntries(LogProtoUtils.toLogEntryProto(0, term, previous.index() + 1)))
+                .thenApply(
+                        reply -> reply.getResult() == AppendResult.SUCCESS && reply.getMatchIndex() > previous.index());
     }
 
     /** Returns once the member has taken in all that was sent before, synced or not. */
