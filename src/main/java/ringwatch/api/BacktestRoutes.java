@@ -24,7 +24,7 @@ final class BacktestRoutes {
 
     private CompletionStage<Reply> step(Call call) {
         var body = call.body().take();
-        var change = RuleRoutes.parse(new JsonRow().read(body, 0, body.length));
+        var change = RuleRoutes.parse(new JsonRow().read(body, 0, body.length), "positions");
         long[] positions = positions(JsonMapper.shared().readTree(body).path("positions"));
         call.reserve(positions.length * ANSWER_BYTES_PER_POSITION);
         return call.read(

@@ -2,6 +2,7 @@ package ringwatch.api;
 
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import ringwatch.input.BadInput;
@@ -45,6 +46,13 @@ final class JsonRow implements Fields {
     /** Whether the field is there at all, if only as null. */
     boolean has(String name) {
         return values.containsKey(name);
+    }
+
+    /** For settings, where a misspelt field would otherwise leave things as they are without a word. */
+    void requireOnly(List<String> known) {
+        values.keySet().stream().filter(name -> !known.contains(name)).sorted().findFirst().ifPresent(name -> {
+            throw new BadInput(BadInput.shown(name) + ": unknown field, expected " + String.join(", ", known));
+        });
     }
 
     /** A whole number serves as text. A fraction does only as an amount, where {@code 1.0} and {@code 1.00} are one. */

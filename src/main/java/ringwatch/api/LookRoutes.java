@@ -83,7 +83,7 @@ final class LookRoutes {
                 kind,
                 Name.of(
                         switch (kind) {
-                            case ACCOUNT -> Names.account("id", text);
+                            case ACCOUNT -> Names.anyAccount("id", text);
                             case IDENTIFIER -> Names.identifier("id", text);
                             case TRANSFER, CASE, CUSTOMER -> text;
                         }));

@@ -83,7 +83,7 @@ final class ReferenceRoutes {
     }
 
     private CompletionStage<Reply> show(Call call) {
-        var account = Names.account("id", call.parameter("id"));
+        var account = Names.anyAccount("id", call.parameter("id"));
         return call.read(
                 service.results().account(Name.of(account)),
                 () -> new Problem(404, "id: nothing is saved of the account " + BadInput.shown(account)),

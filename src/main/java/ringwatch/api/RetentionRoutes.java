@@ -32,6 +32,7 @@ final class RetentionRoutes {
 
     private CompletionStage<Reply> change(Call call) {
         var row = call.json();
+        row.requireOnly(List.of("edges", "records", "dry_run", "confirm"));
         var edges = micros(row, "edges");
         var records = micros(row, "records");
         boolean dryRun = Boolean.TRUE.equals(row.bool("dry_run"));

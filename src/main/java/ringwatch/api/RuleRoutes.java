@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.input.BadInput;
 import ringwatch.model.Event;
@@ -17,6 +18,7 @@ import ringwatch.sink.Read;
 
 /** Shows and changes the settings of the checks. */
 final class RuleRoutes {
+    private static final List<String> FIELDS = List.of("ring_window", "flow_window", "flow_min_legs", "ring_skips_exempt");
     private static final Duration MAX_WINDOW = Duration.ofDays(1_000_000);
     private static final String A_WINDOW =
             "a positive ISO 8601 duration in days or less, such as P2D or PT90M, or null";
@@ -50,7 +52,8 @@ final class RuleRoutes {
     }
 
     /** For a window, null is a value: no window. */
-    static Event.RulesChanged parse(JsonRow row) {
+    static Event.RulesChanged parse(JsonRow row, String... otherFields) {
+        row.requireOnly(Stream.concat(FIELDS.stream(), Stream.of(otherFields)).toList());
         var fields = new ArrayList<Rules.Field>();
         var minLegs = row.get("flow_min_legs");
         var skipsExempt = row.bool("ring_skips_exempt");

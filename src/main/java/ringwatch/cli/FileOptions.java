@@ -1,8 +1,10 @@
 package ringwatch.cli;
 
+import java.util.Currency;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import picocli.CommandLine.Option;
 import ringwatch.dataset.ReadOptions;
 
@@ -10,8 +12,9 @@ import ringwatch.dataset.ReadOptions;
 final class FileOptions {
     @Option(
             names = "--column",
-            paramLabel = "COLUMN=HEADER",
-            description = "Take a column from another header, as in payer=fromId. May be repeated.")
+            paramLabel = "COLUMN=SOURCE",
+            description = "Take a column from another header (payer=fromId), a place (payer=#3), the line's number"
+                    + " (id=#line), a text (flag='mule'), or several of these (time=Date+Time). May be repeated.")
     private Map<String, String> columns = new LinkedHashMap<>();
 
     @Option(
@@ -26,7 +29,17 @@ final class FileOptions {
             description = "How to read 01/02/2026 where the file does not show it.")
     private Optional<ReadOptions.DateOrder> dateOrder = Optional.empty();
 
-    ReadOptions options() {
-        return new ReadOptions(columns, decimalMark, dateOrder);
+    @Option(names = "--time-unit", paramLabel = "s|ms|us|ns", description = "How to read times that count from 1970.")
+    private Optional<ReadOptions.EpochUnit> timeUnit = Optional.empty();
+
+    @Option(names = "--round-amounts", description = "Round amounts to the currency's decimals, in place of refusing them.")
+    private boolean roundAmounts;
+
+    @Option(names = "--exact-exponents", description = "Take amounts such as 1.5e+07, which a spreadsheet may have rounded.")
+    private boolean exactExponents;
+
+    ReadOptions options(Currency currency) {
+        var roundTo = roundAmounts ? OptionalInt.of(currency.getDefaultFractionDigits()) : OptionalInt.empty();
+        return new ReadOptions(columns, decimalMark, dateOrder, timeUnit, roundTo, exactExponents);
     }
 }

@@ -8,15 +8,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import ringwatch.input.BadInput;
 
 /**
  * The line of a CSV file that names its columns.
  *
  * @param names as they are written
- * @param places for each of the kind's columns its cell, or -1
+ * @param sources one for each of the kind's columns
  */
-record Header(long line, char separator, List<String> names, List<Integer> places) {
+record Header(long line, char separator, List<String> names, List<Source> sources) {
     private static final String SEPARATORS = ",;\t|";
     private static final int MAX_LINES_ABOVE = 50;
 
@@ -28,6 +29,7 @@ record Header(long line, char separator, List<String> names, List<Integer> place
         }
         var header = candidates.stream()
                 .min(Comparator.comparingInt((Header h) -> h.missing(kind).size())
+                        .thenComparing(h -> !h.namesAny())
                         .thenComparingLong(Header::line)
                         .thenComparingInt(h -> -h.names.size()))
                 .orElseThrow(() -> new BadInput(file.path() + " is empty or not CSV: it has no header line"));
@@ -35,7 +37,11 @@ record Header(long line, char separator, List<String> names, List<Integer> place
         if (!missing.isEmpty()) {
             throw new BadInput(file.at(header.line) + "the header has no column " + String.join(", ", missing)
                     + ". It reads \"" + BadInput.shown(String.join(String.valueOf(header.separator), header.names))
-                    + "\". If that goes by another name, give --column " + missing.getFirst() + "=NAME");
+                    + "\". If that goes by another name, give --column " + missing.getFirst() + "=NAME"
+                    + (missing.getFirst().equals("id") ? ". To number the rows, give --column \"id='PREFIX'+#line\"" : ""));
+        } else if (!header.namesAny()) {
+            throw new BadInput(file.at(header.line) + "this may be a row and no header, since no column is found by its"
+                    + " name. Give the file a header, and pick at least one column by name");
         }
         header.requireEachOnce(file);
         return header;
@@ -55,11 +61,12 @@ record Header(long line, char separator, List<String> names, List<Integer> place
         return width;
     }
 
-    boolean has(String name) {
-        return names.stream().map(Header::normal).anyMatch(normal(name)::equals);
+    boolean has(String given) {
+        return !Source.of(given, names.stream().map(Header::normal).toList()).equals(Source.NONE);
     }
 
     List<String> ignored() {
+        var places = cells().map(Source.Cell::place).toList();
         return IntStream.range(0, names.size())
                 .filter(cell -> !places.contains(cell) && !names.get(cell).isBlank())
                 .mapToObj(cell -> BadInput.shown(names.get(cell).strip()))
@@ -78,7 +85,7 @@ record Header(long line, char separator, List<String> names, List<Integer> place
                 if (line.problem() == null) {
                     var header = of(line, separator, kind, mapping);
                     found.add(header);
-                    if (header.missing(kind).isEmpty()) {
+                    if (header.missing(kind).isEmpty() && header.namesAny()) {
                         break;
                     }
                 }
@@ -90,34 +97,46 @@ record Header(long line, char separator, List<String> names, List<Integer> place
     private static Header of(CsvLines.Line line, char separator, FileKind kind, Map<String, String> mapping) {
         var names = Arrays.stream(line.cells()).map(Header::normal).toList();
         var mapped = kind.columns().stream()
-                .filter(mapping::containsKey)
-                .map(column -> normal(mapping.getOrDefault(column, column)))
+                .map(column -> mapping.containsKey(column) ? Source.of(mapping.get(column), names) : Source.NONE)
                 .toList();
-        var places = new ArrayList<Integer>();
-        for (var column : kind.columns()) {
-            int place = mapping.containsKey(column) ? names.indexOf(normal(mapping.get(column))) : -1;
-            places.add(place >= 0 || mapped.contains(normal(column)) ? place : names.indexOf(normal(column)));
+        var taken = mapped.stream().flatMap(source -> source.cells().stream()).map(Source.Cell::place).toList();
+        var sources = new ArrayList<>(mapped);
+        for (int i = 0; i < sources.size(); i++) {
+            var column = kind.columns().get(i);
+            if (sources.get(i).equals(Source.NONE) && !taken.contains(names.indexOf(normal(column)))) {
+                sources.set(i, Source.of(column, names));
+            }
         }
-        return new Header(line.number(), separator, List.of(line.cells()), List.copyOf(places));
+        return new Header(line.number(), separator, List.of(line.cells()), List.copyOf(sources));
+    }
+
+    private Stream<Source.Cell> cells() {
+        return sources.stream().flatMap(source -> source.cells().stream());
+    }
+
+    private boolean namesAny() {
+        return cells().anyMatch(Source.Cell::named);
     }
 
     private List<String> missing(FileKind kind) {
         return kind.required().stream()
-                .filter(column -> places.get(kind.columns().indexOf(column)) < 0)
+                .filter(column -> sources.get(kind.columns().indexOf(column)).equals(Source.NONE))
                 .toList();
     }
 
     private void requireEachOnce(DataFile file) {
         var normal = names.stream().map(Header::normal).toList();
-        for (int place : places) {
-            if (place >= 0 && normal.lastIndexOf(normal.get(place)) != place) {
-                throw new BadInput(file.at(line) + "two columns are named " + BadInput.shown(names.get(place)));
+        cells().filter(Source.Cell::named).map(Source.Cell::place).forEach(place -> {
+            int last = normal.lastIndexOf(normal.get(place));
+            if (last != place) {
+                throw new BadInput(file.at(line) + "two columns are named " + BadInput.shown(names.get(place))
+                        + ". Pick each by its place, as in --column COLUMN=#" + (place + 1) + " or COLUMN=#" + (last + 1));
             }
-        }
+        });
     }
 
     /** {@code Payee Country} and {@code payeeCountry} are {@code payee_country}. */
-    private static String normal(String name) {
+    static String normal(String name) {
         return name.replaceAll("[\\s\\p{Z}_\"-]", "").toLowerCase(Locale.ROOT);
     }
 }

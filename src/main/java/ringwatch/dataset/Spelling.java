@@ -1,8 +1,8 @@
 package ringwatch.dataset;
 
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Learns which of two conventions a file's column follows, from the cells that can only be read one way.
@@ -11,29 +11,32 @@ import java.util.Set;
  */
 final class Spelling<C> {
     private final Optional<C> stated;
-    private final Set<C> shown = new HashSet<>();
-    private boolean needed;
+    private final Runnable learnAll;
+    private final Set<C> shown = ConcurrentHashMap.newKeySet();
 
-    Spelling(Optional<C> stated) {
+    /** {@code learnAll} returns once every row of the file has been looked at. Most files never need that. */
+    Spelling(Optional<C> stated, Runnable learnAll) {
         this.stated = stated;
+        this.learnAll = learnAll;
     }
 
     void shows(C convention) {
         shown.add(convention);
     }
 
-    /** A cell can be read both ways. */
-    void isNeeded() {
-        needed = true;
+    /** For a cell that can be read both ways. Empty if the file shows both, or shows neither and has no {@code usual}. */
+    Optional<C> convention(Optional<C> usual) {
+        if (stated.isEmpty()) {
+            learnAll.run();
+        }
+        return stated.isEmpty() && shown.isEmpty() ? usual : soFar();
     }
 
-    /** Whether reading on could help. */
-    boolean isOpen() {
-        return needed && stated.isEmpty() && shown.isEmpty();
+    Optional<C> stated() {
+        return stated;
     }
 
-    /** Empty if the file shows neither, or both. */
-    Optional<C> convention() {
+    Optional<C> soFar() {
         return stated.or(() -> shown.size() == 1 ? shown.stream().findAny() : Optional.empty());
     }
 }

@@ -2,6 +2,7 @@ package ringwatch.dataset;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -17,22 +18,28 @@ final class Table {
     private final DataFile file;
     private final FileKind kind;
     private final Header header;
-    private final int[] places;
+    private final String reading;
     private final int namedWidth;
     private final AmountCells amounts;
     private final TimeCells times;
+    private volatile boolean learntAll;
 
     Table(DataFile file, FileKind kind, ReadOptions options) throws IOException {
         this.file = file;
         this.kind = kind;
         header = Header.find(file, kind, options.columns());
-        places = header.places().stream().mapToInt(Integer::intValue).toArray();
         namedWidth = header.namedWidth();
-        amounts = new AmountCells(options.decimalMark(), header.separator() == ',');
-        times = new TimeCells(options.dateOrder());
-        if (kind.columns().contains("amount")) {
-            learnSpellings();
+        amounts = new AmountCells(options, header.separator() == ',', this::learnAll);
+        times = new TimeCells(options, this::learnAll);
+        boolean hasValues = kind.columns().contains("amount");
+        if (hasValues) {
+            learn(SAMPLE_ROWS);
         }
+        // The sample says nothing that the bytes do not. It is here so that a file keeps the digest that 0.1.0 gave it.
+        reading = kind + " " + header.separator() + header.sources() + " "
+                + amounts.spelling().soFar().map(Enum::name).orElse("") + " "
+                + times.spelling().soFar().map(Enum::name).orElse("")
+                + (hasValues ? options.aboutValues() : "");
     }
 
     /** A mapping with a slip of the pen would otherwise drop an optional column without a word. */
@@ -63,23 +70,34 @@ final class Table {
 
     /** All that decides what the file's bytes mean. */
     String reading() {
-        return kind + " " + header.separator() + header.places() + " "
-                + amounts.spelling().convention().map(Enum::name).orElse("") + " "
-                + times.spelling().convention().map(Enum::name).orElse("");
+        return reading;
     }
 
     Rows rows() throws IOException {
-        return new Rows();
+        return new Rows(file);
     }
 
-    /** Reads on past the sample only while a cell that can be read both ways waits for one that cannot. */
-    private void learnSpellings() throws IOException {
-        try (var rows = rows()) {
-            for (int i = 0;
-                    i < SAMPLE_ROWS
-                            || amounts.spelling().isOpen()
-                            || times.spelling().isOpen();
-                    i++) {
+    /** From any thread. */
+    private void learnAll() {
+        if (!learntAll) {
+            learnAllOnce();
+        }
+    }
+
+    private synchronized void learnAllOnce() {
+        try {
+            if (!learntAll) {
+                learn(Long.MAX_VALUE);
+                learntAll = true;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void learn(long maxRows) throws IOException {
+        try (var rows = new Rows(new DataFile(file.path()))) {
+            for (long i = 0; i < maxRows; i++) {
                 var row = rows.next();
                 if (row == null) {
                     return;
@@ -98,7 +116,7 @@ final class Table {
     final class Rows implements Closeable {
         private final CsvLines lines;
 
-        private Rows() throws IOException {
+        private Rows(DataFile file) throws IOException {
             lines = new CsvLines(file, header.separator(), header.padded());
         }
 
@@ -121,15 +139,15 @@ final class Table {
     /** Reading a field throws {@link BadInput} if the row, or that cell, cannot be read for certain. */
     final class Row implements Fields {
         private final long line;
-        private final String[] cells = new String[places.length];
+        private final String[] cells = new String[header.sources().size()];
         private final @Nullable String problem;
         private int chars;
 
         private Row(CsvLines.Line record) {
             line = record.number();
             problem = record.problem() != null ? record.problem() : misfit(record.cells());
-            for (int i = 0; i < places.length; i++) {
-                cells[i] = places[i] >= 0 && places[i] < record.cells().length ? record.cells()[places[i]] : "";
+            for (int i = 0; i < cells.length; i++) {
+                cells[i] = header.sources().get(i).read(record, kind.columns().get(i).equals("time") ? " " : ":");
                 chars += cells[i].length();
             }
         }

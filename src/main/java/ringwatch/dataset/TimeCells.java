@@ -2,6 +2,7 @@ package ringwatch.dataset;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.math.BigDecimal;
 import java.time.Month;
 import java.util.Arrays;
 import java.util.Locale;
@@ -9,7 +10,10 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import ringwatch.dataset.ReadOptions.DateOrder;
+import ringwatch.dataset.ReadOptions.EpochUnit;
 import ringwatch.input.BadInput;
+import ringwatch.input.Times;
+import ringwatch.model.Transfer;
 
 /** Rewrites other spellings of a date and time of day as RFC 3339. Other text is left for the parser. */
 final class TimeCells {
@@ -21,14 +25,20 @@ final class TimeCells {
     private static final Pattern NAME_THEN_DAY = spelled("(?<m>[A-Z]{3,9}) (?<d>\\d\\d?),? (?<y>\\d{4})");
     private static final Pattern EITHER_FIRST = spelled("(?<a>\\d\\d?)[-/](?<b>\\d\\d?)[-/](?<y>\\d{4})");
     private static final Pattern COMPACT = Pattern.compile("^(\\d{4})(\\d\\d)(\\d\\d)T(\\d\\d)(\\d\\d)(\\d\\d)");
+    private static final Pattern NUMBER = Pattern.compile("\\d{1,19}(?:\\.\\d{1,9})?");
+    private static final Pattern CLOCK_ALONE = Pattern.compile("\\d\\d?:\\d\\d[^/-]*");
+    private static final BigDecimal END_OF_1970 = BigDecimal.valueOf(365L * 24 * 3600 * 1_000_000);
+    private static final long SECONDS_TO_2001 = 1_000_000_000;
     private static final int MONTHS = 12;
     private static final int HALF_DAY_HOURS = 12;
     private static final int TO_SECONDS_CHARS = "2027-01-05T10:00:00".length();
 
     private final Spelling<DateOrder> order;
+    private final Optional<EpochUnit> unit;
 
-    TimeCells(Optional<DateOrder> stated) {
-        order = new Spelling<>(stated);
+    TimeCells(ReadOptions options, Runnable learnAll) {
+        order = new Spelling<>(options.dateOrder(), learnAll);
+        unit = options.timeUnit();
     }
 
     Spelling<DateOrder> spelling() {
@@ -42,13 +52,11 @@ final class TimeCells {
             int second = number(parts, "b");
             if (first > MONTHS != second > MONTHS) {
                 order.shows(first > MONTHS ? DateOrder.DMY : DateOrder.MDY);
-            } else {
-                order.isNeeded();
             }
         }
     }
 
-    /** Safe on any thread once learning is over. */
+    /** Safe on any thread. */
     String plain(String cell) {
         if (isPlain(cell)) {
             return cell;
@@ -62,16 +70,35 @@ final class TimeCells {
         }
         var parts = EITHER_FIRST.matcher(text);
         if (!parts.matches()) {
-            return cell;
+            return withoutDate(text).orElse(cell);
         }
         int first = number(parts, "a");
         int second = number(parts, "b");
         return (dayFirst(text, first, second) ? write(parts, second, first) : write(parts, first, second)).orElse(cell);
     }
 
+    private Optional<String> withoutDate(String text) {
+        if (CLOCK_ALONE.matcher(text).matches()) {
+            throw new BadInput("time", text, "a date too. If another column has it, give --column time=DATE+TIME");
+        } else if (!NUMBER.matcher(text).matches()) {
+            return Optional.empty();
+        }
+        int power = unit.orElseThrow(() -> new BadInput(
+                        "time", text, "a date and a time of day. If it counts from 1970, give --time-unit s, ms, us or ns"))
+                .power;
+        var micros = new BigDecimal(text).scaleByPowerOfTen(power);
+        // A unit that is too fine puts every row in the first weeks of 1970, and one that is too coarse beyond 2199.
+        boolean tooEarly = micros.compareTo(END_OF_1970) < 0 && new BigDecimal(text).longValue() >= SECONDS_TO_2001;
+        if (tooEarly || micros.compareTo(BigDecimal.valueOf(Transfer.MAX_TIME_MICROS)) > 0) {
+            throw new BadInput("time", text, "a time in the years 1971 to 2199. Check --time-unit");
+        }
+        return Optional.of(Times.format(micros.longValue()));
+    }
+
     private boolean dayFirst(String text, int first, int second) {
-        var known = order.convention();
-        if (known.isEmpty() && first != second && first <= MONTHS && second <= MONTHS) {
+        boolean bothWays = first != second && first <= MONTHS && second <= MONTHS;
+        var known = bothWays ? order.convention(Optional.empty()) : order.stated();
+        if (known.isEmpty() && bothWays) {
             throw new BadInput("time: in \"" + BadInput.shown(text)
                     + "\" the day or the month may come first. Give --date-order dmy or --date-order mdy");
         }

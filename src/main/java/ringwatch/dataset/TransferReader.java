@@ -9,8 +9,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.input.BadInput;
+import ringwatch.input.EventParser;
 import ringwatch.input.Fields;
 import ringwatch.input.Names;
 import ringwatch.iso.Pacs008Reader;
@@ -21,6 +23,9 @@ final class TransferReader {
     private static final int MAX_LINE_BYTES = 1 << 20;
     private static final int SNIFF_BYTES = 1024;
     private static final String JSON_LINES_NAME = "(?is).*\\.(ndjson|jsonl)(\\.gz)?";
+    private static final List<String> FIELDS = Stream.concat(
+                    FileKind.LIVE.columns().stream(), Stream.of(EventParser.TIME_OFFSET, EventParser.RESEND_TIME))
+            .toList();
     private static final byte[] UTF8_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     /** A transfer to send, or else the answer that it gets without being sent. */
@@ -75,7 +80,7 @@ final class TransferReader {
     private static Entry entry(String place, Fields row) {
         var json = JsonMapper.shared().createObjectNode();
         try {
-            for (var column : FileKind.LIVE.columns()) {
+            for (var column : FIELDS) {
                 var text = row.get(column);
                 if (text != null && !text.isEmpty()) {
                     json.put(column, text);

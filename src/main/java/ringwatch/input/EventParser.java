@@ -11,6 +11,12 @@ import ringwatch.model.Transfer;
 
 /** Turns a row into an event in its normal form, or throws {@link BadInput} for its first bad field. */
 public final class EventParser {
+    /** The field for microseconds to add to the time, which put in order transfers that share one. */
+    public static final String TIME_OFFSET = "time_offset";
+
+    /** The field that is {@code any} if the time is only that of sending, so that a resend may have another. */
+    public static final String RESEND_TIME = "resend_time";
+
     private static final int MAX_DECIMALS = 3;
 
     private final Currency currency;
@@ -31,7 +37,7 @@ public final class EventParser {
 
     /** Puts {@code idPrefix}, such as a bank's {@code NAME:}, before the id. It does not count toward the id's length. */
     public Transfer transfer(Fields row, String idPrefix) {
-        var id = Name.of(idPrefix.concat(Names.id("id", required(row, "id", Names.AN_ID))));
+        var id = Names.id("id", required(row, "id", Names.AN_ID));
         var payer = accountName(row, "payer");
         var payee = accountName(row, "payee");
         var amount = required(row, "amount", Amounts.AN_AMOUNT);
@@ -39,15 +45,42 @@ public final class EventParser {
         if (code != null && !code.equalsIgnoreCase(currency.getCurrencyCode())) {
             throw new BadInput("currency", code, currency + ", the settlement currency");
         }
+        long amountMinor = Amounts.parse(amount, currency);
         var time = optional(row, "time", (_, text) -> text);
+        int offsetMicros = time == null ? 0 : offsetMicros(row);
         return new Transfer(
-                id,
+                Name.of(idPrefix.isEmpty() ? id : idPrefix.concat(id)),
                 payer,
                 payee,
-                Amounts.parse(amount, currency),
-                time == null ? 0 : Times.parse(time, zone),
+                amountMinor,
+                time == null ? 0 : Math.min(Times.parse(time, zone) + offsetMicros, Transfer.MAX_TIME_MICROS),
                 time == null,
-                optional(row, "payee_country", Names::country));
+                optional(row, "payee_country", Names::country),
+                // Release 0.1.0 stored a time without its offset.
+                time != null && ignoresTimeInResend(row) ? Long.MAX_VALUE : offsetMicros);
+    }
+
+    private static int offsetMicros(Fields row) {
+        var text = row.get(TIME_OFFSET);
+        try {
+            int micros = text == null || text.isEmpty() ? 0 : Integer.parseInt(text);
+            if (micros >= 0) {
+                return micros;
+            }
+        } catch (NumberFormatException _) {
+            // Refused below, like a negative one.
+        }
+        throw new BadInput(TIME_OFFSET, String.valueOf(text), "a whole number of microseconds, from 0");
+    }
+
+    private static boolean ignoresTimeInResend(Fields row) {
+        var text = row.get(RESEND_TIME);
+        return text != null
+                && switch (Names.keyword(text)) {
+                    case "any" -> true;
+                    case "same", "" -> false;
+                    default -> throw new BadInput(RESEND_TIME, text, "same or any");
+                };
     }
 
     public Event.History history(Fields row) {
@@ -60,19 +93,19 @@ public final class EventParser {
 
     public Event.Account account(Fields row) {
         var account = accountName(row, "account");
-        var customer = optional(row, "customer", Names::id);
+        var customer = detail(row, "customer", Names::customer);
         if (remove(row)) {
             throw new BadInput("remove", "true", "none: an account's row can be replaced, but not taken away");
         }
         return new Event.Account(
                 account,
                 customer == null ? null : Name.of(customer),
-                optional(row, "bank", Names::text),
+                detail(row, "bank", Names::text),
                 optional(row, "country", Names::country));
     }
 
     public Event.Identifier identifier(Fields row) {
-        var customer = Names.id("customer", required(row, "customer", Names.AN_ID));
+        var customer = Names.customer("customer", required(row, "customer", Names.AN_ID));
         var identifier =
                 Names.identifier("value", required(row, "kind", Names.A_KIND), required(row, "value", Names.A_VALUE));
         return new Event.Identifier(Name.of(customer), Name.of(identifier), remove(row));
@@ -88,7 +121,8 @@ public final class EventParser {
             default -> throw new BadInput("flag", flag, "mule or exempt");
         };
         if (!Names.isIdentifier(subject)) {
-            return new Event.Flagged(accountName(row, "subject"), mule ? Flag.MULE : Flag.EXEMPT_ACCOUNT, remove(row));
+            var account = remove(row) ? Names.anyAccount("subject", subject) : Names.account("subject", subject);
+            return new Event.Flagged(Name.of(account), mule ? Flag.MULE : Flag.EXEMPT_ACCOUNT, remove(row));
         }
         if (mule) {
             throw new BadInput("subject", subject, "an account: an identifier can be exempt, but not a mule");
@@ -97,7 +131,10 @@ public final class EventParser {
     }
 
     public Event.HighRisk highRisk(Fields row) {
-        return new Event.HighRisk(Names.country("country", required(row, "country", Names.A_COUNTRY)), remove(row));
+        var text = required(row, "country", Names.A_COUNTRY);
+        return remove(row)
+                ? new Event.HighRisk(CountryCodes.twoLetters("country", text), true)
+                : new Event.HighRisk(Names.country("country", text), false);
     }
 
     /** Reads {@code true} or {@code false}, in any letter case. */
@@ -111,7 +148,7 @@ public final class EventParser {
 
     private static boolean remove(Fields row) {
         var remove = row.get("remove");
-        return remove != null && !remove.isBlank() && bool("remove", remove);
+        return remove != null && !remove.isBlank() && !NonValues.isNoDetail(remove) && bool("remove", remove);
     }
 
     private static Name accountName(Fields row, String field) {
@@ -129,6 +166,11 @@ public final class EventParser {
     /** A cell of spaces looks empty, and is: as a customer it would tie together every account that has one. */
     private static @Nullable String optional(Fields row, String field, BinaryOperator<String> normalise) {
         var text = row.get(field);
-        return text == null || text.isBlank() ? null : normalise.apply(field, text);
+        return text == null || text.isBlank() || NonValues.isNone(text) ? null : normalise.apply(field, text);
+    }
+
+    private static @Nullable String detail(Fields row, String field, BinaryOperator<String> normalise) {
+        var text = row.get(field);
+        return text == null || text.isBlank() || NonValues.isNoDetail(text) ? null : normalise.apply(field, text);
     }
 }

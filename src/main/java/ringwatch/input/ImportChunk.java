@@ -46,14 +46,15 @@ public record ImportChunk(List<Event> events) {
                         && isNormal(transfer.payeeCountry(), Names::country);
             case Event.Account row ->
                 isNormal(row.account(), Names::account)
-                        && (row.customer() == null || isNormal(row.customer(), Names::id))
+                        && (row.customer() == null || isNormal(row.customer(), Names::customer))
                         && isNormal(row.bank(), Names::text)
                         && isNormal(row.country(), Names::country);
             case Event.Identifier row ->
-                isNormal(row.customer(), Names::id) && isNormal(row.identifier(), Names::identifier);
-            case Event.Flagged row ->
-                isNormal(row.subject(), row.flag() == Flag.EXEMPT_IDENTIFIER ? Names::identifier : Names::account);
-            case Event.HighRisk row -> isNormal(row.country(), Names::country);
+                isNormal(row.customer(), Names::customer) && isNormal(row.identifier(), Names::identifier);
+            case Event.Flagged row
+            when row.flag() == Flag.EXEMPT_IDENTIFIER -> isNormal(row.subject(), Names::identifier);
+            case Event.Flagged row -> isNormal(row.subject(), row.remove() ? Names::anyAccount : Names::account);
+            case Event.HighRisk row -> isNormal(row.country(), row.remove() ? CountryCodes::twoLetters : Names::country);
             default -> false;
         };
     }

@@ -10,7 +10,7 @@ public final class Names {
     public static final int MAX_ID_CHARS = 64;
 
     static final String AN_ID = "1 to 64 printable characters";
-    static final String A_COUNTRY = "a country code of two letters, such as DE";
+    static final String A_COUNTRY = "a country code of ISO 3166, such as DE";
     static final String A_KIND = "phone, email, address or device";
     static final String A_VALUE = "1 to 512 printable characters";
 
@@ -19,19 +19,39 @@ public final class Names {
     private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
     private static final Pattern PHONE_PUNCTUATION = Pattern.compile("[ .\\p{Pd}\\p{Ps}\\p{Pe}]");
 
+    private static final Pattern ROUNDED_PHONE = Pattern.compile("\\+?\\d[\\d,]*e\\+?\\d+");
+
     private Names() {}
 
     /** The id of a transfer or customer, which is kept exactly. */
     public static String id(String field, String text) {
         if (!isPrintable(text, MAX_ID_CHARS)) {
             throw new BadInput(field, text, AN_ID);
+        } else if (NonValues.isNone(text) || NonValues.isRounded(text)) {
+            throw unnamed(field, text);
         }
         return text;
     }
 
-    /** In upper case, without spaces. */
+    static String customer(String field, String text) {
+        if (NonValues.isNoDetail(text)) {
+            throw unnamed(field, text);
+        }
+        return id(field, text);
+    }
+
+    /** In upper case, without spaces, and in the {@linkplain Accounts one spelling} of an IBAN or a BIC. */
     public static String account(String field, String text) {
-        var normal = isPlainUpperCase(text) ? text : upperCaseWithoutSpaces(text);
+        var normal = anyAccount(field, text);
+        if (!Accounts.isNamed(normal)) {
+            throw unnamed(field, text);
+        }
+        return normal;
+    }
+
+    /** For looking up and taking away: it also takes what names nothing, since an earlier release may have stored that. */
+    public static String anyAccount(String field, String text) {
+        var normal = isPlainUpperCase(text) ? text : Accounts.spelling(upperCaseWithoutSpaces(text));
         if (!isPrintable(normal, MAX_ID_CHARS)) {
             throw new BadInput(field, text, AN_ID + " besides spaces");
         }
@@ -39,11 +59,16 @@ public final class Names {
     }
 
     public static String country(String field, String text) {
-        var code = text.strip();
-        if (code.length() != 2 || !isLetter(code.charAt(0)) || !isLetter(code.charAt(1))) {
-            throw new BadInput(field, text, A_COUNTRY);
-        }
-        return code.toUpperCase(Locale.ROOT);
+        return CountryCodes.parse(field, text);
+    }
+
+    private static BadInput unnamed(String field, String text) {
+        return new BadInput(
+                field,
+                text,
+                text.matches("(?s).*\\d[eE]\\+?\\d.*")
+                        ? "all of its digits: a spreadsheet has rounded it. Export the column as text"
+                        : "a value, not a mark for none");
     }
 
     /** As {@code kind:value}, in lower case and without surplus spaces; a phone without its punctuation too. */
@@ -62,7 +87,24 @@ public final class Names {
         var name = new StringBuilder(normalKind).append(':');
         // By way of upper case, so that letters with two small forms, such as sigma, end up as one.
         normal.codePoints().forEach(c -> name.appendCodePoint(Character.toLowerCase(Character.toUpperCase(c))));
-        return composed(name.toString());
+        var identifier = withPlus(composed(name.toString()));
+        if (!links(identifier)) {
+            throw unnamed(field, value);
+        }
+        return identifier;
+    }
+
+    /** Writes a phone's international prefix one way, and leaves any other identifier as it is. */
+    static String withPlus(String identifier) {
+        return identifier.startsWith("phone:00") ? "phone:+" + identifier.substring("phone:00".length()) : identifier;
+    }
+
+    /** Takes an identifier in its normal form, in which a rounded phone has lost its point. */
+    static boolean links(String identifier) {
+        var value = identifier.substring(identifier.indexOf(':') + 1);
+        return !NonValues.isNoDetail(value)
+                && !NonValues.isRounded(value)
+                && !(identifier.startsWith("phone:") && ROUNDED_PHONE.matcher(value).matches());
     }
 
     /** A letter and its accent may be one character or two, depending on the system that wrote them. */
@@ -131,7 +173,7 @@ public final class Names {
 
     private static boolean isPlainUpperCase(String text) {
         for (int i = 0; i < text.length(); i++) {
-            if (text.charAt(i) <= ' ' || text.charAt(i) >= 'a') {
+            if (text.charAt(i) <= ' ' || text.charAt(i) >= 'a' || Accounts.mayVary(text.charAt(i))) {
                 return false;
             }
         }
@@ -139,7 +181,7 @@ public final class Names {
     }
 
     /** Letter by letter, because {@link String#toUpperCase} would make one id of {@code ß} and {@code ss}. */
-    private static String upperCaseWithoutSpaces(String text) {
+    static String upperCaseWithoutSpaces(String text) {
         var normal = new StringBuilder(text.length());
         for (int i = 0; i < text.length(); ) {
             int c = text.codePointAt(i);
@@ -149,9 +191,5 @@ public final class Names {
             i += Character.charCount(c);
         }
         return normal.toString();
-    }
-
-    private static boolean isLetter(char c) {
-        return (c >= 'A' && c <= 'Z') || (c >= 'a' && c <= 'z');
     }
 }

@@ -21,10 +21,12 @@ enum Part {
     PAYER_OTHER("DbtrAcct/Id/Othr/Id"),
     PAYER_BIC("DbtrAgt/FinInstnId/BICFI", "DbtrAgt/FinInstnId/BIC"),
     PAYER_MEMBER("DbtrAgt/FinInstnId/ClrSysMmbId/MmbId"),
+    PAYER_AGENT_OTHER("DbtrAgt/FinInstnId/Othr/Id"),
     PAYEE_IBAN("CdtrAcct/Id/IBAN"),
     PAYEE_OTHER("CdtrAcct/Id/Othr/Id"),
     PAYEE_BIC("CdtrAgt/FinInstnId/BICFI", "CdtrAgt/FinInstnId/BIC"),
     PAYEE_MEMBER("CdtrAgt/FinInstnId/ClrSysMmbId/MmbId"),
+    PAYEE_AGENT_OTHER("CdtrAgt/FinInstnId/Othr/Id"),
     PAYEE_CLEARING_SYSTEM("CdtrAgt/FinInstnId/ClrSysMmbId/ClrSysId/Cd"),
     PAYEE_AGENT_COUNTRY("CdtrAgt/FinInstnId/PstlAdr/Ctry");
 

@@ -12,6 +12,7 @@ import javax.xml.stream.XMLStreamException;
 import org.codehaus.stax2.XMLStreamReader2;
 import org.jspecify.annotations.Nullable;
 import ringwatch.input.BadInput;
+import ringwatch.input.NonValues;
 
 /** The text of each {@link Part} that one group header or one transaction holds. */
 final class Parts {
@@ -33,13 +34,14 @@ final class Parts {
         return parts;
     }
 
-    /** Null if the element is absent or empty. Refuses one that came twice, since either might be meant. */
+    /** Null if the element is absent, empty or a mark for none, such as {@code NOTPROVIDED}. Refuses one that came twice, since either might be meant. */
     @Nullable
     String get(Part part) {
         if (repeated.contains(part)) {
             throw new BadInput(String.join(" or ", part.paths()) + ": came twice, expected it once");
         }
-        return first(part);
+        var text = first(part);
+        return text == null || NonValues.isNone(text) ? null : text;
     }
 
     @Nullable

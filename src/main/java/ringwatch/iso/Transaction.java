@@ -2,17 +2,24 @@ package ringwatch.iso;
 
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
-import java.util.Locale;
-import java.util.Set;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import ringwatch.input.Accounts;
 import ringwatch.input.BadInput;
+import ringwatch.input.CountryCodes;
+import ringwatch.input.EventParser;
 import ringwatch.input.Fields;
 
 /** One transaction of a pacs.008, under the names of a transfer's fields. Asking for one that it lacks throws {@link BadInput}. */
 public final class Transaction implements Fields {
-    private static final Set<String> COUNTRIES = Locale.getISOCountries(Locale.IsoCountryCode.PART1_ALPHA2);
-    private static final int MIN_BIC_CHARS = 8;
+    /** Where one side's account is named. The agent's ids are in the order of preference. */
+    private record Party(String tag, Part iban, Part other, List<Part> agent) {}
+
+    private static final Party PAYER = new Party(
+            "Dbtr", Part.PAYER_IBAN, Part.PAYER_OTHER, List.of(Part.PAYER_BIC, Part.PAYER_MEMBER, Part.PAYER_AGENT_OTHER));
+    private static final Party PAYEE = new Party(
+            "Cdtr", Part.PAYEE_IBAN, Part.PAYEE_OTHER, List.of(Part.PAYEE_BIC, Part.PAYEE_MEMBER, Part.PAYEE_AGENT_OTHER));
     private static final String END_OF_DAY = "T24:00:00";
     private static final int DATE_CHARS = 10;
     private static final Pattern ZONE_ALONE = Pattern.compile("(\\.0+)?([Z+-].*)?");
@@ -31,11 +38,13 @@ public final class Transaction implements Fields {
     public @Nullable String get(String name) {
         return switch (name) {
             case "id" -> id();
-            case "payer" -> account(name, "Dbtr", Part.PAYER_IBAN, Part.PAYER_OTHER, Part.PAYER_BIC, Part.PAYER_MEMBER);
-            case "payee" -> account(name, "Cdtr", Part.PAYEE_IBAN, Part.PAYEE_OTHER, Part.PAYEE_BIC, Part.PAYEE_MEMBER);
+            case "payer" -> account(name, PAYER);
+            case "payee" -> account(name, PAYEE);
             case "amount" -> required(parts.get(Part.AMOUNT), name, "IntrBkSttlmAmt");
             case "currency" -> required(parts.get(Part.CURRENCY), name, "the attribute Ccy of IntrBkSttlmAmt");
             case "time" -> asRfc3339(either(parts.get(Part.ACCEPTED), header.get(Part.CREATED)));
+            case EventParser.TIME_OFFSET -> hasOwnTime() || number == 1 ? null : Integer.toString(number - 1);
+            case EventParser.RESEND_TIME -> hasOwnTime() || parts.get(Part.UETR) == null ? null : "any";
             case "payee_country" -> payeeCountry();
             default -> null;
         };
@@ -57,32 +66,39 @@ public final class Transaction implements Fields {
                 : required(header.get(Part.MESSAGE_ID), "id", "PmtId/UETR, PmtId/TxId or GrpHdr/MsgId") + ":" + number;
     }
 
+    private boolean hasOwnTime() {
+        return parts.get(Part.ACCEPTED) != null;
+    }
+
     /** A number that is no IBAN means something only at its own bank. */
-    private String account(String field, String party, Part iban, Part other, Part bic, Part member) {
-        var international = parts.get(iban);
+    private String account(String field, Party party) {
+        var international = parts.get(party.iban);
         if (international != null) {
             return international;
         }
-        var local = parts.get(other);
-        if (local == null) {
-            throw BadInput.missing(field, party + "Acct with an IBAN or an Othr/Id");
+        var local = required(parts.get(party.other), field, party.tag + "Acct with an IBAN or an Othr/Id");
+        if (Accounts.isIban(local)) {
+            return local;
         }
-        var agent = either(parts.get(bic), parts.get(member));
-        if (agent == null) {
-            throw BadInput.missing(field, party + "Agt with a BIC or a member id, as the account has no IBAN");
+        for (var id : party.agent) {
+            var agent = parts.get(id);
+            if (agent != null) {
+                return agent + ":" + local;
+            }
         }
-        return agent + ":" + local;
+        throw BadInput.missing(field, party.tag + "Agt with a BIC, a member id or an Othr/Id, as the account has no IBAN");
     }
 
     /** From the agent's BIC, else its address, else its clearing system, whose code starts with its country's. */
     private @Nullable String payeeCountry() {
         var bic = parts.get(Part.PAYEE_BIC);
-        if (bic != null && bic.length() >= MIN_BIC_CHARS) {
-            return bic.substring(4, 6);
+        var ofBic = bic == null ? "" : Accounts.countryOfBic(bic);
+        if (!ofBic.isEmpty()) {
+            return ofBic;
         }
         var system = parts.get(Part.PAYEE_CLEARING_SYSTEM);
-        var ofSystem = system != null && system.length() > 2 ? system.substring(0, 2) : "";
-        return either(parts.get(Part.PAYEE_AGENT_COUNTRY), COUNTRIES.contains(ofSystem) ? ofSystem : null);
+        var ofSystem = system != null && system.length() > 2 && CountryCodes.startsAt(system, 0) ? system.substring(0, 2) : null;
+        return either(parts.get(Part.PAYEE_AGENT_COUNTRY), ofSystem);
     }
 
     /** ISO 20022 also writes midnight as the 24th hour of the day that ends. What is no time is left for the parser. */

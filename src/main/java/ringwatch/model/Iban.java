@@ -14,7 +14,12 @@ public final class Iban {
     /** The country of an account whose name is an IBAN that passes the mod-97 test. */
     public static Optional<String> country(Name account) {
         var text = account.toString();
-        return hasIbanHead(text) && passesMod97(text) ? Optional.of(text.substring(0, 2)) : Optional.empty();
+        return isValid(text) ? Optional.of(text.substring(0, 2)) : Optional.empty();
+    }
+
+    /** Takes it in upper case, with nothing between its letters and digits. */
+    public static boolean isValid(String text) {
+        return hasIbanHead(text) && passesMod97(text);
     }
 
     private static boolean hasIbanHead(String text) {

@@ -56,29 +56,42 @@ public record Name(byte[] packed) implements Comparable<Name> {
     public static Name of(String text) {
         if (endsInUuid(text)) {
             int start = text.length() - UUID_CHARS;
-            var uuid = UUID.fromString(text.substring(start));
-            var head = text.substring(0, start).getBytes(UTF_8);
-            return new Name(ByteBuffer.allocate(1 + UUID_BYTES + head.length)
-                    .put(ENDS_IN_UUID)
-                    .putLong(uuid.getMostSignificantBits())
-                    .putLong(uuid.getLeastSignificantBits())
-                    .put(head)
-                    .array());
+            var packed = withHead(text, start, 1 + UUID_BYTES);
+            packed[0] = ENDS_IN_UUID;
+            packPairs(text, start, packed, 1);
+            return new Name(packed);
         }
         int pairs = Math.min(trailingDigits(text) / 2, MAX_DIGIT_PAIRS);
-        if (pairs >= MIN_DIGIT_PAIRS) {
-            int start = text.length() - 2 * pairs;
-            var head = text.substring(0, start).getBytes(UTF_8);
-            return new Name(ByteBuffer.allocate(2 + pairs + head.length)
-                    .put(ENDS_IN_DIGITS)
-                    .put((byte) pairs)
-                    .put(HexFormat.of().parseHex(text, start, text.length()))
-                    .put(head)
-                    .array());
+        if (pairs < MIN_DIGIT_PAIRS) {
+            return new Name(withHead(text, text.length(), 1));
         }
-        var whole = text.getBytes(UTF_8);
-        return new Name(
-                ByteBuffer.allocate(1 + whole.length).put(PLAIN).put(whole).array());
+        int start = text.length() - 2 * pairs;
+        var packed = withHead(text, start, 2 + pairs);
+        packed[0] = ENDS_IN_DIGITS;
+        packed[1] = (byte) pairs;
+        packPairs(text, start, packed, 2);
+        return new Name(packed);
+    }
+
+    /** The text's first characters in UTF-8, behind so many zeros. */
+    private static byte[] withHead(String text, int chars, int zeros) {
+        var packed = new byte[zeros + chars];
+        for (int i = 0; i < chars; i++) {
+            if (text.charAt(i) > Byte.MAX_VALUE) {
+                var head = text.substring(0, chars).getBytes(UTF_8);
+                return ByteBuffer.allocate(zeros + head.length).put(zeros, head).array();
+            }
+            packed[zeros + i] = (byte) text.charAt(i);
+        }
+        return packed;
+    }
+
+    /** Two hexadecimal digits to a byte, passing over dashes between the pairs. */
+    private static void packPairs(String text, int start, byte[] packed, int at) {
+        for (int i = start; i < text.length(); i += 2) {
+            i += text.charAt(i) == '-' ? 1 : 0;
+            packed[at++] = (byte) HexFormat.fromHexDigits(text, i, i + 2);
+        }
     }
 
     /** It lies at the same place in all names that differ only there. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param id as the hub sees it: {@code NAME:T1} for bank NAME's {@code T1}
  * @param timeMicros since 1970 UTC. If {@code stamped}, it is 0 until the transfer is saved
  * @param stamped the sender gave no time, so the cluster does
+ * @param resendSlackMicros how far the first transfer's time may lie from this one's, if this is a resend
  */
 public record Transfer(
         Name id,
@@ -17,7 +18,8 @@ public record Transfer(
         long amountMinor,
         long timeMicros,
         boolean stamped,
-        @Nullable String payeeCountry) {
+        @Nullable String payeeCountry,
+        @Unstored long resendSlackMicros) {
     /** Amounts lie below 10^15 in a currency of at most three decimals, so five times one fits a long. */
     public static final long MAX_AMOUNT_MINOR = 999_999_999_999_999_999L;
 
@@ -30,6 +32,12 @@ public record Transfer(
         }
     }
 
+    /** One whose resend must give the same time. */
+    public Transfer(
+            Name id, Name payer, Name payee, long amountMinor, long timeMicros, boolean stamped, @Nullable String payeeCountry) {
+        this(id, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, 0);
+    }
+
     public Transfer stampedAt(long micros) {
         return new Transfer(id, payer, payee, amountMinor, micros, true, payeeCountry);
     }
@@ -40,7 +48,7 @@ public record Transfer(
                 && payer.equals(first.payer)
                 && payee.equals(first.payee)
                 && amountMinor == first.amountMinor
-                && (stamped ? first.stamped : timeMicros == first.timeMicros)
+                && (stamped ? first.stamped : Math.abs(timeMicros - first.timeMicros) <= resendSlackMicros)
                 && Objects.equals(payeeCountry, first.payeeCountry);
     }
 

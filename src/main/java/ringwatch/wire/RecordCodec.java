@@ -9,6 +9,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import ringwatch.model.Unstored;
 
 /**
  * A record as its components, one after another. Writing and reading are each one composed method handle, which the
@@ -33,6 +34,10 @@ final class RecordCodec implements Codec<Object> {
             read = MethodHandles.dropArguments(read, types.length, Input.class);
             // Each fold runs before those made earlier, so the last component is folded first.
             for (int i = components.length - 1; i >= 0; i--) {
+                if (components[i].isAnnotationPresent(Unstored.class)) {
+                    read = MethodHandles.foldArguments(read, i, MethodHandles.zero(types[i]));
+                    continue;
+                }
                 var field = new Field(
                         DerivedCodecs.of(components[i].getAnnotatedType()),
                         components[i].getAnnotatedType().isAnnotationPresent(Nullable.class));

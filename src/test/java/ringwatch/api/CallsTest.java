@@ -104,6 +104,8 @@ class CallsTest {
         for (var legs : List.of("1", "9", "2.5")) {
             admin.post("/v1/rules", "{'flow_min_legs':" + legs + "}").isProblem(400, "flow_min_legs: ");
         }
+        admin.post("/v1/rules", "{'ringWindow':'P1D'}").isProblem(400, "ringWindow: unknown field");
+        admin.post("/v1/retention", "{'edges':'P9D','dryRun':true}").isProblem(400, "dryRun: unknown field");
         admin.post("/v1/rules", "{'ring_skips_exempt':1}").isProblem(400, "ring_skips_exempt: ");
         assertThat(node.saved).hasSize(1);
     }

@@ -15,6 +15,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.dataset.ReadOptions.DateOrder;
 import ringwatch.dataset.ReadOptions.DecimalMark;
+import ringwatch.dataset.ReadOptions.EpochUnit;
 import ringwatch.input.BadInput;
 import ringwatch.input.EventParser;
 import ringwatch.input.Times;
@@ -124,6 +126,72 @@ class TableTest {
         assertThatThrownBy(() -> read(text)).hasMessageContainingAll("live.csv:1", "--column payee=NAME");
         assertThatThrownBy(() -> read("id,payer,payee,amount,Amount\n")).hasMessageContaining("two columns");
         assertThatThrownBy(() -> read("")).hasMessageContaining("empty");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 1200})
+    void aCellThatReadsBothWaysFollowsTheWholeFileWhateverItsLength(int rows) throws IOException {
+        var unclear = "T0,A,B,3.000,01/02/2026 10:00\n";
+        var between = "T,A,B,50,\n".repeat(rows);
+        var european = "T1,C,D,\"12,50\",13/02/2026 10:00\n";
+        var meaning = "T0 A>B 300000 2026-02-01T10:00:00.000000Z";
+
+        assertThat(read(HEADER + unclear + between + european).getFirst()).isEqualTo(meaning);
+        assertThat(read(HEADER + between + unclear + european)).contains(meaning);
+        assertThat(read(HEADER + unclear + european + between + "T2,A,B,0.5,").getFirst()).contains("--decimal-mark");
+        assertThat(read(HEADER + unclear + european + between + "T2,A,B,5,02/13/2026 10:00").getFirst())
+                .contains("--date-order");
+    }
+
+    @Test
+    void takesColumnsByPlaceJoinsThemAndNumbersTheRows() throws IOException {
+        var text = """
+                Payments
+                Time,Date,From Bank,Account,To Bank,Account,Amount Paid
+                10:00:01,2022-10-07,010,8000E12,020,8A00E20,5
+                10:00:02,2022-10-07,010,,020,8A00E20,5
+                """;
+        var mapping = Map.of(
+                "id", "'a+b'+#line", "payer", "From Bank+#4", "payee", "To Bank + #6", "amount", "Amount Paid", "time", "Date+Time");
+
+        assertThat(read(text, mapping))
+                .containsExactly(
+                        "a+b:3 010:8000E12>020:8A00E20 500 2022-10-07T10:00:01.000000Z",
+                        "4: payer: missing, expected 1 to 64 printable characters");
+        assertThatThrownBy(() -> read("payer,payee,amount\n")).hasMessageContaining("#line");
+        assertThatThrownBy(() -> read("id,Account,Account,amount\n", Map.of("payer", "Account", "payee", "#3")))
+                .hasMessageContainingAll("two columns", "#2", "#3");
+        assertThatThrownBy(() -> read(ROW, Map.of("id", "#1", "payer", "#2", "payee", "#3", "amount", "#4")))
+                .hasMessageContaining("no header");
+        assertThat(read(HEADER + "T1,A,B,5,10:00:01").getFirst()).contains("time=DATE+TIME");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1.0E7, 1000000000", "1.000000023E7, 1000000023", "'1,00,000.00', 10000000", "'12,34,56,789', 12345678900"})
+    void readsAmountsAsJavaAndIndiaWriteThem(String amount, long minor) throws IOException {
+        assertThat(read(HEADER + "T1,A,B,\"" + amount + "\",").getFirst()).startsWith("T1 A>B " + minor + " ");
+    }
+
+    @Test
+    void readsNumbersAsTimesAndInexactAmountsOnlyWhenToldHow() throws IOException {
+        var text = HEADER + "T1,A,B,90.126456789,1772359201000\nT2,A,B,1.5e+07,1772359201000.5\nT3,A,B,5,1772359201\n";
+        var told = new ReadOptions(
+                Map.of(), Optional.empty(), Optional.empty(), Optional.of(EpochUnit.MS), OptionalInt.of(2), true);
+
+        assertThat(read(text.getBytes(UTF_8), told))
+                .satisfiesExactly(
+                        row -> assertThat(row).isEqualTo("T1 A>B 9013 2026-03-01T10:00:01.000000Z"),
+                        row -> assertThat(row).isEqualTo("T2 A>B 1500000000 2026-03-01T10:00:01.000500Z"),
+                        row -> assertThat(row).contains("Check --time-unit"));
+        assertThat(read(text))
+                .satisfiesExactly(
+                        row -> assertThat(row).contains("at most 2 decimals"),
+                        row -> assertThat(row).contains("--exact-exponents"),
+                        row -> assertThat(row).contains("give --time-unit"));
+    }
+
+    private List<String> read(String text, Map<String, String> mapping) throws IOException {
+        return read(text.getBytes(UTF_8), new ReadOptions(mapping, Optional.empty(), Optional.empty()));
     }
 
     @Test

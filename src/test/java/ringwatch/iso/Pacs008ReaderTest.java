@@ -56,6 +56,53 @@ class Pacs008ReaderTest {
     }
 
     @Test
+    void aMarkForNoneIsNoBicNoIdAndNoAccount() {
+        var noBic = MESSAGE.replace("BNPAFRPP", "NOTPROVIDED");
+        var inIran = noBic.replace("</BICFI>", "</BICFI><PstlAdr><Ctry>IR</Ctry></PstlAdr><Othr><Id>77</Id></Othr>");
+
+        assertThat(read(noBic.replace("4711", "DE29100000000000000088")).getFirst().payeeCountry()).isNull();
+        assertThat(read(inIran).getFirst().payeeCountry()).isEqualTo("IR");
+        assertThat(read(MESSAGE.replace("BNPAFRPP", "BANKOFIRAN")).getFirst().payeeCountry()).isNull();
+        assertThat(read(MESSAGE.replace(">T1<", ">NOTPROVIDED<")).getFirst().id()).hasToString("M:1");
+        assertRefused(noBic, "CdtrAgt");
+        assertRefused(MESSAGE.replace("4711", "NOTPROVIDED"), "CdtrAcct");
+    }
+
+    @Test
+    void anAccountIsItsIbanWhereverThatStandsElseItsNumberAtItsAgent() {
+        assertThat(List.of(
+                        MESSAGE.replace("4711", "DE29100000000000000088"),
+                        MESSAGE.replace("<Othr><Id>4711</Id></Othr>", "<IBAN>DE29-1000-0000-0000-0000-88</IBAN>"),
+                        MESSAGE.replace("BNPAFRPP", "BNPAFRPPXXX"),
+                        MESSAGE.replace("<BICFI>BNPAFRPP</BICFI>", "<Othr><Id>MOBILE7</Id></Othr>")))
+                .map(xml -> read(xml).getFirst().payee().toString())
+                .containsExactly("DE29100000000000000088", "DE29100000000000000088", "BNPAFRPP:4711", "MOBILE7:4711");
+    }
+
+    @Test
+    void transactionsWithNoTimeOfTheirOwnFollowOneAnother() {
+        long created = Times.parse("2027-01-05T10:00:00Z", ZoneOffset.UTC);
+        var transfers = read(document("M", transaction("A", "1000"), transaction("B", "950"), transaction("C", "900")));
+        var last = transfers.getLast();
+
+        assertThat(transfers).map(Transfer::timeMicros).containsExactly(created, created + 1, created + 2);
+        assertThat(last.repeats(new Transfer(last.id(), last.payer(), last.payee(), 90_000, created, false, "FR")))
+                .as("as 0.1.0 stored it")
+                .isTrue();
+    }
+
+    @Test
+    void onlyAResendWithAUetrAndNoTimeOfItsOwnMayComeInALaterMessage() {
+        var withUetr = MESSAGE.replace("</PmtId>", "<UETR>u-1</UETR></PmtId>");
+        var accepted = withUetr.replace("<DbtrAcct>", "<AccptncDtTm>2027-01-05T10:00:00Z</AccptncDtTm><DbtrAcct>");
+
+        assertThat(List.of(withUetr, MESSAGE, accepted))
+                .map(xml -> read(xml.replace("10:00:00", "10:00:30")).getFirst().repeats(read(xml).getFirst()))
+                .containsExactly(true, false, false);
+        assertThat(read(withUetr.replace("12.50", "13")).getFirst().repeats(read(withUetr).getFirst())).isFalse();
+    }
+
+    @Test
     void theTimeOfAcceptanceComesBeforeThatOfTheMessage() {
         var accepted = MESSAGE.replace("<DbtrAcct>", "<AccptncDtTm>2027-01-04T09:00:00+01:00</AccptncDtTm><DbtrAcct>");
         assertThat(Times.format(read(accepted).getFirst().timeMicros())).startsWith("2027-01-04T08:00:00");
