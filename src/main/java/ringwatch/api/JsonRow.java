@@ -50,9 +50,13 @@ final class JsonRow implements Fields {
 
     /** For settings, where a misspelt field would otherwise leave things as they are without a word. */
     void requireOnly(List<String> known) {
-        values.keySet().stream().filter(name -> !known.contains(name)).sorted().findFirst().ifPresent(name -> {
-            throw new BadInput(BadInput.shown(name) + ": unknown field, expected " + String.join(", ", known));
-        });
+        values.keySet().stream()
+                .filter(name -> !known.contains(name))
+                .sorted()
+                .findFirst()
+                .ifPresent(name -> {
+                    throw new BadInput(BadInput.shown(name) + ": unknown field, expected " + String.join(", ", known));
+                });
     }
 
     /** A whole number serves as text. A fraction does only as an amount, where {@code 1.0} and {@code 1.00} are one. */

@@ -18,7 +18,8 @@ import ringwatch.sink.Read;
 
 /** Shows and changes the settings of the checks. */
 final class RuleRoutes {
-    private static final List<String> FIELDS = List.of("ring_window", "flow_window", "flow_min_legs", "ring_skips_exempt");
+    private static final List<String> FIELDS =
+            List.of("ring_window", "flow_window", "flow_min_legs", "ring_skips_exempt");
     private static final Duration MAX_WINDOW = Duration.ofDays(1_000_000);
     private static final String A_WINDOW =
             "a positive ISO 8601 duration in days or less, such as P2D or PT90M, or null";

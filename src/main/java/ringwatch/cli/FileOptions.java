@@ -32,10 +32,14 @@ final class FileOptions {
     @Option(names = "--time-unit", paramLabel = "s|ms|us|ns", description = "How to read times that count from 1970.")
     private Optional<ReadOptions.EpochUnit> timeUnit = Optional.empty();
 
-    @Option(names = "--round-amounts", description = "Round amounts to the currency's decimals, in place of refusing them.")
+    @Option(
+            names = "--round-amounts",
+            description = "Round amounts to the currency's decimals, in place of refusing them.")
     private boolean roundAmounts;
 
-    @Option(names = "--exact-exponents", description = "Take amounts such as 1.5e+07, which a spreadsheet may have rounded.")
+    @Option(
+            names = "--exact-exponents",
+            description = "Take amounts such as 1.5e+07, which a spreadsheet may have rounded.")
     private boolean exactExponents;
 
     ReadOptions options(Currency currency) {

@@ -27,7 +27,8 @@ final class ImportCommand extends Printing implements Callable<Integer> {
         var config = dir.folder().config();
         var parser = new EventParser(config.currency(), config.zone());
         try (var client = dir.connect()) {
-            return new Importer(client, parser, new ImportProgress(out(), err())).load(dataSet, files.options(config.currency()))
+            return new Importer(client, parser, new ImportProgress(out(), err()))
+                            .load(dataSet, files.options(config.currency()))
                     ? 0
                     : 1;
         }

@@ -26,7 +26,10 @@ final class SubmitCommand extends Printing implements Callable<Integer>, Submitt
     @Override
     public Integer call() throws IOException {
         try (var client = RingwatchClient.staying(dir.clientSettings())) {
-            return new Submitter(client, file, this).submit(files.options(dir.folder().config().currency())) ? 0 : 1;
+            return new Submitter(client, file, this)
+                            .submit(files.options(dir.folder().config().currency()))
+                    ? 0
+                    : 1;
         }
     }
 

@@ -50,10 +50,16 @@ final class AmountCells {
     String plain(String cell) {
         var text = exact(cell);
         int point = text.indexOf('.');
-        if (options.roundTo().isEmpty() || point < 0 || text.length() == 1 || text.length() > MAX_CHARS || !isDecimal(text)) {
+        if (options.roundTo().isEmpty()
+                || point < 0
+                || text.length() == 1
+                || text.length() > MAX_CHARS
+                || !isDecimal(text)) {
             return text;
         }
-        return new BigDecimal(text).setScale(options.roundTo().getAsInt(), RoundingMode.HALF_EVEN).toPlainString();
+        return new BigDecimal(text)
+                .setScale(options.roundTo().getAsInt(), RoundingMode.HALF_EVEN)
+                .toPlainString();
     }
 
     private String exact(String cell) {
@@ -70,8 +76,11 @@ final class AmountCells {
         }
         if (EXPONENT.matcher(text).matches()) {
             if (!options.exactExponents() && !JAVA_DOUBLE.matcher(text).matches()) {
-                throw new BadInput("amount", text, "all of its digits, with no exponent: a spreadsheet may have rounded it."
-                        + " If it is exact, give --exact-exponents");
+                throw new BadInput(
+                        "amount",
+                        text,
+                        "all of its digits, with no exponent: a spreadsheet may have rounded it."
+                                + " If it is exact, give --exact-exponents");
             }
             return new BigDecimal(text.replace(',', '.')).toPlainString();
         }
@@ -109,6 +118,7 @@ final class AmountCells {
     /** In threes, or as in India: one three, and twos before it. */
     private static Pattern grouped(String thousands, String decimal) {
         var group = "(" + thousands + "|[ '\\u2019\\u00a0\\u202f])";
-        return Pattern.compile("(?:\\d+|[1-9]\\d{0,2}" + group + "(?:(?:\\d{3}\\1)*|(?:\\d\\d\\1)+)\\d{3})(?:" + decimal + "\\d+)?");
+        return Pattern.compile(
+                "(?:\\d+|[1-9]\\d{0,2}" + group + "(?:(?:\\d{3}\\1)*|(?:\\d\\d\\1)+)\\d{3})(?:" + decimal + "\\d+)?");
     }
 }

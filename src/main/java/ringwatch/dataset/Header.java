@@ -38,7 +38,9 @@ record Header(long line, char separator, List<String> names, List<Source> source
             throw new BadInput(file.at(header.line) + "the header has no column " + String.join(", ", missing)
                     + ". It reads \"" + BadInput.shown(String.join(String.valueOf(header.separator), header.names))
                     + "\". If that goes by another name, give --column " + missing.getFirst() + "=NAME"
-                    + (missing.getFirst().equals("id") ? ". To number the rows, give --column \"id='PREFIX'+#line\"" : ""));
+                    + (missing.getFirst().equals("id")
+                            ? ". To number the rows, give --column \"id='PREFIX'+#line\""
+                            : ""));
         } else if (!header.namesAny()) {
             throw new BadInput(file.at(header.line) + "this may be a row and no header, since no column is found by its"
                     + " name. Give the file a header, and pick at least one column by name");
@@ -99,7 +101,10 @@ record Header(long line, char separator, List<String> names, List<Source> source
         var mapped = kind.columns().stream()
                 .map(column -> mapping.containsKey(column) ? Source.of(mapping.get(column), names) : Source.NONE)
                 .toList();
-        var taken = mapped.stream().flatMap(source -> source.cells().stream()).map(Source.Cell::place).toList();
+        var taken = mapped.stream()
+                .flatMap(source -> source.cells().stream())
+                .map(Source.Cell::place)
+                .toList();
         var sources = new ArrayList<>(mapped);
         for (int i = 0; i < sources.size(); i++) {
             var column = kind.columns().get(i);
@@ -130,7 +135,8 @@ record Header(long line, char separator, List<String> names, List<Source> source
             int last = normal.lastIndexOf(normal.get(place));
             if (last != place) {
                 throw new BadInput(file.at(line) + "two columns are named " + BadInput.shown(names.get(place))
-                        + ". Pick each by its place, as in --column COLUMN=#" + (place + 1) + " or COLUMN=#" + (last + 1));
+                        + ". Pick each by its place, as in --column COLUMN=#" + (place + 1) + " or COLUMN=#"
+                        + (last + 1));
             }
         });
     }

@@ -30,8 +30,8 @@ public record ReadOptions(
     String aboutValues() {
         return new ReadOptions(Map.of(), decimalMark, dateOrder, timeUnit, roundTo, exactExponents).equals(NONE)
                 ? ""
-                : " " + decimalMark.isPresent() + dateOrder.isPresent() + timeUnit.map(Enum::name).orElse("")
-                        + roundTo.orElse(-1) + exactExponents;
+                : " " + decimalMark.isPresent() + dateOrder.isPresent()
+                        + timeUnit.map(Enum::name).orElse("") + roundTo.orElse(-1) + exactExponents;
     }
 
     /** What stands between an amount's whole units and its fraction. */

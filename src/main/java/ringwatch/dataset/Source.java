@@ -56,7 +56,10 @@ record Source(List<Piece> pieces) {
     }
 
     List<Cell> cells() {
-        return pieces.stream().filter(Cell.class::isInstance).map(Cell.class::cast).toList();
+        return pieces.stream()
+                .filter(Cell.class::isInstance)
+                .map(Cell.class::cast)
+                .toList();
     }
 
     /** Empty if any piece is: a bank's id alone is no account. */

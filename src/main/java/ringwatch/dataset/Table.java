@@ -147,7 +147,9 @@ final class Table {
             line = record.number();
             problem = record.problem() != null ? record.problem() : misfit(record.cells());
             for (int i = 0; i < cells.length; i++) {
-                cells[i] = header.sources().get(i).read(record, kind.columns().get(i).equals("time") ? " " : ":");
+                cells[i] = header.sources()
+                        .get(i)
+                        .read(record, kind.columns().get(i).equals("time") ? " " : ":");
                 chars += cells[i].length();
             }
         }

@@ -84,7 +84,9 @@ final class TimeCells {
             return Optional.empty();
         }
         int power = unit.orElseThrow(() -> new BadInput(
-                        "time", text, "a date and a time of day. If it counts from 1970, give --time-unit s, ms, us or ns"))
+                        "time",
+                        text,
+                        "a date and a time of day. If it counts from 1970, give --time-unit s, ms, us or ns"))
                 .power;
         var micros = new BigDecimal(text).scaleByPowerOfTen(power);
         // A unit that is too fine puts every row in the first weeks of 1970, and one that is too coarse beyond 2199.

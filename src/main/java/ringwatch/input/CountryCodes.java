@@ -28,7 +28,10 @@ public final class CountryCodes {
     static String parse(String field, String text) {
         var code = twoLetters(field, text);
         if (!startsAt(code, 0)) {
-            throw new BadInput(field, text, MEANT.containsKey(code) ? MEANT.get(code) + ", its code in ISO 3166" : Names.A_COUNTRY);
+            throw new BadInput(
+                    field,
+                    text,
+                    MEANT.containsKey(code) ? MEANT.get(code) + ", its code in ISO 3166" : Names.A_COUNTRY);
         }
         return code;
     }

@@ -54,7 +54,8 @@ public record ImportChunk(List<Event> events) {
             case Event.Flagged row
             when row.flag() == Flag.EXEMPT_IDENTIFIER -> isNormal(row.subject(), Names::identifier);
             case Event.Flagged row -> isNormal(row.subject(), row.remove() ? Names::anyAccount : Names::account);
-            case Event.HighRisk row -> isNormal(row.country(), row.remove() ? CountryCodes::twoLetters : Names::country);
+            case Event.HighRisk row ->
+                isNormal(row.country(), row.remove() ? CountryCodes::twoLetters : Names::country);
             default -> false;
         };
     }

@@ -104,7 +104,8 @@ public final class Names {
         var value = identifier.substring(identifier.indexOf(':') + 1);
         return !NonValues.isNoDetail(value)
                 && !NonValues.isRounded(value)
-                && !(identifier.startsWith("phone:") && ROUNDED_PHONE.matcher(value).matches());
+                && !(identifier.startsWith("phone:")
+                        && ROUNDED_PHONE.matcher(value).matches());
     }
 
     /** A letter and its accent may be one character or two, depending on the system that wrote them. */

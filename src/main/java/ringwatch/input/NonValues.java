@@ -3,10 +3,44 @@ package ringwatch.input;
 /** Recognises text that stands where a name should, and names nothing. Whoever shared it would be linked by mistake. */
 public final class NonValues {
     private static final String[] MARKS = {
-        "\\N", "N/A", "#N/A", "N.A.", "N.A", "<NA>", "NAN", "NULL", "(NULL)", "<NULL>", "[NULL]", "NIL", "<NIL>",
-        "NONE", "(NONE)", "(BLANK)", "(EMPTY)", "MISSING", "UNKNOWN", "UNDEFINED", "NOTPROVIDED", "NOT_PROVIDED",
-        "NOTAVAILABLE", "NOT_AVAILABLE", "NOTAPPLICABLE", "NOT_APPLICABLE", "#VALUE!", "#REF!", "#NAME?", "#NULL!",
-        "#NUM!", "#DIV/0!", "-", "--", "---", "\u2013", "\u2014", "?"
+        "\\N",
+        "N/A",
+        "#N/A",
+        "N.A.",
+        "N.A",
+        "<NA>",
+        "NAN",
+        "NULL",
+        "(NULL)",
+        "<NULL>",
+        "[NULL]",
+        "NIL",
+        "<NIL>",
+        "NONE",
+        "(NONE)",
+        "(BLANK)",
+        "(EMPTY)",
+        "MISSING",
+        "UNKNOWN",
+        "UNDEFINED",
+        "NOTPROVIDED",
+        "NOT_PROVIDED",
+        "NOTAVAILABLE",
+        "NOT_AVAILABLE",
+        "NOTAPPLICABLE",
+        "NOT_APPLICABLE",
+        "#VALUE!",
+        "#REF!",
+        "#NAME?",
+        "#NULL!",
+        "#NUM!",
+        "#DIV/0!",
+        "-",
+        "--",
+        "---",
+        "\u2013",
+        "\u2014",
+        "?"
     };
     private static final int MAX_MARK_CHARS = 20;
 

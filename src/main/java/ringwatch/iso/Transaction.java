@@ -17,9 +17,15 @@ public final class Transaction implements Fields {
     private record Party(String tag, Part iban, Part other, List<Part> agent) {}
 
     private static final Party PAYER = new Party(
-            "Dbtr", Part.PAYER_IBAN, Part.PAYER_OTHER, List.of(Part.PAYER_BIC, Part.PAYER_MEMBER, Part.PAYER_AGENT_OTHER));
+            "Dbtr",
+            Part.PAYER_IBAN,
+            Part.PAYER_OTHER,
+            List.of(Part.PAYER_BIC, Part.PAYER_MEMBER, Part.PAYER_AGENT_OTHER));
     private static final Party PAYEE = new Party(
-            "Cdtr", Part.PAYEE_IBAN, Part.PAYEE_OTHER, List.of(Part.PAYEE_BIC, Part.PAYEE_MEMBER, Part.PAYEE_AGENT_OTHER));
+            "Cdtr",
+            Part.PAYEE_IBAN,
+            Part.PAYEE_OTHER,
+            List.of(Part.PAYEE_BIC, Part.PAYEE_MEMBER, Part.PAYEE_AGENT_OTHER));
     private static final String END_OF_DAY = "T24:00:00";
     private static final int DATE_CHARS = 10;
     private static final Pattern ZONE_ALONE = Pattern.compile("(\\.0+)?([Z+-].*)?");
@@ -86,7 +92,8 @@ public final class Transaction implements Fields {
                 return agent + ":" + local;
             }
         }
-        throw BadInput.missing(field, party.tag + "Agt with a BIC, a member id or an Othr/Id, as the account has no IBAN");
+        throw BadInput.missing(
+                field, party.tag + "Agt with a BIC, a member id or an Othr/Id, as the account has no IBAN");
     }
 
     /** From the agent's BIC, else its address, else its clearing system, whose code starts with its country's. */
@@ -97,7 +104,9 @@ public final class Transaction implements Fields {
             return ofBic;
         }
         var system = parts.get(Part.PAYEE_CLEARING_SYSTEM);
-        var ofSystem = system != null && system.length() > 2 && CountryCodes.startsAt(system, 0) ? system.substring(0, 2) : null;
+        var ofSystem = system != null && system.length() > 2 && CountryCodes.startsAt(system, 0)
+                ? system.substring(0, 2)
+                : null;
         return either(parts.get(Part.PAYEE_AGENT_COUNTRY), ofSystem);
     }
 

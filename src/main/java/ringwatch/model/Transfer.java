@@ -34,7 +34,13 @@ public record Transfer(
 
     /** One whose resend must give the same time. */
     public Transfer(
-            Name id, Name payer, Name payee, long amountMinor, long timeMicros, boolean stamped, @Nullable String payeeCountry) {
+            Name id,
+            Name payer,
+            Name payee,
+            long amountMinor,
+            long timeMicros,
+            boolean stamped,
+            @Nullable String payeeCountry) {
         this(id, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, 0);
     }
 

@@ -24,9 +24,9 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class StoredCluster {
     /** The log and the ledger name their members' addresses, so these stay. Hardly anything else listens there. */
-    private static final String HOST = "127.87.0.1";
+    static final String HOST = "127.87.0.1";
 
-    private static final int BASE_PORT = 16_400;
+    static final int BASE_PORT = 16_400;
 
     private static final List<String> CALLS = List.of(
             "/v1/decisions",
@@ -63,23 +63,21 @@ final class StoredCluster {
                 var cluster = new LocalCluster(folder, 5)) {
             new StoredCluster(cluster, folder).make();
         }
-        tar(
-                folder,
-                "--exclude=logs",
-                "--exclude=run",
-                "--exclude=warm-up",
-                "--exclude=LOG*",
+        pack(folder, Path.of(args[0]), "cluster", "backup", "data-set", "tokens.json", "answers.json");
+        FileUtils.deleteFully(folder);
+    }
+
+    static void pack(Path folder, Path archive, String... contents) throws IOException, InterruptedException {
+        var arguments =
+                new ArrayList<>(List.of("--exclude=logs", "--exclude=run", "--exclude=warm-up", "--exclude=LOG*"));
+        arguments.addAll(List.of(
                 "--owner=0",
                 "--group=0",
                 "--sort=name",
                 "-czf",
-                Path.of(args[0]).toAbsolutePath().toString(),
-                "cluster",
-                "backup",
-                "data-set",
-                "tokens.json",
-                "answers.json");
-        FileUtils.deleteFully(folder);
+                archive.toAbsolutePath().toString()));
+        arguments.addAll(List.of(contents));
+        tar(folder, arguments.toArray(String[]::new));
     }
 
     /** Waits until nobody else on this machine uses the stored cluster's ports, by holding one that no node has. */

@@ -76,7 +76,7 @@ class StoredClusterIT {
     }
 
     /** A later release may add fields to an answer. */
-    private static void assertHasAllOf(JsonNode then, JsonNode now, String place) {
+    static void assertHasAllOf(JsonNode then, JsonNode now, String place) {
         if (then.isObject()) {
             then.forEachEntry((name, value) -> assertHasAllOf(value, now.path(name), place + " " + name));
         } else if (then.isArray()) {

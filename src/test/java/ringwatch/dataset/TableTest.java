@@ -138,8 +138,10 @@ class TableTest {
 
         assertThat(read(HEADER + unclear + between + european).getFirst()).isEqualTo(meaning);
         assertThat(read(HEADER + between + unclear + european)).contains(meaning);
-        assertThat(read(HEADER + unclear + european + between + "T2,A,B,0.5,").getFirst()).contains("--decimal-mark");
-        assertThat(read(HEADER + unclear + european + between + "T2,A,B,5,02/13/2026 10:00").getFirst())
+        assertThat(read(HEADER + unclear + european + between + "T2,A,B,0.5,").getFirst())
+                .contains("--decimal-mark");
+        assertThat(read(HEADER + unclear + european + between + "T2,A,B,5,02/13/2026 10:00")
+                        .getFirst())
                 .contains("--date-order");
     }
 
@@ -152,7 +154,16 @@ class TableTest {
                 10:00:02,2022-10-07,010,,020,8A00E20,5
                 """;
         var mapping = Map.of(
-                "id", "'a+b'+#line", "payer", "From Bank+#4", "payee", "To Bank + #6", "amount", "Amount Paid", "time", "Date+Time");
+                "id",
+                "'a+b'+#line",
+                "payer",
+                "From Bank+#4",
+                "payee",
+                "To Bank + #6",
+                "amount",
+                "Amount Paid",
+                "time",
+                "Date+Time");
 
         assertThat(read(text, mapping))
                 .containsExactly(
@@ -167,7 +178,12 @@ class TableTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1.0E7, 1000000000", "1.000000023E7, 1000000023", "'1,00,000.00', 10000000", "'12,34,56,789', 12345678900"})
+    @CsvSource({
+        "1.0E7, 1000000000",
+        "1.000000023E7, 1000000023",
+        "'1,00,000.00', 10000000",
+        "'12,34,56,789', 12345678900"
+    })
     void readsAmountsAsJavaAndIndiaWriteThem(String amount, long minor) throws IOException {
         assertThat(read(HEADER + "T1,A,B,\"" + amount + "\",").getFirst()).startsWith("T1 A>B " + minor + " ");
     }

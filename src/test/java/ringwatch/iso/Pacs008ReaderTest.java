@@ -60,10 +60,15 @@ class Pacs008ReaderTest {
         var noBic = MESSAGE.replace("BNPAFRPP", "NOTPROVIDED");
         var inIran = noBic.replace("</BICFI>", "</BICFI><PstlAdr><Ctry>IR</Ctry></PstlAdr><Othr><Id>77</Id></Othr>");
 
-        assertThat(read(noBic.replace("4711", "DE29100000000000000088")).getFirst().payeeCountry()).isNull();
+        assertThat(read(noBic.replace("4711", "DE29100000000000000088"))
+                        .getFirst()
+                        .payeeCountry())
+                .isNull();
         assertThat(read(inIran).getFirst().payeeCountry()).isEqualTo("IR");
-        assertThat(read(MESSAGE.replace("BNPAFRPP", "BANKOFIRAN")).getFirst().payeeCountry()).isNull();
-        assertThat(read(MESSAGE.replace(">T1<", ">NOTPROVIDED<")).getFirst().id()).hasToString("M:1");
+        assertThat(read(MESSAGE.replace("BNPAFRPP", "BANKOFIRAN")).getFirst().payeeCountry())
+                .isNull();
+        assertThat(read(MESSAGE.replace(">T1<", ">NOTPROVIDED<")).getFirst().id())
+                .hasToString("M:1");
         assertRefused(noBic, "CdtrAgt");
         assertRefused(MESSAGE.replace("4711", "NOTPROVIDED"), "CdtrAcct");
     }
@@ -97,9 +102,14 @@ class Pacs008ReaderTest {
         var accepted = withUetr.replace("<DbtrAcct>", "<AccptncDtTm>2027-01-05T10:00:00Z</AccptncDtTm><DbtrAcct>");
 
         assertThat(List.of(withUetr, MESSAGE, accepted))
-                .map(xml -> read(xml.replace("10:00:00", "10:00:30")).getFirst().repeats(read(xml).getFirst()))
+                .map(xml -> read(xml.replace("10:00:00", "10:00:30"))
+                        .getFirst()
+                        .repeats(read(xml).getFirst()))
                 .containsExactly(true, false, false);
-        assertThat(read(withUetr.replace("12.50", "13")).getFirst().repeats(read(withUetr).getFirst())).isFalse();
+        assertThat(read(withUetr.replace("12.50", "13"))
+                        .getFirst()
+                        .repeats(read(withUetr).getFirst()))
+                .isFalse();
     }
 
     @Test
