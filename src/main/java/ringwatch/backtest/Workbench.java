@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import ringwatch.check.Check;
 import ringwatch.check.mule.MuleCheck;
 import ringwatch.check.trail.FlowCheck;
+import ringwatch.check.trail.HardSearches;
 import ringwatch.check.trail.RingCheck;
 import ringwatch.cluster.Answers;
 import ringwatch.cluster.Job;
@@ -45,9 +46,10 @@ final class Workbench {
     private final Map<String, Kind<?, ?>> kinds = new HashMap<>();
 
     Workbench(Keys keys, Edges edges, Facts facts, Router router, Notice notice) {
-        this.ring = new RingCheck(keys, edges, facts);
+        var hardSearches = new HardSearches(keys, router.loop());
+        this.ring = new RingCheck(keys, edges, facts, hardSearches);
         this.mule = new MuleCheck(keys, edges, facts);
-        this.flow = new FlowCheck(keys, edges, facts);
+        this.flow = new FlowCheck(keys, edges, facts, hardSearches);
         this.router = router;
         this.notice = notice;
         this.background = newJob(() -> {});
@@ -85,6 +87,11 @@ final class Workbench {
                     @Override
                     public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
                         send(plain, position, shard, question, then);
+                    }
+
+                    @Override
+                    public boolean isCalledOff() {
+                        return job.isCalledOff();
                     }
 
                     @Override

@@ -1,5 +1,6 @@
 package ringwatch.cluster;
 
+import java.util.List;
 import ringwatch.wire.WireId;
 
 /**
@@ -11,6 +12,7 @@ import ringwatch.wire.WireId;
  * @param writtenIndex the log index that its writer has applied
  * @param strainNanos how long questions have lately waited for its threads
  * @param reliefPercent how many of its turns at checking the others should take
+ * @param hardChecks for each sender that has any here
  * @param wholeShards those that it can answer for
  * @param durableShards those that its last checkpoint, at {@code checkpointIndex}, holds whole
  * @param shortage why it has no room for more, for people; empty if it has
@@ -29,7 +31,7 @@ public record NodeStatus(
         long writerLagNanos,
         long strainNanos,
         int reliefPercent,
-        int largeSearchesWaiting,
+        List<HardChecks> hardChecks,
         long checkpointIndex,
         int[] wholeShards,
         int[] durableShards,

@@ -45,7 +45,7 @@ public interface Edges {
     /** Gives about {@code limit} edges, and always moves the cut on. It costs what it gives, whatever the list's size. */
     Slice slice(Band band, int limit, long position);
 
-    /** Says that these bands of one shard are about to be sliced. It changes nothing but speed. */
+    /** Says that these bands are about to be sliced. It changes nothing but speed. */
     default void prefetch(List<Band> bands) {}
 
     /** Visits a whole list in no set order. Returns false if the visitor stopped it. */

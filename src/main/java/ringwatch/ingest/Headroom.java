@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.check.Arrears;
+import ringwatch.cluster.HardChecks;
 import ringwatch.cluster.Intermission;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.cluster.Outbox;
@@ -149,7 +150,10 @@ public final class Headroom {
     private int largeSearchesWaiting() {
         return Math.min(
                 MAX_LARGE_SEARCHES,
-                presence.statuses().mapToInt(NodeStatus::largeSearchesWaiting).sum());
+                presence.statuses()
+                        .flatMap(status -> status.hardChecks().stream())
+                        .mapToInt(HardChecks::count)
+                        .sum());
     }
 
     private static boolean isLow(NodeStatus status) {

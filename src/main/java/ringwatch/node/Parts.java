@@ -20,6 +20,7 @@ import ringwatch.check.Dispatcher;
 import ringwatch.check.mule.FilterFiles;
 import ringwatch.check.mule.MuleCheck;
 import ringwatch.check.trail.FlowCheck;
+import ringwatch.check.trail.HardSearches;
 import ringwatch.check.trail.LegExchange;
 import ringwatch.check.trail.LoreFiles;
 import ringwatch.check.trail.RingCheck;
@@ -43,6 +44,7 @@ import ringwatch.ledger.Ledger;
 import ringwatch.loop.Loop;
 import ringwatch.metrics.Failures;
 import ringwatch.metrics.Gauges;
+import ringwatch.metrics.HardCheckMetrics;
 import ringwatch.metrics.Traffic;
 import ringwatch.retention.Holds;
 import ringwatch.retention.Kept;
@@ -73,6 +75,7 @@ final class Parts {
     final Keyring keyring;
     final Reporter reporter;
     final List<Check> checks;
+    final HardSearches hardSearches;
     final LegExchange legExchange;
     final LoreFiles loreFiles;
     final GraphWriter writer;
@@ -118,8 +121,10 @@ final class Parts {
                 stores.edges(),
                 kept,
                 new FilterFiles(machine.disk(), config.id().toString()));
-        var rings = new RingCheck(keys, stores.edges(), kept);
-        var allChecks = Stream.of(rings, mules, new FlowCheck(keys, stores.edges(), kept))
+        var slowLoop = machine.loop("slow");
+        hardSearches = new HardSearches(keys, slowLoop);
+        var rings = new RingCheck(keys, stores.edges(), kept, hardSearches);
+        var allChecks = Stream.of(rings, mules, new FlowCheck(keys, stores.edges(), kept, hardSearches))
                 .map(fitting)
                 .toList();
         checks = onlyKeepsLog ? List.of() : allChecks;
@@ -127,12 +132,7 @@ final class Parts {
                 .mapToObj(i -> machine.loop("check-" + i))
                 .toList();
         var readLoops = new Shards.Loops(
-                front,
-                quickLoops,
-                machine.loop("slow"),
-                machine.loop("query"),
-                machine.loop("large"),
-                machine.loop("background"));
+                front, quickLoops, slowLoop, machine.loop("query"), machine.loop("large"), machine.loop("background"));
         var questions = questions(stores, kept, allChecks, accounts, readers);
         shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
 
@@ -196,6 +196,7 @@ final class Parts {
         backtester.serve(questions);
         traffic = new Traffic(metrics, front, outbox);
         gauges = new Gauges(metrics, id, ledger, presence, storage.room::outlook);
+        HardCheckMetrics.show(metrics, hardSearches::status, hardSearches::totals);
         Failures.show(metrics, shards.mishaps());
         intake = traffic.watch(ingest);
         var holds = new Holds(front, mesh, ledger, checkpointer.eraser());
@@ -255,7 +256,7 @@ final class Parts {
                 writerLagNanos,
                 strainNanos,
                 relief.ask(strainNanos, front.nowNanos()),
-                shards.largeSearchesWaiting(),
+                hardSearches.status(),
                 durable.index(),
                 storage.copies.whole().stream().toArray(),
                 durable.shards(),

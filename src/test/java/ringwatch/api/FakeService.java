@@ -138,7 +138,7 @@ class FakeService implements Service, Intake, Results {
                 0,
                 0,
                 0,
-                0,
+                List.of(),
                 0,
                 new int[1],
                 new int[0],

@@ -82,7 +82,7 @@ class RouterTest {
     private void allSay(String problem) {
         for (int id = 0; id < SELF; id++) {
             presence.hear(new NodeStatus(
-                    id, problem, 1, 0, true, 0, 0, 0, 0, 0, 0, 0, 0, new int[1], new int[1], 0, "", false));
+                    id, problem, 1, 0, true, 0, 0, 0, 0, 0, 0, List.of(), 0, new int[1], new int[1], 0, "", false));
         }
     }
 

@@ -2,7 +2,6 @@ package ringwatch.sim;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +9,6 @@ import ringwatch.check.Check;
 import ringwatch.cluster.Answers;
 import ringwatch.cluster.Question;
 import ringwatch.cluster.Reads;
-import ringwatch.cluster.Tenant;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Evidence;
 import ringwatch.model.Name;
@@ -18,10 +16,8 @@ import ringwatch.model.Saved;
 import ringwatch.model.Subject;
 import ringwatch.wire.WireId;
 
-/** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} spends the time that it takes.
- * The transfers in {@code large} are judged as large searches are.
- */
-record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil, Set<Name> large) implements Check {
+/** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} spends the time that it takes. */
+record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil) implements Check {
     enum Place {
         AT_THE_START,
         AFTER_AN_ANSWER,
@@ -50,23 +46,14 @@ record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil, Se
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
         toil.run();
         var bug = planted.get();
-        if (large.contains(subject.transfer().id())) {
-            var tenant = new Tenant();
-            Consumer<Reads> rest = inside -> {
-                tenant.leave();
-                real.judge(subject, inside, done);
-            };
-            reads.inRoom(tenant, Tenant.Size.LARGE, rest, rest);
-            return;
-        } else if (bug == null || !bug.transfer.equals(subject.transfer().id())) {
+        if (bug == null || !bug.transfer.equals(subject.transfer().id())) {
             real.judge(subject, reads, done);
             return;
         }
         switch (bug.place) {
             case AT_THE_START -> bug.thrower.run();
             case AFTER_AN_ANSWER -> reads.ask(0, new Probe(false), _ -> bug.thrower.run());
-            case IN_THE_SLOW_LANE ->
-                reads.inRoom(new Tenant(), Tenant.Size.LARGE, _ -> bug.thrower.run(), _ -> bug.thrower.run());
+            case IN_THE_SLOW_LANE -> reads.slowly(_ -> bug.thrower.run());
             case IN_ANSWERING -> reads.ask(0, new Probe(true), _ -> real.judge(subject, reads, done));
         }
     }

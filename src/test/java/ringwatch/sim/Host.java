@@ -2,7 +2,6 @@ package ringwatch.sim;
 
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +15,6 @@ import ringwatch.cluster.NodeStatus;
 import ringwatch.config.ClusterConfig;
 import ringwatch.graph.Damaged;
 import ringwatch.loop.Nanos;
-import ringwatch.model.Name;
 import ringwatch.node.Node;
 import ringwatch.node.Service;
 
@@ -46,8 +44,6 @@ final class Host {
 
     /** What it costs to begin one of a transfer's three checks. */
     long checkNanos;
-
-    final Set<Name> largeSearches = new HashSet<>();
 
     /** Whether it has ever had a bug. Otherwise no check or read may end in an exception. */
     boolean mayFail;
@@ -95,7 +91,7 @@ final class Host {
                         config,
                         id,
                         machine,
-                        check -> new BuggyCheck(check, () -> bug, () -> machine.spend(checkNanos), largeSearches));
+                        check -> new BuggyCheck(check, () -> bug, () -> machine.spend(checkNanos)));
                 node.introduce(shape.added());
                 node.start();
                 service = node;

@@ -34,9 +34,9 @@ final class ChainSearch implements Search {
     }
 
     @Override
-    public List<Probe> nextRound() {
+    public List<Probe> nextRound(int mostWork) {
         if (traced.isEmpty()) {
-            return descent.nextRound(_ -> true);
+            return descent.nextRound(mostWork, _ -> true);
         }
         found = traced.stream()
                 .filter(trail -> trail.legs + 1 == Rules.MAX_LEGS || !trail.isOpen())

@@ -46,8 +46,6 @@ final class DeadEnds {
 
     private record Underway(Thinning thinning, List<Leg> missed) {}
 
-    private record Notice(long through, Consumer<Consumer<Reads>> background) {}
-
     private final Keys keys;
     private final Edges edges;
     private final Limits limits;
@@ -70,7 +68,7 @@ final class DeadEnds {
     }
 
     /** As {@link Edges#slice} of an out-list, but it may leave out edges that no leg follows in time. From any thread. */
-    Edges.Slice slice(Shards.Wanted wanted, long position) {
+    Edges.Slice slice(Wanted wanted, long position) {
         var band = wanted.band();
         var list = lists.getOrDefault(band.account(), ThinnedList.EMPTY);
         var slice = band.minTime() <= list.throughMicros()
@@ -180,12 +178,13 @@ final class DeadEnds {
             var started = new Underway(chosen, new ArrayList<>());
             long afterMicros = chosen.list().throughMicros();
             underway = started;
-            notice.background.accept(reads -> Survey.take(
-                    chosen.hub,
-                    afterMicros,
-                    limits.stretchEdges,
-                    new Reader(keys, notice.through, reads),
-                    survey -> onSurveyed(started, survey)));
+            notice.background()
+                    .accept(reads -> Survey.take(
+                            chosen.hub,
+                            afterMicros,
+                            limits.stretchEdges,
+                            new Reader(keys, notice.through(), reads),
+                            survey -> onSurveyed(started, survey)));
         });
     }
 

@@ -37,11 +37,11 @@ final class Descent {
     }
 
     /** Trails stay until they close, or {@code worthwhile} turns them down. */
-    List<Probe> nextRound(Predicate<Trail> worthwhile) {
+    List<Probe> nextRound(int mostWork, Predicate<Trail> worthwhile) {
         var round = new ArrayList<Probe>();
         for (int legs = byLegs.size() - 1; legs >= 0 && round.isEmpty(); legs--) {
             var waiting = byLegs.get(legs);
-            for (long left = budget; left > 0 && !waiting.isEmpty(); ) {
+            for (long left = Math.min(budget, mostWork); left > 0 && !waiting.isEmpty(); ) {
                 var trail = waiting.remove();
                 if (trail.isOpen() && worthwhile.test(trail)) {
                     round.add(Probe.of(trail, left));

@@ -12,23 +12,20 @@ import ringwatch.graph.Facts;
 import ringwatch.model.Evidence;
 import ringwatch.model.Iban;
 import ringwatch.model.Keys;
+import ringwatch.model.Reason;
 import ringwatch.model.Subject;
 
 /** Tells whether a transfer ends a chain at a payee in a high-risk country. */
 public final class FlowCheck implements Check {
     private final Keys keys;
     private final Shards shards;
-    private final long maxTrails;
+    private final HardSearches hard;
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
-    public FlowCheck(Keys keys, Edges edges, Facts facts) {
-        this(keys, edges, facts, Pursuit.MAX_TRAILS);
-    }
-
-    FlowCheck(Keys keys, Edges edges, Facts facts, long maxTrails) {
+    public FlowCheck(Keys keys, Edges edges, Facts facts, HardSearches hard) {
         this.keys = keys;
         this.shards = new Shards(keys, edges, facts);
-        this.maxTrails = maxTrails;
+        this.hard = hard;
     }
 
     @Override
@@ -65,12 +62,13 @@ public final class FlowCheck implements Check {
         new Pursuit(
                         keys,
                         subject,
+                        Reason.HIGH_RISK_FLOW,
                         reader,
+                        hard,
                         graph -> new ChainSearch(
                                 Scope.of(subject, rules.flowWindowMicros(), List.of(), graph),
                                 rules.flowMinLegs(),
-                                maxTrails),
-                        Witness::isPath,
+                                hard.limits.maxTrails()),
                         found -> done.accept(found.map(Witness::asFlow)))
                 .start(false);
     }

@@ -16,10 +16,10 @@ record KeyedGraph(Keys keys, Reader reader, boolean skipExempt) implements Graph
 
     @Override
     public void list(List<Probe> probes, Consumer<List<Edges.Slice>> then) {
-        var wanted = new ArrayList<Shards.Wanted>(probes.size());
+        var wanted = new ArrayList<Wanted>(probes.size());
         for (var probe : probes) {
             var trail = probe.trail();
-            wanted.add(new Shards.Wanted(trail.band(trail.account), probe.limit(), trail.followedBy));
+            wanted.add(new Wanted(trail.band(trail.account), probe.limit(), trail.followedBy));
         }
         reader.list(wanted, skipExempt, then);
     }

@@ -54,9 +54,9 @@ final class NamedGraph implements Graph {
         return names.get((int) trail.account);
     }
 
-    private Shards.Wanted byKey(Probe probe) {
+    private Wanted byKey(Probe probe) {
         var trail = probe.trail();
-        return new Shards.Wanted(trail.band(keys.key(nameOf(trail))), probe.limit());
+        return new Wanted(trail.band(keys.key(nameOf(trail))), probe.limit());
     }
 
     private static long[] refsIn(List<Edges.Slice> slices) {

@@ -5,22 +5,46 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import ringwatch.model.Invariant;
 import ringwatch.model.Keys;
+import ringwatch.model.Reason;
 import ringwatch.model.Subject;
 
-/** Runs a search round by round and confirms what it finds. If colliding keys misled it, it searches again by name. */
-record Pursuit(
-        Keys keys,
-        Subject subject,
-        Reader reader,
-        Function<Graph, Search> searchIn,
-        Predicate<Witness> confirms,
-        Consumer<Optional<Witness>> done) {
+/**
+ * Runs a search round by round and confirms what it finds. If colliding keys misled it, it searches again by name. Once it
+ * has done some work, {@link HardSearches} says when it may go on. Owned by the loop that its reader is on.
+ */
+final class Pursuit {
+    /** Most searches end sooner, and never look for a proof. */
+    private static final int WORK_BEFORE_PROOFS = 256;
 
-    /** How many trails one search may remember: about 60 MB of them, and up to twice that once it has reached the limit. */
-    static final long MAX_TRAILS = 500_000;
+    private final Keys keys;
+    private final Subject subject;
+    private final Reason kind;
+    private final Reader reader;
+    private final HardSearches hard;
+    private final Function<Graph, Search> searchIn;
+    private final Consumer<Optional<Witness>> done;
+    private @Nullable Claim claim;
+    private long workBefore;
+
+    Pursuit(
+            Keys keys,
+            Subject subject,
+            Reason kind,
+            Reader reader,
+            HardSearches hard,
+            Function<Graph, Search> searchIn,
+            Consumer<Optional<Witness>> done) {
+        this.keys = keys;
+        this.subject = subject;
+        this.kind = kind;
+        this.reader = reader;
+        this.hard = hard;
+        this.searchIn = searchIn;
+        this.done = done;
+    }
 
     void start(boolean skipExempt) {
         var transfer = subject.transfer();
@@ -29,27 +53,60 @@ record Pursuit(
     }
 
     private void start(Graph graph) {
+        workBefore = reader.work();
         advance(searchIn.apply(graph), graph);
     }
 
     private void advance(Search search, Graph graph) {
-        var probes = search.nextRound();
+        boolean isHard = claim != null && claim.isHard();
+        var probes = search.nextRound(isHard ? HardSearches.STEP_WORK : Probe.MAX_ROUND_WORK);
         if (probes.isEmpty()) {
-            reader.onSearchEnded();
-            search.witness().ifPresentOrElse(found -> confirm(found, graph), () -> done.accept(Optional.empty()));
+            end(search, graph);
             return;
         }
-        long work = 0;
+        long likelyWork = 0;
         for (var probe : probes) {
-            work += probe.likelyWork();
+            likelyWork += probe.likelyWork();
         }
-        reader.inTurn(
-                work,
-                () -> graph.list(probes, slices -> {
-                    search.absorb(probes, slices);
-                    advance(search, graph);
-                }),
-                () -> start(graph));
+        if (mayGoOn(likelyWork, graph)) {
+            graph.list(probes, slices -> {
+                if (mayGoOn(0, graph)) {
+                    inTurn(() -> {
+                        search.absorb(probes, slices);
+                        advance(search, graph);
+                    });
+                }
+            });
+        }
+    }
+
+    /** If not, the search is dropped with all that it holds. It then starts afresh later, or ends by a proof. */
+    private boolean mayGoOn(long likelyWork, Graph graph) {
+        long work = reader.work() - workBefore + likelyWork;
+        if (claim == null && work > WORK_BEFORE_PROOFS && kind == Reason.RING && hard.rulesOut(subject)) {
+            done.accept(Optional.empty());
+            return false;
+        } else if (claim == null && work > hard.limits.freeWork()) {
+            var ends = kind == Reason.RING ? Ends.of(keys, subject) : null;
+            claim = hard.open(subject.sender(), reader, ends, () -> start(graph), () -> done.accept(Optional.empty()));
+        }
+        return claim == null || hard.mayGoOn(claim, work);
+    }
+
+    private void inTurn(Runnable step) {
+        if (claim != null && claim.isHard()) {
+            hard.inTurn(claim, step);
+        } else {
+            step.run();
+        }
+    }
+
+    private void end(Search search, Graph graph) {
+        if (claim != null) {
+            hard.close(claim);
+            claim = null;
+        }
+        search.witness().ifPresentOrElse(found -> confirm(found, graph), () -> done.accept(Optional.empty()));
     }
 
     private void confirm(List<Leg> found, Graph graph) {
@@ -57,7 +114,7 @@ record Pursuit(
             var legs = new ArrayList<>(others);
             legs.add(subject.transfer());
             var witness = new Witness(legs, subject.position());
-            if (confirms.test(witness)) {
+            if (kind == Reason.RING ? witness.isRing() : witness.isPath()) {
                 done.accept(Optional.of(witness));
             } else {
                 Invariant.checkWork(graph instanceof KeyedGraph, "legs found by name meet", subject.position());

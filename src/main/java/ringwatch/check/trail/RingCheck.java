@@ -15,6 +15,7 @@ import ringwatch.model.Cutoff;
 import ringwatch.model.Evidence;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
+import ringwatch.model.Reason;
 import ringwatch.model.Rules;
 import ringwatch.model.Saved;
 import ringwatch.model.Subject;
@@ -26,17 +27,17 @@ public final class RingCheck implements Check {
 
     private final Keys keys;
     private final Shards shards;
-    private final long maxTrails;
+    private final HardSearches hard;
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
-    public RingCheck(Keys keys, Edges edges, Facts facts) {
-        this(keys, edges, facts, Pursuit.MAX_TRAILS, DeadEnds.Limits.DEFAULT);
+    public RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard) {
+        this(keys, edges, facts, hard, DeadEnds.Limits.DEFAULT);
     }
 
-    RingCheck(Keys keys, Edges edges, Facts facts, long maxTrails, DeadEnds.Limits limits) {
+    RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, DeadEnds.Limits limits) {
         this.keys = keys;
         this.shards = new Shards(keys, edges, facts);
-        this.maxTrails = maxTrails;
+        this.hard = hard;
         this.deadEnds = new DeadEnds(keys, edges, limits);
     }
 
@@ -49,6 +50,7 @@ public final class RingCheck implements Check {
     @Override
     public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         deadEnds.onAnnounced(through, events, background);
+        hard.onAnnounced(through, events, background);
         lore.tidy(work -> background.accept(_ -> work.run()));
     }
 
@@ -78,8 +80,10 @@ public final class RingCheck implements Check {
             }
         };
         Function<Graph, Search> searchIn = graph -> new RingSearch(
-                Scope.of(subject, rules.ringWindowMicros(), barred, graph), knownLegs(graph, rules), maxTrails);
-        new Pursuit(keys, subject, reader, searchIn, Witness::isRing, onEnd).start(rules.ringSkipsExempt());
+                Scope.of(subject, rules.ringWindowMicros(), barred, graph),
+                knownLegs(graph, rules),
+                hard.limits.maxTrails());
+        new Pursuit(keys, subject, Reason.RING, reader, hard, searchIn, onEnd).start(rules.ringSkipsExempt());
     }
 
     /** Known legs join keys. */

@@ -43,8 +43,8 @@ final class RingSearch implements Search {
     }
 
     @Override
-    public List<Probe> nextRound() {
-        var round = join.isEmpty() ? plannedRound() : List.<Probe>of();
+    public List<Probe> nextRound(int mostWork) {
+        var round = join.isEmpty() ? plannedRound(mostWork) : List.<Probe>of();
         join.ifPresent(ring -> known.learn(ring, schedule.budget() >= HARD_BUDGET));
         return join.isEmpty() ? round : List.of();
     }
@@ -71,14 +71,14 @@ final class RingSearch implements Search {
         return join.map(Join::legs);
     }
 
-    private List<Probe> plannedRound() {
+    private List<Probe> plannedRound(int mostWork) {
         if (overflow == null && forward.trailsHeld() + backward.trailsHeld() > maxTrails) {
             overflow = startOverflow();
         }
         if (overflow != null) {
-            return overflow.descent.nextRound(overflow.standing::narrow);
+            return overflow.descent.nextRound(mostWork, overflow.standing::narrow);
         }
-        var round = schedule.nextRound();
+        var round = schedule.nextRound(mostWork);
         if (!round.isEmpty() || !narrowSides()) {
             return round;
         }
@@ -86,7 +86,7 @@ final class RingSearch implements Search {
             shortcuts = shortcuts == null ? new Shortcuts(known, scope, forward, backward) : shortcuts;
             join = shortcuts.hunt(schedule.budget());
         }
-        return schedule.nextRound();
+        return schedule.nextRound(mostWork);
     }
 
     /** Returns whether both sides still have open trails. The larger side is narrowed first, by the finer bounds. */

@@ -81,10 +81,10 @@ final class Schedule {
     }
 
     /** The next round of the plan, or nothing when the plan is carried out. */
-    List<Probe> nextRound() {
+    List<Probe> nextRound(int mostWork) {
         var round = new ArrayList<Probe>();
         var unfinished = new ArrayList<Grant>();
-        for (long work = 0; work < Probe.MAX_ROUND_WORK && !granted.isEmpty(); ) {
+        for (long work = 0; work < mostWork && !granted.isEmpty(); ) {
             var grant = granted.remove();
             if (grant.trail.isOpen()) {
                 var probe = new Probe(grant.trail, Math.clamp(grant.edges, 1, Probe.MAX_LIMIT));

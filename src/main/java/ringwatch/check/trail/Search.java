@@ -6,8 +6,8 @@ import ringwatch.graph.Edges;
 
 /** A search as a series of rounds. It reads nothing itself, and is owned by one thread at a time. */
 interface Search {
-    /** The probes of the next round, or none once the search has ended. */
-    List<Probe> nextRound();
+    /** The probes of the next round, of about this much likely work at most, or none once the search has ended. */
+    List<Probe> nextRound(int mostWork);
 
     /** Takes the answers to the last round's probes, in their order. */
     void absorb(List<Probe> probes, List<Edges.Slice> slices);

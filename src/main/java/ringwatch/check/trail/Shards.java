@@ -1,7 +1,6 @@
 package ringwatch.check.trail;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Answers;
 import ringwatch.cluster.Question;
@@ -17,34 +16,13 @@ import ringwatch.wire.WireId;
 
 /** The questions that searches ask of a shard, and this node's answers. Shards keep nothing between questions. */
 final class Shards {
-    private static final Edges.Slice NOTHING = new Edges.Slice(new long[0], 0, 0);
+    /** Once an answer has this many edges, its other probes get short slices. The first is for searches with a deadline. */
+    private static final int QUICK_ANSWER_EDGES = 16_384;
 
-    /** @param followedBy unless it is 0, out-edges that no leg follows by this time are of no use, and may be left out */
-    record Wanted(Edges.Band band, int limit, long followedBy) {
-        Wanted(Edges.Band band, int limit) {
-            this(band, limit, 0);
-        }
+    private static final int SLOW_ANSWER_EDGES = 4096;
 
-        boolean onwardOnly() {
-            return followedBy != 0;
-        }
-    }
-
-    /** All of one round's probes for one shard. With {@code skipExempt}, an exempt account has no edges. */
-    @WireId(403)
-    record Listing(long position, boolean skipExempt, List<Wanted> wanted, Question.Lane lane)
-            implements Question<Listed> {}
-
-    /** A listing for the ring check's {@link DeadEnds}. */
-    @WireId(404)
-    record OnwardListing(Listing listing) implements Question<Listed> {
-        @Override
-        public Lane lane() {
-            return listing.lane;
-        }
-    }
-
-    record Listed(List<Edges.Slice> slices) {}
+    /** The cache misses of this many probes overlap, and what they load is still in the cache when it is read. */
+    private static final int PREFETCHED = 32;
 
     @WireId(405)
     record TransferAt(long position, Question.Lane lane) implements Question<Transfer> {}
@@ -76,26 +54,31 @@ final class Shards {
     }
 
     void serveOnward(Answers answers, DeadEnds deadEnds) {
-        answers.serve(OnwardListing.class, Listed.class, (_, onward) -> list(onward.listing, deadEnds));
+        answers.serve(Listing.Onward.class, Listed.class, (_, onward) -> list(onward.listing(), deadEnds));
     }
 
     private Listed list(Listing listing, @Nullable DeadEnds deadEnds) {
-        var bands = new ArrayList<Edges.Band>(listing.wanted.size());
-        listing.wanted.forEach(wanted -> bands.add(wanted.band));
-        edges.prefetch(bands);
-        var slices = new ArrayList<Edges.Slice>(listing.wanted.size());
-        for (var wanted : listing.wanted) {
-            var slice = wanted.onwardOnly() && deadEnds != null
-                    ? deadEnds.slice(wanted, listing.position)
-                    : edges.slice(wanted.band, wanted.limit, listing.position);
-            boolean skip = listing.skipExempt
-                    && (slice.edges().length > 0 || slice.remaining() > 0)
+        var bands = new Edges.Band[listing.size()];
+        Arrays.setAll(bands, listing::band);
+        var slices = new Edges.Slice[bands.length];
+        long room = listing.lane() == Question.Lane.QUICK ? QUICK_ANSWER_EDGES : SLOW_ANSWER_EDGES;
+        for (int i = 0; i < bands.length; i++) {
+            if (i % PREFETCHED == 0) {
+                edges.prefetch(Arrays.asList(bands).subList(i, Math.min(i + PREFETCHED, bands.length)));
+            }
+            int limit = room > 0 ? listing.limit(i) : Math.min(listing.limit(i), Probe.FIRST_LIMIT);
+            var slice = listing.followedBy(i) != 0 && deadEnds != null
+                    ? deadEnds.slice(new Wanted(bands[i], limit, listing.followedBy(i)), listing.position())
+                    : edges.slice(bands[i], limit, listing.position());
+            boolean skip = listing.skipExempt()
+                    && !Listed.isNothing(slice)
                     && !reference
-                            .exemptAccounts(wanted.band.account(), listing.position)
+                            .exemptAccounts(bands[i].account(), listing.position())
                             .isEmpty();
-            slices.add(skip ? NOTHING : slice);
+            slices[i] = skip ? Listed.NOTHING : slice;
+            room -= slices[i].edges().length / Edges.Slice.STRIDE;
         }
-        return new Listed(slices);
+        return Listed.of(slices);
     }
 
     private Description describe(Describe question) {

@@ -20,7 +20,7 @@ record Survey(Edges.Slice slice, long[] followedFrom) {
 
     static void take(long hub, long afterMicros, int edges, Reader reader, Consumer<Survey> then) {
         var stretch = Heading.FORWARD.band(hub, 1, Transfer.MAX_AMOUNT_MINOR, afterMicros, END);
-        reader.list(List.of(new Shards.Wanted(stretch, edges)), false, slices -> {
+        reader.list(List.of(new Wanted(stretch, edges)), false, slices -> {
             var slice = slices.getFirst();
             // A hub's last payments are left alone, so that those still to come fall after what is surveyed.
             int size = slice.remaining() == 0 ? 0 : slice.edges().length / STRIDE;
@@ -47,11 +47,11 @@ record Survey(Edges.Slice slice, long[] followedFrom) {
         }
         int end = Math.min(size, first + Probe.MAX_ROUND_WORK / Probe.LOOKUP_WORK);
         long[] edges = slice.edges();
-        var wanted = new ArrayList<Shards.Wanted>();
+        var wanted = new ArrayList<Wanted>();
         for (int at = first * STRIDE; at < end * STRIDE; at += STRIDE) {
             long amount = edges[at + 1];
             var next = Heading.FORWARD.band(edges[at], Heading.FORWARD.least(amount), amount, edges[at + 2], END);
-            wanted.add(new Shards.Wanted(next, 1));
+            wanted.add(new Wanted(next, 1));
         }
         reader.slowly(() -> reader.list(wanted, false, slices -> {
             for (int i = 0; i < slices.size(); i++) {

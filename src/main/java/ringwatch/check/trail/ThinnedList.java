@@ -49,7 +49,7 @@ record ThinnedList(long throughMicros, long[] kept) {
     }
 
     /** As {@link Edges#slice}, for a band that starts in this list. What lies after it is read from the store. */
-    Edges.Slice slice(Shards.Wanted wanted, long position, Edges store) {
+    Edges.Slice slice(Wanted wanted, long position, Edges store) {
         var band = wanted.band();
         var found = new LongArrayList();
         int end = firstFrom(band.maxTime() + 1, 0);
@@ -76,7 +76,7 @@ record ThinnedList(long throughMicros, long[] kept) {
         return new Edges.Slice(found.toLongArray(), rest.cutTime(), rest.remaining());
     }
 
-    private boolean isWanted(int at, Shards.Wanted wanted, long position) {
+    private boolean isWanted(int at, Wanted wanted, long position) {
         return kept[at + FOLLOWED_FROM] <= wanted.followedBy()
                 && kept[at + AMOUNT] >= wanted.band().minAmount()
                 && kept[at + AMOUNT] <= wanted.band().maxAmount()

@@ -3,8 +3,10 @@ package ringwatch.graph.runs;
 import static ringwatch.graph.runs.SortedEdges.ZONE_EDGES;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import ringwatch.graph.Edges.Band;
 
 /**
@@ -15,7 +17,6 @@ import ringwatch.graph.Edges.Band;
 final class Prefetch {
     private static final int LINE_BYTES = 64;
     private static final int USUAL_LINES = 16;
-    private static final int OFFSET_BITS = 48;
 
     /** The amounts that can follow a leg span so many. */
     private static final int MOST_BUCKETS = 4;
@@ -27,28 +28,31 @@ final class Prefetch {
     @SuppressWarnings("UnusedVariable")
     private static volatile boolean sumWasRare;
 
-    private record LongPart(Band band, int run, int from, int to) {}
+    private record LongPart(Band band, Run run, int from, int to) {}
 
-    private final Run[] runs;
-    private final RecentLists[] recent;
     private final List<LongPart> longParts = new ArrayList<>();
 
-    /** Each is the number of a run, above an offset in it. */
-    private final LongArrayList noted;
+    /** Each load is of a run, at an offset. */
+    private final ObjectArrayList<Run> notedRuns;
+
+    private final LongArrayList notedOffsets;
 
     private long sum;
 
-    private Prefetch(Shard shard, int bands) {
-        runs = shard.runs();
-        recent = shard.recent();
-        noted = new LongArrayList(USUAL_LINES * bands);
+    private Prefetch(int bands) {
+        notedRuns = new ObjectArrayList<>(USUAL_LINES * bands);
+        notedOffsets = new LongArrayList(USUAL_LINES * bands);
     }
 
-    static void run(Shard shard, List<Band> bands) {
-        var prefetch = new Prefetch(shard, bands.size());
-        bands.forEach(prefetch::noteHomes);
+    static void run(List<Band> bands, LongFunction<Shard> shardOf) {
+        var prefetch = new Prefetch(bands.size());
+        for (var band : bands) {
+            prefetch.noteHomes(band, shardOf.apply(band.account()));
+        }
         prefetch.load();
-        bands.forEach(prefetch::noteParts);
+        for (var band : bands) {
+            prefetch.noteParts(band, shardOf.apply(band.account()));
+        }
         prefetch.load();
         prefetch.longParts.forEach(prefetch::noteZones);
         prefetch.load();
@@ -57,37 +61,36 @@ final class Prefetch {
         }
     }
 
-    private void noteHomes(Band band) {
-        for (int run = 0; run < runs.length; run++) {
-            if (runs[run].bounds().reaches(band)) {
-                long home = runs[run].homeOffset(band.account());
+    private void noteHomes(Band band, Shard shard) {
+        for (var run : shard.runs()) {
+            if (run.bounds().reaches(band)) {
+                long home = run.homeOffset(band.account());
                 note(run, home, home);
             }
         }
-        for (var lists : recent) {
+        for (var lists : shard.recent()) {
             sum += lists.bounds().reaches(band) ? lists.peekHeads(band.account()) : 0;
         }
     }
 
-    private void noteParts(Band band) {
-        for (int run = 0; run < runs.length; run++) {
-            int number = run;
-            if (runs[run].bounds().reaches(band)) {
-                runs[run].find(band.account(), band.direction(), (_, from, to) -> notePart(band, number, from, to));
+    private void noteParts(Band band, Shard shard) {
+        for (var run : shard.runs()) {
+            if (run.bounds().reaches(band)) {
+                run.find(band.account(), band.direction(), (_, from, to) -> notePart(band, run, from, to));
             }
         }
-        for (var lists : recent) {
+        for (var lists : shard.recent()) {
             sum += lists.bounds().reaches(band) ? lists.length(band.account(), band.direction()) : 0;
         }
     }
 
-    private void notePart(Band band, int run, int from, int to) {
+    private void notePart(Band band, Run run, int from, int to) {
         if (to - from <= SortedEdges.SHORT_EDGES) {
-            note(run, runs[run].entryOffset(from), runs[run].entryOffset(to));
+            note(run, run.entryOffset(from), run.entryOffset(to));
             return;
         }
-        long first = runs[run].firstKeyOffset(from / ZONE_EDGES);
-        long last = runs[run].firstKeyOffset((to - 1) / ZONE_EDGES);
+        long first = run.firstKeyOffset(from / ZONE_EDGES);
+        long last = run.firstKeyOffset((to - 1) / ZONE_EDGES);
         if (last - first <= MOST_KEY_BYTES) {
             note(run, first, last);
         }
@@ -102,8 +105,7 @@ final class Prefetch {
         int first = Slicer.firstBucket(part.band);
         int last = Math.min(Slicer.lastBucket(part.band), first + MOST_BUCKETS - 1);
         for (int bucket = first, previous = -1; bucket <= last; bucket++) {
-            int start =
-                    runs[part.run].zoneStart(Math.max(previous, part.from), part.to, Slicer.nearKey(part.band, bucket));
+            int start = part.run.zoneStart(Math.max(previous, part.from), part.to, Slicer.nearKey(part.band, bucket));
             if (start != previous) {
                 noteSamples(part.run, start, SortedEdges.zoneEnd(start, part.to));
             }
@@ -111,26 +113,28 @@ final class Prefetch {
         }
     }
 
-    private void noteSamples(int run, int from, int to) {
+    private void noteSamples(Run run, int from, int to) {
         for (int index = SortedEdges.firstSample(from); index < to; index += SortedEdges.SAMPLED) {
-            long amount = runs[run].entryOffset(index) + Long.BYTES;
+            long amount = run.entryOffset(index) + Long.BYTES;
             note(run, amount, amount + Long.BYTES);
         }
     }
 
-    private void note(int run, long firstOffset, long lastOffset) {
+    private void note(Run run, long firstOffset, long lastOffset) {
         for (long line = firstOffset & -LINE_BYTES; line <= lastOffset; line += LINE_BYTES) {
-            noted.add((long) run << OFFSET_BITS | line);
+            notedRuns.add(run);
+            notedOffsets.add(line);
         }
     }
 
     private void load() {
-        long[] all = noted.elements();
+        long[] offsets = notedOffsets.elements();
         long loaded = 0;
-        for (int i = 0, size = noted.size(); i < size; i++) {
-            loaded += runs[(int) (all[i] >>> OFFSET_BITS)].peek(all[i] & ((1L << OFFSET_BITS) - 1));
+        for (int i = 0, size = notedRuns.size(); i < size; i++) {
+            loaded += notedRuns.get(i).peek(offsets[i]);
         }
         sum += loaded;
-        noted.clear();
+        notedRuns.clear();
+        notedOffsets.clear();
     }
 }

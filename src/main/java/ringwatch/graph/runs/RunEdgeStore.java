@@ -48,9 +48,7 @@ public final class RunEdgeStore implements EdgeStore {
 
     @Override
     public void prefetch(List<Band> bands) {
-        if (!bands.isEmpty()) {
-            Prefetch.run(shardOf(bands.getFirst().account()), bands);
-        }
+        Prefetch.run(bands, this::shardOf);
     }
 
     @Override

@@ -2,8 +2,11 @@ package ringwatch.check.trail;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import ringwatch.check.Check;
 import ringwatch.check.OneProcessGraph;
+import ringwatch.check.OneProcessReads;
+import ringwatch.check.RoundLoop;
 import ringwatch.graph.MemoryDisk;
 import ringwatch.graph.MemoryFacts;
 import ringwatch.graph.runs.RunEdgeStore;
@@ -19,23 +22,37 @@ import ringwatch.model.Transfer;
 /** Transfers in the words of a test, and both checks on them. */
 final class Bank {
     static final String RISKY = "KP";
+    static final HardSearches.Limits LIMITS = HardSearches.Limits.forHeap(4L << 30);
+
+    /** No search is hard, so the exact one runs alone, and once. */
+    static HardSearches.Limits unhindered(long maxTrails) {
+        return new HardSearches.Limits(Long.MAX_VALUE, 0, List.of(), maxTrails);
+    }
+
+    static HardSearches neverHard(Keys keys) {
+        var idle = new RoundLoop(new OneProcessReads(List.of(), new SplittableRandom(1)));
+        return new HardSearches(keys, idle, unhindered(LIMITS.maxTrails()));
+    }
 
     final OneProcessGraph graph;
     final CountedEdges edges;
+    final HardSearches hard;
     final RingCheck rings;
     private final Check flows;
     private long transfers;
+    private String idSpace = "";
 
     Bank() {
-        this(new Keys(1, 8), Integer.MAX_VALUE, 1, Pursuit.MAX_TRAILS, DeadEnds.Limits.DEFAULT);
+        this(new Keys(1, 8), Integer.MAX_VALUE, 1, LIMITS, DeadEnds.Limits.DEFAULT);
     }
 
-    Bank(Keys keys, int mostEdges, int exaggeration, long maxTrails, DeadEnds.Limits limits) {
+    Bank(Keys keys, int mostEdges, int exaggeration, HardSearches.Limits hardLimits, DeadEnds.Limits limits) {
         graph = new OneProcessGraph(keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), new MemoryFacts(), 1);
         edges = new CountedEdges(graph.edges(), mostEdges, exaggeration);
-        rings = graph.start(new RingCheck(keys, edges, graph.facts(), maxTrails, limits));
+        hard = new HardSearches(keys, new RoundLoop(graph.reads()), hardLimits);
+        rings = graph.start(new RingCheck(keys, edges, graph.facts(), hard, limits));
         // The ring check's node answers all that the flow check asks.
-        flows = new FlowCheck(keys, edges, graph.facts(), maxTrails);
+        flows = new FlowCheck(keys, edges, graph.facts(), hard);
     }
 
     static Event rules(long ringWindow, long flowWindow, int flowMinLegs, boolean ringSkipsExempt) {
@@ -52,9 +69,20 @@ final class Bank {
         return pay(payer, payee, amount, time, null);
     }
 
+    /** Later transfers are in this bank's id space. */
+    void sendAs(String sender) {
+        idSpace = sender + ":";
+    }
+
     Subject pay(String payer, String payee, long amount, long time, String payeeCountry) {
         var transfer = new Transfer(
-                Name.of("T" + ++transfers), Name.of(payer), Name.of(payee), amount, time, false, payeeCountry);
+                Name.of(idSpace + "T" + ++transfers),
+                Name.of(payer),
+                Name.of(payee),
+                amount,
+                time,
+                false,
+                payeeCountry);
         return graph.subjectOf(save(new Event.Live(transfer)));
     }
 

@@ -130,7 +130,7 @@ final class DeadEndsTest {
     private static long ringsAmongSurveys(int seed) {
         var random = new SplittableRandom(seed);
         var limits = new DeadEnds.Limits(1, 2, random.nextInt(1, 6), 1000, 1);
-        var bank = new Bank(new Keys(seed, 4), random.nextInt(1, 6), 1, Pursuit.MAX_TRAILS, limits);
+        var bank = new Bank(new Keys(seed, 4), random.nextInt(1, 6), 1, Bank.LIMITS, limits);
         var oracle = new Oracle();
         var subjects = new ArrayList<Subject>();
         long rings = 0;

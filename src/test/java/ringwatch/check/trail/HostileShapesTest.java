@@ -15,7 +15,7 @@ final class HostileShapesTest {
     private static final long AMOUNT = 100_000;
     private static final long NOW = 4_000_000;
 
-    private Bank bank = new Bank();
+    private Bank bank = bankWithRoomFor(Bank.LIMITS.maxTrails());
     private final SplittableRandom random = new SplittableRandom(5);
 
     @Test
@@ -116,7 +116,7 @@ final class HostileShapesTest {
 
     @Test
     void searchThatRunsOutOfRoomStillEndsWithTheRightAnswer() {
-        bank = new Bank(new Keys(1, 8), Integer.MAX_VALUE, 1, 4000, DeadEnds.Limits.DEFAULT);
+        bank = bankWithRoomFor(4000);
         layers(14, 7, 10_000, _ -> AMOUNT + random.nextInt(30_000));
         assertNoRingWithin(200_000);
 
@@ -130,6 +130,11 @@ final class HostileShapesTest {
         layers(14, 7, 10_000, _ -> AMOUNT);
         bank.save(Bank.rules(NOW - 700_000, Rules.NO_WINDOW, 2, false));
         assertNoRingWithin(200);
+    }
+
+    /** A proof would end most of these searches early, and hide what the exact one costs. */
+    private static Bank bankWithRoomFor(long trails) {
+        return new Bank(new Keys(1, 8), Integer.MAX_VALUE, 1, Bank.unhindered(trails), DeadEnds.Limits.DEFAULT);
     }
 
     /** Two unconnected stacks of layers: one that V pays into, and one that pays U. */

@@ -17,7 +17,6 @@ import ringwatch.graph.Facts;
 import ringwatch.graph.Ref;
 import ringwatch.graph.Table;
 import ringwatch.graph.Transfers;
-import ringwatch.graph.disk.FolderDisk;
 import ringwatch.graph.runs.RunEdgeStore;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
@@ -30,7 +29,7 @@ import ringwatch.model.Transfer;
  * position instead of being stored, and there is no reference data.
  */
 final class MeridianGraph implements Edges, Facts {
-    private static final int STORES = Integer.getInteger("stores", 8);
+    private static final int STORES = Integer.getInteger("stores", Meter.NODES);
     private static final int BATCH = 1 << 22;
     private static final int BATCHES_IN_A_RUN = 8;
     private static final String MANIFEST = "manifest";
@@ -51,7 +50,7 @@ final class MeridianGraph implements Edges, Facts {
         history = meridian.size(Part.HISTORY);
         var own = folder.resolve(meridian.seed() + "-" + meridian.scale());
         disks = IntStream.range(0, STORES)
-                .<Disk>mapToObj(store -> new FolderDisk(own.resolve("store" + store)))
+                .<Disk>mapToObj(store -> new MappedDisk(own.resolve("store" + store)))
                 .toList();
         stores = disks.stream()
                 .map(disk -> RunEdgeStore.open(disk, keys, disk.read(MANIFEST).orElse(new byte[0])))

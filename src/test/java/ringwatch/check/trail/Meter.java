@@ -1,9 +1,13 @@
 package ringwatch.check.trail;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import ringwatch.check.OneProcessReads;
 import ringwatch.cluster.Question;
 import ringwatch.cluster.Reads;
@@ -12,6 +16,7 @@ import ringwatch.graph.Edges;
 /** One thread's way to the shards, as if they lay on the ten nodes of a zone. It counts what passes. */
 final class Meter implements Reads {
     static final int NODES = 10;
+    static final int GROUPS = Integer.getInteger("groups", NODES);
 
     /** What one piece of work took. A message is all that one round asks of one node. */
     static final class Cost {
@@ -20,6 +25,9 @@ final class Meter implements Reads {
         int questions;
         int messages;
         int rounds;
+        int transfersRead;
+        long wireBytes;
+        long allocatedBytes;
         long cpuNanos;
         boolean found;
     }
@@ -44,14 +52,23 @@ final class Meter implements Reads {
         int node = shard % NODES;
         cost.questions++;
         nodesAsked |= 1 << node;
+        var asked = question instanceof Listing.Onward(var listing) ? listing : question;
+        cost.probesByNode[node] += asked instanceof Listing listing ? listing.size() : 0;
+        cost.transfersRead += asked instanceof Shards.TransferAt ? 1 : 0;
         reads.ask(shard, question, answer -> {
-            if (answer instanceof Shards.Listed(var slices)) {
-                cost.probesByNode[node] += slices.size();
-                slices.forEach(slice -> cost.edgesByNode[node] += slice.edges().length / Edges.Slice.STRIDE);
+            if (answer instanceof Listed listed) {
+                listed.forEach((_, slice) -> cost.edgesByNode[node] += slice.edges().length / Edges.Slice.STRIDE);
             }
             then.accept(
                     answer instanceof Shards.Description ? (A) new Shards.Description(false, payeeCountry) : answer);
         });
+    }
+
+    @Override
+    public <A> void askGroups(int[] shards, Function<int[], Question<A>> question, BiConsumer<int[], A> then) {
+        var groups = new int[shards.length];
+        Arrays.setAll(groups, item -> shards[item] % GROUPS);
+        Reads.super.askGroups(groups, question, then);
     }
 
     @Override
@@ -61,8 +78,10 @@ final class Meter implements Reads {
 
     /** Runs work to its end. */
     Cost measure(Consumer<Cost> start) {
-        var threads = ManagementFactory.getThreadMXBean();
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         cost = new Cost();
+        cost.wireBytes = -reads.bytes();
+        cost.allocatedBytes = -threads.getCurrentThreadAllocatedBytes();
         long began = threads.getCurrentThreadCpuTime();
         start.accept(cost);
         do {
@@ -71,6 +90,8 @@ final class Meter implements Reads {
             nodesAsked = 0;
         } while (reads.runRound());
         cost.cpuNanos = threads.getCurrentThreadCpuTime() - began;
+        cost.wireBytes += reads.bytes();
+        cost.allocatedBytes += threads.getCurrentThreadAllocatedBytes();
         return cost;
     }
 }

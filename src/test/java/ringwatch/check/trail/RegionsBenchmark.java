@@ -46,13 +46,13 @@ public final class RegionsBenchmark {
                 LongSets.emptySet());
         var threads = ManagementFactory.getThreadMXBean();
         long start = threads.getCurrentThreadCpuTime();
-        var search = new RingSearch(scope, new KnownLegs(), Pursuit.MAX_TRAILS);
-        var probes = search.nextRound();
+        var search = new RingSearch(scope, new KnownLegs(), Bank.LIMITS.maxTrails());
+        var probes = search.nextRound(Probe.MAX_ROUND_WORK);
         while (!probes.isEmpty() && threads.getCurrentThreadCpuTime() - start <= GIVE_UP_NANOS) {
             search.absorb(
                     probes,
                     probes.stream().map(probe -> list(probe, saved, graph)).toList());
-            probes = search.nextRound();
+            probes = search.nextRound(Probe.MAX_ROUND_WORK);
         }
         return threads.getCurrentThreadCpuTime() - start;
     }

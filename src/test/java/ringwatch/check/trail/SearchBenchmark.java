@@ -44,8 +44,9 @@ public final class SearchBenchmark {
 
     private SearchBenchmark(MeridianGraph graph) {
         this.graph = graph;
-        this.rings = new RingCheck(graph.keys, graph, graph);
-        this.flows = new FlowCheck(graph.keys, graph, graph);
+        var hard = Bank.neverHard(graph.keys);
+        this.rings = new RingCheck(graph.keys, graph, graph, hard);
+        this.flows = new FlowCheck(graph.keys, graph, graph, hard);
         var node = new OneProcessReads.Node();
         rings.serve(node);
         this.meters = Stream.generate(() -> new Meter(node)).limit(THREADS).toList();
@@ -106,6 +107,9 @@ public final class SearchBenchmark {
         row("questions", costs, cost -> cost.questions);
         row("messages", costs, cost -> cost.messages);
         row("rounds", costs, cost -> cost.rounds);
+        row("transfers read", costs, cost -> cost.transfersRead);
+        row("wire bytes", costs, cost -> cost.wireBytes);
+        row("allocated KB", costs, cost -> cost.allocatedBytes / 1e3);
         row("CPU us", costs, cost -> cost.cpuNanos / 1e3);
     }
 

@@ -1,0 +1,98 @@
+package ringwatch.check.trail;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.HardChecks;
+import ringwatch.loop.Nanos;
+
+/** What one sender has among the {@link HardSearches} of a node, whose lock guards it. */
+final class Share {
+    /** A sender is over its quota with this many hard searches, and until they have halved. */
+    private static final int MOST_HARD = 1024;
+
+    /** Or with this many that have been hard for so long that their alerts are at risk. */
+    private static final int MOST_OLD = 64;
+
+    private static final long OLD_NANOS = Nanos.seconds(2);
+
+    final String sender;
+    final SequencedSet<Claim> claims = new LinkedHashSet<>();
+    final List<Claim> seated = new ArrayList<>();
+
+    /** For each level, those without a seat, oldest first. */
+    final List<SequencedSet<Claim>> waiting;
+
+    /** The cost of its steps so far. The sender that has had least goes next. */
+    long servedNanos;
+
+    /** How much more of that went to its prover than to its searches. */
+    long proverLeadNanos;
+
+    @Nullable
+    Prover prover;
+
+    long lastHardNanos;
+    private boolean overQuota;
+
+    Share(String sender, int levels) {
+        this.sender = sender;
+        this.waiting = Stream.<SequencedSet<Claim>>generate(LinkedHashSet::new)
+                .limit(levels)
+                .toList();
+    }
+
+    int seatedAt(int level) {
+        int count = 0;
+        for (var claim : seated) {
+            count += claim.level == level ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Of the searches that can take a step, the one that has done least. */
+    @Nullable
+    Claim nextReady() {
+        Claim least = null;
+        for (var claim : seated) {
+            if (claim.nextStep != null && (least == null || claim.work < least.work)) {
+                least = claim;
+            }
+        }
+        return least;
+    }
+
+    boolean hasHardSearches() {
+        return !seated.isEmpty() || waiting.stream().anyMatch(level -> !level.isEmpty());
+    }
+
+    /** Takes a hard search from its seat or its queue. */
+    void unseat(Claim claim) {
+        if (claim.seated) {
+            seated.remove(claim);
+        } else if (claim.isHard()) {
+            waiting.get(claim.level).remove(claim);
+        }
+        claim.seated = false;
+        claim.nextStep = null;
+    }
+
+    boolean rulesOut(@Nullable Ends ends) {
+        return prover != null && ends != null && prover.rulesOut(ends);
+    }
+
+    HardChecks review(long nowNanos) {
+        int hard = 0;
+        int old = 0;
+        for (var claim : claims) {
+            hard += claim.isHard() ? 1 : 0;
+            old += claim.isHard() && nowNanos - claim.hardSinceNanos >= OLD_NANOS ? 1 : 0;
+        }
+        int strictness = overQuota ? 2 : 1;
+        overQuota = hard * strictness >= MOST_HARD || old * strictness >= MOST_OLD;
+        return new HardChecks(sender, hard, overQuota);
+    }
+}

@@ -1,0 +1,78 @@
+package ringwatch.check.trail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import ringwatch.model.Event;
+import ringwatch.model.Keys;
+import ringwatch.model.Saved;
+import ringwatch.model.Subject;
+
+/** Grows proofs while transfers keep coming, and holds each against plain reachability. */
+final class RegionTest {
+    private static final int ACCOUNTS = 24;
+
+    @Test
+    void proofNeverCoversATransferWithAWayBack() {
+        long proofs = IntStream.range(0, 400).mapToLong(RegionTest::proofsIn).sum();
+
+        assertThat(proofs).isGreaterThan(100_000);
+    }
+
+    private static long proofsIn(int seed) {
+        var random = new SplittableRandom(seed);
+        var keys = new Keys(seed, 4);
+        var bank = new Bank(keys, 1, 1, Bank.LIMITS, DeadEnds.Limits.DEFAULT);
+        var prover = new Prover(keys, random.nextInt(8) == 0 ? 20 : 1000);
+        var share = new Share("", 1);
+        var open = new ArrayList<Ends>();
+        var closed = new ArrayList<Ends>();
+        var legs = new ArrayList<Subject>();
+        long proofs = 0;
+        for (int i = 0; i < 80; i++) {
+            int payer = random.nextInt(ACCOUNTS - 1);
+            int payee = random.nextInt(15) == 0 ? random.nextInt(ACCOUNTS) : random.nextInt(payer + 1, ACCOUNTS);
+            var subject = bank.pay("A" + payer, "A" + payee, 100, random.nextInt(50));
+            var ends = Ends.of(keys, subject);
+            legs.add(subject);
+            (leadsBack(legs) ? open : closed).add(ends);
+            bank.graph.announce();
+            prover.onAnnounced(
+                    ends.position(), List.of(new Saved(ends.position(), new Event.Live(subject.transfer()))));
+            var claim = new Claim(share, new Reader(keys, subject, bank.graph.reads()), ends, () -> {}, () -> {});
+            claim.level = 0;
+            share.claims.add(claim);
+            share.waiting.getFirst().add(claim);
+            for (int steps = random.nextInt(12); steps > 0; steps--) {
+                if (prover.hasWork(share, ends.position())) {
+                    prover.step(new Notice(ends.position(), bank.graph.reads()::slowly), share, _ -> {});
+                }
+                bank.graph.reads().runRound();
+                assertThat(open.stream().filter(prover::rulesOut))
+                        .as("seed %s", seed)
+                        .isEmpty();
+            }
+            proofs += closed.stream().filter(prover::rulesOut).count();
+        }
+        return proofs;
+    }
+
+    /** Whether any path leads from the last transfer's payee to its payer. */
+    private static boolean leadsBack(List<Subject> legs) {
+        var last = legs.getLast().transfer();
+        var reached = new HashSet<>(Set.of(last.payee()));
+        for (int before = 0; before < reached.size(); ) {
+            before = reached.size();
+            legs.stream()
+                    .filter(leg -> reached.contains(leg.transfer().payer()))
+                    .forEach(leg -> reached.add(leg.transfer().payee()));
+        }
+        return reached.contains(last.payer());
+    }
+}

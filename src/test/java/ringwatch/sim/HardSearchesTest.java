@@ -1,0 +1,147 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import ringwatch.cluster.HardChecks;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Chunk;
+import ringwatch.model.Event;
+import ringwatch.model.Name;
+import ringwatch.model.Reason;
+import ringwatch.model.Transfer;
+
+/** Simulated work takes no time, but hard searches keep their pace by the work that they count. */
+class HardSearchesTest {
+    private static final int CHUNK_PAIRS = 1000;
+
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private int sent;
+
+    @Test
+    void paymentsBetweenUnconnectedCrowdsAllEndInTime() {
+        int size = 8 * CHUNK_PAIRS;
+        loadCrowds("F", size);
+        cluster.runUntilCalm();
+
+        flood("F", size, 500);
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(cluster.rows())
+                .filteredOn(row -> row.id().toString().startsWith("flood:"))
+                .hasSize(500);
+        assertThat(hardChecks()).isEmpty();
+        assertThat(cluster.decide(cluster.leader(), closing("flood", "F", size)).reasons())
+                .isEmpty();
+    }
+
+    @Test
+    void floodOfHardSearchesIsNamedAndDelaysNoOtherBankEvenAfterARestart() {
+        int size = 8 * CHUNK_PAIRS;
+        loadCrowds("F", size);
+        loadBridge("F", size, 1000);
+        loadCrowds("O", size);
+        loadBridge("O", size, 100);
+        cluster.runUntilCalm();
+
+        flood("F", size, 600);
+        cluster.runUntil("it is over its quota", () -> hardChecks().anyMatch(HardChecks::overQuota));
+        anotherBankIsServed(size);
+
+        cluster.hosts.stream().map(cluster.faults::kill).toList().forEach(Runnable::run);
+        cluster.runUntil("it is named again", () -> hardChecks().findAny().isPresent());
+        cluster.runUntil("all are ready", () -> cluster.hosts.stream().allMatch(Host::isReady));
+        cluster.runFor(ofSeconds(1));
+        anotherBankIsServed(size);
+    }
+
+    @Test
+    void longCheckIsDecidedInTimeWhileHardSearchesAreStuckAndTheseEndWithTheirAlerts() {
+        loadCrowds("L", 24 * CHUNK_PAIRS);
+        loadBridge("L", 24 * CHUNK_PAIRS, 100);
+        loadCrowds("S", 3 * CHUNK_PAIRS);
+        loadBridge("S", 3 * CHUNK_PAIRS, 100);
+        var large = closing("bank", "L", 24 * CHUNK_PAIRS);
+        cluster.runUntilCalm();
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(3)));
+
+        assertThat(cluster.decide(cluster.leader(), large).reasons()).containsExactly(Reason.TIMEOUT);
+        assertThat(cluster.decide(cluster.leader(), closing("bank", "S", 3 * CHUNK_PAIRS))
+                        .reasons())
+                .containsExactly(Reason.RING);
+        assertThat(cluster.alertsFor(large)).isEmpty();
+
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.alertsFor(large)).hasSize(1);
+    }
+
+    private void anotherBankIsServed(int size) {
+        var ring = cluster.openRing(4);
+        assertThat(cluster.decide(cluster.leader(), ring.closingLeg()).reasons())
+                .containsExactly(Reason.RING);
+
+        var hard = closing("other", "O", size);
+        long sentNanos = cluster.scheduler.now();
+        cluster.decide(cluster.leader(), hard);
+        cluster.runUntil("it alerts", () -> !cluster.alertsFor(hard).isEmpty());
+
+        assertThat(cluster.scheduler.now() - sentNanos).isLessThan(Nanos.seconds(1));
+        assertThat(hardChecks().filter(checks -> checks.count() > 1))
+                .isNotEmpty()
+                .allMatch(checks -> checks.sender().equals("flood"));
+    }
+
+    private Stream<HardChecks> hardChecks() {
+        return cluster.hosts.stream()
+                .flatMap(host -> host.status().stream())
+                .flatMap(status -> status.hardChecks().stream());
+    }
+
+    private void flood(String name, int size, int transfers) {
+        // A few harmless transfers, beside which the cluster need not be calm.
+        cluster.flood(1, ofSeconds(10));
+        for (int i = 0; i < transfers; i += 20) {
+            var request = Stream.generate(() -> closing("flood", name, size))
+                    .limit(20)
+                    .toList();
+            cluster.scheduler.after(Nanos.millis(i), () -> cluster.clients.submit(cluster.leader(), request));
+        }
+    }
+
+    private Transfer closing(String sender, String name, int size) {
+        return new Transfer(
+                Name.of(sender + ":" + sent++), Name.of(name + "U"), Name.of(name + "V"), 100, 3L * size, false, null);
+    }
+
+    private void loadCrowds(String name, int size) {
+        for (int from = 0; from < size; from += CHUNK_PAIRS) {
+            var pairs = IntStream.range(from, from + CHUNK_PAIRS)
+                    .boxed()
+                    .flatMap(i -> Stream.of(
+                            transfer(name + "V", name + "P" + i, 100, i),
+                            transfer(name + "Q" + i, name + "U", 100, 2L * size + i)));
+            load(new Chunk(name, from / CHUNK_PAIRS), pairs);
+        }
+    }
+
+    /** Each side comes to it last of all. Unless its amount is 100 it closes no ring, but it still spoils any proof. */
+    private void loadBridge(String name, int size, long amount) {
+        load(
+                new Chunk(name, size / CHUNK_PAIRS),
+                Stream.of(transfer(name + "P" + (size - 1), name + "Q0", amount, size)));
+    }
+
+    private void load(Chunk chunk, Stream<Transfer> transfers) {
+        List<Event> events = transfers.<Event>map(Event.History::new).toList();
+        cluster.clients.save(cluster.leader(), chunk, events);
+        cluster.runUntil("it is saved", cluster.clients::areIdle);
+    }
+
+    private static Transfer transfer(String payer, String payee, long amount, long time) {
+        return new Transfer(Name.of(payer + payee), Name.of(payer), Name.of(payee), amount, time, false, null);
+    }
+}
