@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 import ringwatch.audit.Faults;
@@ -12,7 +13,9 @@ import ringwatch.audit.Feed;
 import ringwatch.audit.Records;
 import ringwatch.audit.Sample;
 import ringwatch.audit.ShownAlert;
+import ringwatch.client.CallFailed;
 import ringwatch.model.Reason;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Follows the feed of alerts during a run, on a thread of its own. An alert's delay runs from when its transfer was due
@@ -44,7 +47,7 @@ final class AlertFollower {
         boolean ended = false;
         while (!ended) {
             long through = readThrough;
-            var items = feed.next();
+            var items = nextPage(through != Long.MAX_VALUE);
             long nowNanos = System.nanoTime();
             items.forEach(item -> onAlert(ShownAlert.of(item), nowNanos));
             read += items.size();
@@ -52,6 +55,18 @@ final class AlertFollower {
             if (!ended && items.size() < Feed.PAGE) {
                 LockSupport.parkNanos(POLL.toNanos());
             }
+        }
+    }
+
+    /** A feed that cannot be read during the run shows as late alerts. Only at the end is it a failure. */
+    private List<JsonNode> nextPage(boolean mustAnswer) {
+        try {
+            return feed.next();
+        } catch (CallFailed | CompletionException unread) {
+            if (mustAnswer) {
+                throw unread;
+            }
+            return List.of();
         }
     }
 
@@ -70,7 +85,7 @@ final class AlertFollower {
     }
 
     private void onAlert(ShownAlert alert, long nowNanos) {
-        var index = answers.meridian.liveIndexOf(alert.transfer());
+        var index = answers.meridian.liveIndexOf(Banks.idAsSent(alert.transfer()));
         int turn = index.isPresent() ? answers.schedule.turn(index.getAsLong()) : -1;
         if (turn >= 0) {
             wrong.unless(answers.onAlert(turn, alert.kind()), () -> "alert " + alert.id() + " was raised twice");

@@ -31,7 +31,9 @@ final class Approvals {
      *
      * @param exhaustive those for which every leg that could matter was gathered
      */
-    record Checked(int sampled, int exhaustive) {}
+    record Checked(int sampled, int exhaustive) {
+        static final Checked NONE = new Checked(0, 0);
+    }
 
     /** A serial is an index of history or, counting down from -1, a turn of this run. */
     interface LegVisitor {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -72,6 +73,12 @@ public final class BenchCommand implements Callable<Integer> {
             description = "How many approvals to check with a separate search. Default: ${DEFAULT-VALUE}.")
     private int approvals = 200;
 
+    @Option(names = "--banks", description = "Send each transfer with a token of its payer's bank, not the admin's.")
+    private boolean asBanks;
+
+    @Option(names = "--costs", description = "Print what each transfer cost the nodes, and where its time went.")
+    private boolean withCosts;
+
     @Option(names = "--csv", paramLabel = "FILE", description = "Write the figures of each second to this file.")
     private @Nullable Path csv;
 
@@ -94,14 +101,15 @@ public final class BenchCommand implements Callable<Integer> {
         checkOptions();
         var settings = ClientSettings.of(dir.folder()).withThreads(threads).withRetryFor(RETRY_FOR);
         try (var series = new PrintWriter(csv == null ? Writer.nullWriter() : Files.newBufferedWriter(csv), true);
-                var client = new RingwatchClient(settings)) {
+                var client = new RingwatchClient(settings);
+                var banks = asBanks ? Banks.create(client) : Banks.none(client)) {
             series.println("rate," + Second.CSV_HEADER);
             var records = new Records(client, dir.folder().config().currency());
             checkLoaded(records);
             if (search) {
-                RateSearch.highest(rate, next -> passesWhileRight(run(records, next, series)));
+                RateSearch.highest(rate, next -> passesWhileRight(run(records, banks, next, series)));
             } else {
-                run(records, rate, series);
+                run(records, banks, rate, series);
             }
         }
         return conclude();
@@ -113,6 +121,9 @@ public final class BenchCommand implements Callable<Integer> {
         }
         if (!workload.share().equals(Share.WHOLE) && startAt == null) {
             throw new Failure("--part needs --start-at, so that all clients start together");
+        }
+        if (asBanks && lines > 1) {
+            throw new Failure("--banks sends single requests, so it does not take --lines");
         }
         if (search && startAt != null) {
             throw new Failure("--search runs from one client alone, so it takes neither --part nor --start-at");
@@ -129,19 +140,28 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
-    private Report run(Records records, long atRate, PrintWriter series) {
+    private Report run(Records records, Banks banks, long atRate, PrintWriter series) {
         var out = spec.commandLine().getOut();
         var schedule = schedule(freshBlock(records), atRate);
-        var trial = new Trial(records, workload.meridian(), schedule);
+        var trial = new Trial(records, banks, workload.meridian(), schedule);
         var delay = delay();
         out.printf(
                 "%d transfers a second, %s, for %d s after %d s of warm-up, from live block %d%n",
                 atRate, lines == 1 ? "single JSON" : "NDJSON of " + lines, seconds, warmUp, schedule.firstBlock());
+        var scrapes = new ArrayList<CompletableFuture<Scrape>>();
         var report = trial.run(delay, approvals, second -> {
+            if (withCosts && (second.number() == Math.max(1, warmUp) || second.number() == warmUp + seconds - 1)) {
+                scrapes.add(CompletableFuture.supplyAsync(() -> Scrape.of(dir.folder())));
+            }
             series.println(atRate + "," + second.csv());
             spec.commandLine().getErr().println(second.line());
         });
         report.lines().forEach(out::println);
+        if (scrapes.size() == 2) {
+            new Costs(scrapes.getFirst().join(), scrapes.getLast().join(), atRate)
+                    .lines()
+                    .forEach(out::println);
+        }
         out.println(report.passed() ? "PASS" : "MISS: " + String.join(", ", report.misses()));
         reports.add(report);
         return report;
@@ -180,9 +200,9 @@ public final class BenchCommand implements Callable<Integer> {
     private boolean isUsed(Records records, long firstBlock) {
         var meridian = workload.meridian();
         return LongStream.range(firstBlock, firstBlock + 16)
-                .anyMatch(block -> records.transfer(
-                                meridian.live(block * Meridian.BLOCK).id())
-                        .isPresent());
+                .map(block -> block * Meridian.BLOCK)
+                .anyMatch(index -> records.transfer(meridian.live(index).id()).isPresent()
+                        || records.transfer(Banks.idAtHub(meridian, index)).isPresent());
     }
 
     /** A lower rate is no cure for a wrong answer. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.audit.Faults;
 import ringwatch.audit.Reasons;
 import ringwatch.audit.Records;
+import ringwatch.client.Call;
 import ringwatch.client.Reply;
 import ringwatch.generate.Rows;
 import ringwatch.model.Decision;
@@ -27,6 +28,7 @@ final class Sender {
     private static final long LEAST_SLEEP_NANOS = 500_000;
 
     private final Records records;
+    private final Banks banks;
     private final Answers answers;
     private final Schedule schedule;
     private final long startNanos;
@@ -39,7 +41,8 @@ final class Sender {
 
     private volatile int sent;
 
-    Sender(Records records, Answers answers, long startNanos, Faults errors) {
+    Sender(Records records, Banks banks, Answers answers, long startNanos, Faults errors) {
+        this.banks = banks;
         this.records = records;
         this.answers = answers;
         this.schedule = answers.schedule;
@@ -115,8 +118,11 @@ final class Sender {
 
     private void send(int firstTurn, List<byte[]> bodies) {
         var client = records.client();
-        CompletableFuture<?> _ = (bodies.size() == 1 ? client.submit(bodies.getFirst()) : client.submitLines(bodies))
-                .thenAccept(reply -> onReply(firstTurn, reply))
+        var answer = bodies.size() == 1
+                ? client.call(banks.sign(
+                        Call.transfers(Call.JSON, bodies.getFirst()), answers.meridian, schedule.liveIndex(firstTurn)))
+                : client.submitLines(bodies);
+        CompletableFuture<?> _ = answer.thenAccept(reply -> onReply(firstTurn, reply))
                 .exceptionally(failure -> onFailure(firstTurn, failure));
     }
 

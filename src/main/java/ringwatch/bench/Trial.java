@@ -3,14 +3,19 @@ package ringwatch.bench;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import ringwatch.audit.EvidenceCheck;
 import ringwatch.audit.Faults;
 import ringwatch.audit.Records;
+import ringwatch.audit.ShownAlert;
+import ringwatch.client.CallFailed;
 import ringwatch.generate.Meridian;
 import ringwatch.generate.Part;
+import ringwatch.model.Rules;
 
 /** One run at one rate: sends, watches the alerts and the backlog, and then checks the answers. */
 public final class Trial {
@@ -22,13 +27,19 @@ public final class Trial {
             task -> Thread.ofPlatform().name("bench").daemon().start(task);
 
     private final Records records;
+    private final Banks banks;
     private final Answers answers;
     private final Faults wrong = new Faults();
     private final Faults errors = new Faults();
     private volatile long owedChecks;
 
     public Trial(Records records, Meridian meridian, Schedule schedule) {
+        this(records, Banks.none(records.client()), meridian, schedule);
+    }
+
+    Trial(Records records, Banks banks, Meridian meridian, Schedule schedule) {
         this.records = records;
+        this.banks = banks;
         this.answers = new Answers(meridian, schedule);
     }
 
@@ -43,15 +54,35 @@ public final class Trial {
         var rules = records.rules();
         long alertsBefore = records.totals().alerts();
         long startNanos = Math.max(System.nanoTime(), calledNanos + delay.toNanos());
-        var sender = new Sender(records, answers, startNanos, errors);
+        var sender = new Sender(records, banks, answers, startNanos, errors);
         var follower = new AlertFollower(records, answers, alertsBefore, startNanos, wrong);
         var sending = CompletableFuture.supplyAsync(sender::run, OWN_THREAD);
         var following = CompletableFuture.runAsync(follower::run, OWN_THREAD);
         var seconds = watch(sender, sending, startNanos, progress);
-        var totals = records.settledTotals(SETTLE_PATIENCE);
-        follower.stopAfter(totals.alerts());
-        following.join();
+        long owedAtEnd = 0;
+        var checks = new Report.Checks(Map.of(), 0, Approvals.Checked.NONE, wrong);
+        try {
+            var totals = records.settledTotals(SETTLE_PATIENCE);
+            owedAtEnd = totals.owedChecks();
+            follower.stopAfter(totals.alerts());
+            following.join();
+            checks = check(rules, follower.sample(), approvals);
+        } catch (CallFailed | CompletionException unread) {
+            follower.stopAfter(0);
+            errors.add("the answers could not be checked: " + unread.getMessage());
+        }
+        return new Report(
+                answers.schedule,
+                sending.join(),
+                sender.measured(),
+                seconds,
+                follower.delayMillis(),
+                owedAtEnd,
+                checks,
+                errors);
+    }
 
+    private Report.Checks check(Rules rules, List<ShownAlert> sample, int approvals) {
         // The search that checks approvals has the whole history.
         boolean forgetsEdges = records.forgetsEdges();
         var marking = new Marking(answers, rules, forgetsEdges, wrong);
@@ -59,21 +90,12 @@ public final class Trial {
         marking.checkResends();
         var countries = answers.meridian.events(Part.HIGH_RISK).toList();
         var evidence = EvidenceCheck.ofRecentAlerts(records, rules, countries);
-        var sample = follower.sample();
         Records.checkEach(sample, alert -> evidence.fault(alert).ifPresent(wrong::add));
-        return new Report(
-                answers.schedule,
-                sending.join(),
-                sender.measured(),
-                seconds,
-                follower.delayMillis(),
-                totals.owedChecks(),
-                new Report.Checks(
-                        marking.scorePlants(),
-                        sample.size() - evidence.unchecked(),
-                        new Approvals(answers, forgetsEdges ? 0 : approvals).check(rules, wrong),
-                        wrong),
-                errors);
+        return new Report.Checks(
+                marking.scorePlants(),
+                sample.size() - evidence.unchecked(),
+                new Approvals(answers, forgetsEdges ? 0 : approvals).check(rules, wrong),
+                wrong);
     }
 
     private List<Second> watch(

@@ -11,12 +11,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path with its query, already encoded
  * @param repeatable whether it is harmless to send it again when it may already have taken effect
+ * @param token null for the client's own
  */
-public record Call(HttpMethod method, String path, @Nullable String contentType, byte[] body, boolean repeatable) {
+public record Call(
+        HttpMethod method,
+        String path,
+        @Nullable String contentType,
+        byte[] body,
+        boolean repeatable,
+        @Nullable String token) {
     public static final String JSON = "application/json";
     public static final String NDJSON = "application/x-ndjson";
     public static final String XML = "application/xml";
     private static final byte[] NO_BODY = {};
+    private static final String TRANSFERS = "/v1/transfers";
+
+    public Call(HttpMethod method, String path, @Nullable String contentType, byte[] body, boolean repeatable) {
+        this(method, path, contentType, body, repeatable, null);
+    }
+
+    /** The same call with another token, for a gateway that sends for many banks over the same connections. */
+    public Call as(String otherToken) {
+        return new Call(method, path, contentType, body, repeatable, otherToken);
+    }
+
+    boolean isTransfers() {
+        return path.equals(TRANSFERS);
+    }
 
     public static Call get(String path) {
         return new Call(HttpMethod.GET, path, null, NO_BODY, true);
@@ -24,7 +45,7 @@ public record Call(HttpMethod method, String path, @Nullable String contentType,
 
     /** Transfers carry their ids, so the cluster recognises a resend. */
     public static Call transfers(String contentType, byte[] body) {
-        return new Call(HttpMethod.POST, "/v1/transfers", contentType, body, true);
+        return new Call(HttpMethod.POST, TRANSFERS, contentType, body, true);
     }
 
     /** Sent again only when it was certainly not saved: a late second copy could undo someone's newer change. */

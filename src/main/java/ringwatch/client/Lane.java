@@ -34,9 +34,15 @@ final class Lane extends VerticleBase {
     private final boolean stays;
     private final HttpVersion version;
     private final List<Link> links = new ArrayList<>();
+    private final Shares shares;
+    /** Each node earns its share at each turn, and gets a call once it has earned a whole one. */
+    private final double[] credit;
+
     private int turn;
 
-    private Lane(ClientSettings settings, boolean stays, HttpVersion version) {
+    private Lane(ClientSettings settings, Shares shares, boolean stays, HttpVersion version) {
+        this.shares = shares;
+        credit = new double[settings.nodes().size()];
         this.version = version;
         this.stays = stays;
         this.settings = settings;
@@ -44,14 +50,14 @@ final class Lane extends VerticleBase {
     }
 
     /** Each has its own Vert.x, because a shared one gives some lanes the same thread and leaves others idle. */
-    static Lane started(ClientSettings settings, boolean stays, HttpVersion version) {
+    static Lane started(ClientSettings settings, Shares shares, boolean stays, HttpVersion version) {
         var vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setMaxEventLoopExecuteTime(STUCK_AFTER.toNanos())
                 .setPreferNativeTransport(true)
                 .setUseDaemonThread(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        var lane = new Lane(settings, stays, version);
+        var lane = new Lane(settings, shares, stays, version);
         vertx.deployVerticle(lane).await();
         return lane;
     }
@@ -91,19 +97,29 @@ final class Lane extends VerticleBase {
         return exchange.reply;
     }
 
-    /** The next node in turn that is not shunned, or simply the next if all are. */
+    /** The next node in turn that is not shunned and is owed a call, or simply the next if all are shunned. */
     private Link pick() {
-        for (int i = 0; i <= links.size(); i++) {
+        boolean anyTrusted = anyTrusted();
+        while (true) {
             turn = (turn + 1) % links.size();
-            if (!links.get(turn).shunned()) {
-                break;
+            if (!anyTrusted) {
+                return links.get(turn);
+            }
+            credit[turn] += links.get(turn).shunned() ? 0 : shares.of(turn);
+            if (credit[turn] >= 1) {
+                credit[turn]--;
+                return links.get(turn);
             }
         }
-        return links.get(turn);
     }
 
     private boolean anyTrusted() {
-        return !links.stream().allMatch(Link::shunned);
+        for (var link : links) {
+            if (!link.shunned()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Doubles with each try, to a bound, and is random so that callers do not come back in step. */
@@ -117,6 +133,8 @@ final class Lane extends VerticleBase {
         private final Call call;
         private final CompletableFuture<Reply> reply = new CompletableFuture<>();
         private final long startNanos = System.nanoTime();
+        private long attemptNanos;
+        private int node;
         private int refusals;
         private int retries;
         private boolean maybeSaved;
@@ -128,12 +146,19 @@ final class Lane extends VerticleBase {
         void attempt() {
             if (!reply.isDone()) {
                 boolean again = stays && retries == 0 && !links.get(turn).shunned();
-                (again ? links.get(turn) : pick()).send(call, this);
+                var link = again ? links.get(turn) : pick();
+                node = turn;
+                attemptNanos = System.nanoTime();
+                link.send(call, this);
             }
         }
 
         @Override
         public void answered(Link link, int status, @Nullable String retryAfter, byte[] body) {
+            if (call.isTransfers()) {
+                long now = System.nanoTime();
+                shares.onAnswer(node, status == REFUSED ? Shares.SLOWEST_NANOS : now - attemptNanos, now);
+            }
             maybeSaved |= status == UNKNOWN;
             refusals += status == REFUSED ? 1 : 0;
             boolean again = status == REFUSED || (call.repeatable() && (status == UNAVAILABLE || status == UNKNOWN));

@@ -143,7 +143,8 @@ final class Link {
             if (!attempts.contains(this)) {
                 cancel(stream);
             } else {
-                stream.putHeader(HttpHeaders.AUTHORIZATION, authorization);
+                stream.putHeader(
+                        HttpHeaders.AUTHORIZATION, call.token() == null ? authorization : "Bearer " + call.token());
                 request = stream;
                 if (call.contentType() != null) {
                     stream.putHeader(HttpHeaders.CONTENT_TYPE, call.contentType());

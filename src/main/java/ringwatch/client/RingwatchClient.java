@@ -21,7 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Calls a cluster. Any thread may use it; futures complete on the client's own threads, which must not be blocked.
  *
- * <p>Calls go to the nodes in turn. One that is refused (429) is sent again after {@code Retry-After}. One that is
+ * <p>Calls go to the nodes in turn, but a node that answers transfers more slowly than the others gets fewer. One that is refused (429) is sent again after {@code Retry-After}. One that is
  * {@linkplain Call#repeatable repeatable} also goes to another node after 503, 504, a broken connection or a node's
  * silence. When {@link ClientSettings#retryFor} has passed, the last answer stands, or else {@link CallFailed}.
  */
@@ -46,7 +46,8 @@ public final class RingwatchClient implements AutoCloseable {
 
     private RingwatchClient(ClientSettings settings, boolean stays, HttpVersion version) {
         this.settings = settings;
-        lanes = Stream.generate(() -> Lane.started(settings, stays, version))
+        var shares = new Shares(settings.nodes().size(), System.nanoTime());
+        lanes = Stream.generate(() -> Lane.started(settings, shares, stays, version))
                 .limit(settings.threads())
                 .toList();
     }

@@ -1,10 +1,12 @@
 package ringwatch.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -15,6 +17,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -26,6 +30,8 @@ import ringwatch.model.Member;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Asks all nodes at once how they are. It uses the JDK's plain HTTP connection, because {@code status} has two seconds
@@ -35,6 +41,9 @@ public final class Survey {
     /** Not virtual threads: their poller never leaves native code, for which an exiting JVM waits 300 ms. */
     private static final Executor THREAD_EACH =
             task -> Thread.ofPlatform().daemon().start(task);
+
+    /** Nodes tell each other how they are four times a second. */
+    private static final Duration SECOND_LOOK = Duration.ofMillis(260);
 
     private final ClusterFolder folder;
     private final String token;
@@ -48,7 +57,7 @@ public final class Survey {
 
     public List<NodeReport> take(Duration patience) {
         var members = folder.members();
-        var answers = askAll(members, patience);
+        var answers = withHearsay(members, statuses(members, patience));
         long term = answers.stream()
                 .mapToLong(answer -> answer.path("term").asLong(0))
                 .max()
@@ -61,19 +70,69 @@ public final class Survey {
     /** The nodes that do not answer this folder's admin token. */
     public List<Integer> unanswering(Duration patience) {
         var members = folder.members();
-        var answers = askAll(members, patience);
+        var answers = statuses(members, patience);
         return IntStream.range(0, members.size())
                 .filter(i -> !answers.get(i).has("pid"))
                 .mapToObj(i -> members.get(i).id())
                 .toList();
     }
 
-    private List<JsonNode> askAll(List<Member> members, Duration patience) {
+    /** Each node's Prometheus text, which is empty if it does not answer. */
+    public List<String> metrics(Duration patience) {
+        return askAll(folder.members(), patience, "", member -> {
+            try {
+                return new String(
+                        open(member, "/metrics", patience).getInputStream().readAllBytes(), UTF_8);
+            } catch (IOException _) {
+                return "";
+            }
+        });
+    }
+
+    private List<JsonNode> statuses(List<Member> members, Duration patience) {
+        return askAll(members, patience, late(), member -> ask(member, patience));
+    }
+
+    private static <T> List<T> askAll(List<Member> members, Duration patience, T ifLate, Function<Member, T> ask) {
         var asked = members.stream()
-                .map(member -> CompletableFuture.supplyAsync(() -> ask(member, patience), THREAD_EACH)
-                        .completeOnTimeout(silence("no answer"), patience.toMillis(), MILLISECONDS))
+                .map(member -> CompletableFuture.supplyAsync(() -> ask.apply(member), THREAD_EACH)
+                        .completeOnTimeout(ifLate, patience.toMillis(), MILLISECONDS))
                 .toList();
         return asked.stream().map(CompletableFuture::join).toList();
+    }
+
+    /**
+     * A node may be too busy to answer in time, or this process too cold to shake hands with all. It is then shown as a
+     * peer sees it, but only if the peer sees it move on meanwhile, which a frozen node does not.
+     */
+    private List<JsonNode> withHearsay(List<Member> members, List<JsonNode> answers) {
+        var witness = IntStream.range(0, members.size())
+                .filter(i -> answers.get(i).path("ready").asBoolean(false))
+                .findFirst();
+        if (witness.isEmpty() || answers.stream().noneMatch(answer -> answer.has("late"))) {
+            return answers;
+        }
+        LockSupport.parkNanos(SECOND_LOOK.toNanos());
+        var first = answers.get(witness.getAsInt());
+        var second =
+                statuses(List.of(members.get(witness.getAsInt())), SECOND_LOOK).getFirst();
+        return IntStream.range(0, members.size())
+                .mapToObj(i -> {
+                    var seen = peer(second, members.get(i));
+                    long before =
+                            peer(first, members.get(i)).path("written_index").asLong(Long.MAX_VALUE);
+                    boolean movesOn = seen.path("written_index").asLong(0) > before;
+                    return answers.get(i).has("late") && movesOn ? seen : answers.get(i);
+                })
+                .toList();
+    }
+
+    private static JsonNode peer(JsonNode answer, Member member) {
+        return answer.path("peers")
+                .valueStream()
+                .filter(peer -> peer.path("id").asInt(-1) == member.id())
+                .findFirst()
+                .orElse(MissingNode.getInstance());
     }
 
     private NodeReport report(Member member, JsonNode answer, long newestTerm) {
@@ -108,25 +167,35 @@ public final class Survey {
 
     private JsonNode ask(Member member, Duration patience) {
         try {
-            var call = (HttpURLConnection)
-                    folder.url(member).resolve("/v1/status").toURL().openConnection(Proxy.NO_PROXY);
-            if (call instanceof HttpsURLConnection secure) {
-                tls.ifPresent(secure::setSSLSocketFactory);
-            }
-            call.setConnectTimeout((int) patience.toMillis());
-            call.setReadTimeout((int) patience.toMillis());
-            call.setRequestProperty("Authorization", "Bearer " + token);
+            var call = open(member, "/v1/status", patience);
             return switch (call.getResponseCode()) {
                 case HttpURLConnection.HTTP_OK -> JsonMapper.shared().readTree(call.getInputStream());
                 case HttpURLConnection.HTTP_UNAUTHORIZED -> silence("its port refuses this folder's admin token");
                 default -> silence("it answers " + call.getResponseCode());
             };
+        } catch (SocketTimeoutException _) {
+            return late();
         } catch (IOException | JacksonException e) {
             return silence("no answer (" + e.getMessage() + ")");
         }
     }
 
-    private static JsonNode silence(String problem) {
+    private HttpURLConnection open(Member member, String path, Duration patience) throws IOException {
+        var call = (HttpURLConnection) folder.url(member).resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+        if (call instanceof HttpsURLConnection secure) {
+            tls.ifPresent(secure::setSSLSocketFactory);
+        }
+        call.setConnectTimeout((int) patience.toMillis());
+        call.setReadTimeout((int) patience.toMillis());
+        call.setRequestProperty("Authorization", "Bearer " + token);
+        return call;
+    }
+
+    private static JsonNode late() {
+        return silence("no answer").put("late", true);
+    }
+
+    private static ObjectNode silence(String problem) {
         return JsonMapper.shared().createObjectNode().put("problem", problem);
     }
 

@@ -142,6 +142,16 @@ public final class Meridian {
                 : OptionalLong.empty();
     }
 
+    /** The names of the banks, by their numbers. */
+    public static List<String> banks() {
+        return Names.BANKS.stream().map(Names.Bank::name).toList();
+    }
+
+    /** The number of the payer's bank, which sends the transfer. */
+    public int sendingBank(long liveIndex) {
+        return Names.bankNumber(liveLeg(liveIndex).payer());
+    }
+
     /** What lies in the live indexes from {@code block * BLOCK} up to the next block. */
     public List<Plant> plants(long block) {
         return planter.plants(block);

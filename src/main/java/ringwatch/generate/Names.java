@@ -16,7 +16,7 @@ final class Names {
     private static final int BANK_COUNT = 40;
     private static final List<Country> COUNTRIES =
             List.of(new Country("DE", 8), new Country("ES", 10), new Country("AT", 6), new Country("FI", 4));
-    private static final List<Bank> BANKS =
+    static final List<Bank> BANKS =
             IntStream.range(0, BANK_COUNT).mapToObj(Names::makeBank).toList();
     private static final long ACCOUNT_NUMBERS = 10_000_000_000L;
 
@@ -41,7 +41,11 @@ final class Names {
     }
 
     static Bank bank(long account) {
-        return BANKS.get((int) Math.unsignedMultiplyHigh(Dice.mix(account + 1), BANK_COUNT));
+        return BANKS.get(bankNumber(account));
+    }
+
+    static int bankNumber(long account) {
+        return (int) Math.unsignedMultiplyHigh(Dice.mix(account + 1), BANK_COUNT);
     }
 
     static Name customer(long number) {

@@ -114,6 +114,7 @@ public final class NodeProcess {
             followAdminToken(node);
             machine.loop("settings").every(SETTINGS_NANOS, () -> followAdminToken(node));
             JvmMetrics.builder().register(node.metrics());
+            node.metrics().register(new KernelCounts());
             try (var api = ApiServer.start(config, self, tls, node, node.metrics())) {
                 node.introduce(added);
                 node.start();

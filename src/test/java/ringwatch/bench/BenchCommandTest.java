@@ -24,6 +24,7 @@ final class BenchCommandTest {
     private final AtomicInteger received = new AtomicInteger();
     private final CompletableFuture<Void> allReceived = new CompletableFuture<>();
     private boolean holdAnswers;
+    private boolean failReadsAtTheEnd;
 
     @TempDir
     Path scratch;
@@ -54,6 +55,16 @@ final class BenchCommandTest {
     }
 
     @Test
+    void aReadThatFailsIsAMissThatStillHasItsFigures() throws IOException {
+        failReadsAtTheEnd = true;
+
+        var bench = bench("--scale", "0.00001");
+
+        assertThat(bench.text()).contains("the answers could not be checked");
+        assertThat(bench.lastLine()).startsWith("result=miss rate=500 lines=1 seconds=2 decided=1000 ");
+    }
+
+    @Test
     void itRefusesAClusterWithOtherData() throws IOException {
         assertThat(bench("--scale", "0.00002").text()).contains("does not hold the history");
         assertThat(received).hasValue(0);
@@ -71,6 +82,10 @@ final class BenchCommandTest {
     private void answer(HttpServerRequest request) {
         var response = request.response();
         var lastOfHistory = "/v1/transfers/" + MERIDIAN.history(14_999).id();
+        if (failReadsAtTheEnd && request.path().equals("/v1/alerts")) {
+            var _ = response.setStatusCode(500).end("{}");
+            return;
+        }
         switch (request.path()) {
             case "/healthz", "/readyz" -> response.end();
             case "/v1/totals" -> response.end("{\"live_transfers\":0,\"decisions\":0,\"alerts\":0,\"owed_checks\":0}");
