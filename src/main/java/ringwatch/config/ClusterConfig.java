@@ -18,6 +18,7 @@ import ringwatch.model.Member;
  * @param adminTokenHash of the token in the cluster's folder. It alone can be replaced later
  * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
  * @param restoredFrom the id of the backup that the cluster was made from, if any
+ * @param groupsOfThree how its shards were first placed, from which the log replays. Release 0.1.0 did not store it
  */
 public record ClusterConfig(
         UUID id,
@@ -28,8 +29,23 @@ public record ClusterConfig(
         List<Member> members,
         String adminTokenHash,
         Duration rebuildAfter,
-        @Nullable UUID restoredFrom) {
+        @Nullable UUID restoredFrom,
+        @Nullable Boolean groupsOfThree) {
     public static final int LOG_SEATS = 5;
+
+    /** A new cluster. */
+    public ClusterConfig(
+            UUID id,
+            long keySeed,
+            int shards,
+            Currency currency,
+            ZoneId zone,
+            List<Member> members,
+            String adminTokenHash,
+            Duration rebuildAfter,
+            @Nullable UUID restoredFrom) {
+        this(id, keySeed, shards, currency, zone, members, adminTokenHash, rebuildAfter, restoredFrom, true);
+    }
 
     /** A cluster with no past. */
     public ClusterConfig(
@@ -51,10 +67,12 @@ public record ClusterConfig(
     /** For the log, which must know every node that may have a seat before it can read who has. */
     public ClusterConfig knowing(List<Member> added) {
         var all = Stream.concat(members.stream(), added.stream()).toList();
-        return new ClusterConfig(id, keySeed, shards, currency, zone, all, adminTokenHash, rebuildAfter, restoredFrom);
+        return new ClusterConfig(
+                id, keySeed, shards, currency, zone, all, adminTokenHash, rebuildAfter, restoredFrom, groupsOfThree);
     }
 
     public ClusterConfig withAdminTokenHash(String hash) {
-        return new ClusterConfig(id, keySeed, shards, currency, zone, members, hash, rebuildAfter, restoredFrom);
+        return new ClusterConfig(
+                id, keySeed, shards, currency, zone, members, hash, rebuildAfter, restoredFrom, groupsOfThree);
     }
 }

@@ -2,7 +2,13 @@ package ringwatch.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.config.ClusterConfig;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 class PlacementTest {
     @Test
@@ -17,5 +23,33 @@ class PlacementTest {
                 assertThat((double) placement.shardsOf(node).cardinality()).isBetween(0.75 * share, 1.25 * share);
             }
         }
+    }
+
+    @Test
+    void aNewClusterHasFewGroupsAndItsNodesDifferByOneShardAtMost() {
+        for (int nodes = 9; nodes <= 64; nodes++) {
+            var placement = Placement.first(Clusters.of(nodes));
+            var loads = IntStream.range(0, nodes)
+                    .map(node -> placement.shardsOf(node).cardinality())
+                    .summaryStatistics();
+
+            assertThat(Set.copyOf(placement.copies())).hasSizeLessThanOrEqualTo(nodes / 3 + 4);
+            assertThat(loads.getMax() - loads.getMin()).as("%d nodes", nodes).isLessThanOrEqualTo(1);
+        }
+    }
+
+    /** Its nodes may replay the log from its first entry. */
+    @Test
+    void aClusterFromBeforeTheGroupsKeepsItsFirstPlacement() {
+        var now = Clusters.of(10);
+        var json = new JsonMapper();
+        ObjectNode stored = json.valueToTree(now);
+        assertThat(json.treeToValue(stored, ClusterConfig.class)).isEqualTo(now);
+        stored.remove("groupsOfThree");
+
+        var old = json.treeToValue(stored, ClusterConfig.class).withAdminTokenHash("new");
+
+        assertThat(Placement.first(old).copies())
+                .startsWith(List.of(0, 1, 2), List.of(3, 4, 5), List.of(6, 7, 8), List.of(9, 1, 2), List.of(0, 4, 5));
     }
 }
