@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import ringwatch.input.OldNames;
 import ringwatch.model.Event;
 import ringwatch.model.Flag;
 import ringwatch.model.Name;
@@ -51,12 +52,25 @@ public final class EvidenceCheck {
     }
 
     public Optional<String> fault(ShownAlert alert) {
-        return cause(alert).map(cause -> "alert " + alert.id() + ": " + cause);
+        return cause(respelt(alert)).map(cause -> "alert " + alert.id() + ": " + cause);
     }
 
     /** How many alerts could not be judged, because they cite a transfer that may have outlived the retention. */
     public int unchecked() {
         return unchecked.get();
+    }
+
+    /** An alert of release 0.1.0 keeps its accounts' names, while its transfers have today's. */
+    private static ShownAlert respelt(ShownAlert alert) {
+        return new ShownAlert(
+                alert.id(),
+                alert.kind(),
+                alert.transfer(),
+                alert.transfers(),
+                alert.accounts().stream().map(OldNames::account).toList(),
+                alert.links(),
+                alert.caseId(),
+                alert.announcedThrough());
     }
 
     private Optional<String> cause(ShownAlert alert) {

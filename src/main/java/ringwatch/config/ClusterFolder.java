@@ -81,8 +81,18 @@ public final class ClusterFolder {
 
     /** Comes last, so that a crash leaves either a whole cluster or none. */
     public void complete(ClusterConfig config, boolean tls) {
+        // A backup does not say which release stored its names.
+        write(new ConfigFile.Settings(tls, config, config.restoredFrom() != null));
+    }
+
+    /** False only if all of the cluster's data was saved by a release after 0.1.0. */
+    public boolean mayHaveOldNames() {
+        return !Boolean.FALSE.equals(settings().oldNames());
+    }
+
+    private void write(ConfigFile.Settings next) {
         try {
-            write(configFile(), ConfigFile.encode(new ConfigFile.Settings(tls, config)), SECRET);
+            write(configFile(), ConfigFile.encode(next), SECRET);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -138,7 +148,7 @@ public final class ClusterFolder {
         var old = settings();
         var token = Tokens.create();
         writeToken(token);
-        complete(old.cluster().withAdminTokenHash(Tokens.hash(token)), old.tls());
+        write(new ConfigFile.Settings(old.tls(), old.cluster().withAdminTokenHash(Tokens.hash(token)), old.oldNames()));
         settings = null;
     }
 

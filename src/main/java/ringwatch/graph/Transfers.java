@@ -41,7 +41,12 @@ public final class Transfers {
     /** Empty if the position has another kind of event, a void transfer, or a transfer of another shard. */
     public static Optional<Event.Payment> ifAt(Facts facts, int shard, long position) {
         return Optional.ofNullable(facts.get(shard, Table.TRANSFERS, FactKey.of(position)))
-                .map(value -> PAYMENT.decode(value).payment());
+                .map(Transfers::paymentIn);
+    }
+
+    /** Takes the value of a fact of {@link Table#TRANSFERS}. */
+    public static Event.Payment paymentIn(byte[] value) {
+        return PAYMENT.decode(value).payment();
     }
 
     /** The position that a fact of {@link Table#IDS} leads to. */

@@ -172,7 +172,7 @@ public final class Names {
         return chars > 0;
     }
 
-    private static boolean isPlainUpperCase(String text) {
+    static boolean isPlainUpperCase(String text) {
         for (int i = 0; i < text.length(); i++) {
             if (text.charAt(i) <= ' ' || text.charAt(i) >= 'a' || Accounts.mayVary(text.charAt(i))) {
                 return false;

@@ -1,11 +1,13 @@
 package ringwatch.ledger;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.config.ClusterConfig;
 import ringwatch.log.RestoredLog;
 import ringwatch.model.Cutoff;
+import ringwatch.model.Event;
 import ringwatch.model.Grant;
 import ringwatch.model.Policy;
 import ringwatch.model.Row;
@@ -80,6 +82,32 @@ public record LedgerState(
                 ? announcedCutoff
                 : announcedCutoff.orEarlier(
                         decisions.owed.getFirst().subject.policy().cutoff());
+    }
+
+    /** With a change made to each event that it holds. A live transfer must stay one. */
+    public LedgerState withEvents(UnaryOperator<Event> change) {
+        var owed = decisions.owed.stream().map(debt -> {
+            var transfer = ((Event.Live) change.apply(new Event.Live(debt.subject.transfer()))).transfer();
+            return new Debt(
+                    new Subject(debt.subject.position(), transfer, debt.subject.policy()), debt.batch, debt.timeout);
+        });
+        return new LedgerState(
+                index,
+                term,
+                lastPosition,
+                lastStampMicros,
+                announcedThrough,
+                kept.stream()
+                        .map(saved -> new Saved(saved.position(), change.apply(saved.event())))
+                        .toList(),
+                new Decisions(decisions.liveTransfers, decisions.rows, decisions.alerts, owed.toList()),
+                seen,
+                policy,
+                grants,
+                placement,
+                placementIndex,
+                aging,
+                announcedCutoff);
     }
 
     /** The same past as the start of a new cluster, whose log, senders and placement begin afresh. */

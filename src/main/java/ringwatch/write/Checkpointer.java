@@ -1,6 +1,7 @@
 package ringwatch.write;
 
 import java.time.Duration;
+import java.util.BitSet;
 import ringwatch.graph.Disk;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.LedgerState;
@@ -77,6 +78,11 @@ public final class Checkpointer {
     /** From any thread. */
     public Durable durable() {
         return durable;
+    }
+
+    /** On the write loop: the whole shards that the last checkpoint and the log gave, with no other copy's help. */
+    public BitSet ownShards() {
+        return holdings.wholeAndNotFetched();
     }
 
     public Eraser eraser() {

@@ -80,6 +80,12 @@ final class Holdings {
         return anyFetched;
     }
 
+    BitSet wholeAndNotFetched() {
+        var own = (BitSet) whole.clone();
+        own.andNot(fetched);
+        return own;
+    }
+
     boolean holds(int shard) {
         return held.get(shard);
     }

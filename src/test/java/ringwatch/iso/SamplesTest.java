@@ -47,7 +47,7 @@ class SamplesTest {
 
         assertThat(report.transactions()).hasSameSizeAs(rows);
         for (int i = 0; i < rows.size(); i++) {
-            check(report.transactions().get(i), rows.get(i));
+            check(report.transactions().get(i), rows.get(i), i);
         }
         validate(report, new Status(Status.Code.ACCP, "approve", ""));
     }
@@ -63,7 +63,7 @@ class SamplesTest {
         }
     }
 
-    private static void check(Transaction transaction, Map<String, String> row) {
+    private static void check(Transaction transaction, Map<String, String> row, int earlier) {
         var currency = Currency.getInstance(row.get("currency"));
         var parser = new EventParser(currency, ZoneOffset.UTC);
         if (row.get("payer_account").isEmpty() || row.get("payee_account").isEmpty()) {
@@ -78,7 +78,9 @@ class SamplesTest {
         assertThat(transfer.payee()).hasToString(account(row, "payee"));
         assertThat(BigDecimal.valueOf(transfer.amountMinor(), 2)).isEqualByComparingTo(row.get("amount"));
         var time = row.get(row.get("accepted").isEmpty() ? "created" : "accepted");
-        assertThat(transfer.timeMicros()).isEqualTo(Times.parse(time, ZoneOffset.UTC));
+        assertThat(transfer.timeMicros())
+                .isEqualTo(
+                        Times.parse(time, ZoneOffset.UTC) + (row.get("accepted").isEmpty() ? earlier : 0));
         assertThat(transfer.payeeCountry() == null ? "" : transfer.payeeCountry())
                 .isEqualTo(row.get("payee_agent_country"));
     }
@@ -87,7 +89,8 @@ class SamplesTest {
     private static String account(Map<String, String> row, String party) {
         var account = row.get(party + "_account");
         boolean iban = account.matches("(?!US)[A-Z]{2}\\d\\d.+");
-        return (iban ? account : row.get(party + "_agent") + ":" + account).toUpperCase(Locale.ROOT);
+        return (iban ? account : row.get(party + "_agent").replaceFirst("(?<=^.{8})XXX$", "") + ":" + account)
+                .toUpperCase(Locale.ROOT);
     }
 
     private static Pacs002Writer.Report read(byte[] xml) {
