@@ -41,6 +41,14 @@ final class CaseRoutes {
     }
 
     void addTo(Routes routes) {
+        routes.add(
+                "GET",
+                "/v1/decided-transfers",
+                Access.ANALYST,
+                Paging.of(
+                        (after, limit) -> service.casework()
+                                .withTransfers(service.results().decisions(after, limit)),
+                        views::decided));
         routes.add("GET", "/v1/queue", Access.ANALYST, this::queue);
         routes.add("GET", "/v1/timeouts", Access.ANALYST, this::timeouts);
         routes.add(

@@ -4,6 +4,7 @@ import java.util.Currency;
 import ringwatch.casework.CaseFile;
 import ringwatch.casework.CaseQueue;
 import ringwatch.casework.CaseState;
+import ringwatch.casework.DecidedTransfers;
 import ringwatch.casework.History;
 import ringwatch.casework.Sentence;
 import ringwatch.casework.TransferFile;
@@ -58,6 +59,20 @@ record CaseViews(Currency currency) {
         };
     }
 
+    Json.Members decided(DecidedTransfers.Item item) {
+        return json -> {
+            Views.rowWithId(item.row()).write(json);
+            var transfer = item.transfer();
+            if (transfer != null) {
+                json.writeStringProperty("payer", transfer.payer().toString());
+                json.writeStringProperty("payee", transfer.payee().toString());
+                json.writeStringProperty("amount", Amounts.format(transfer.amountMinor(), currency));
+                json.writeStringProperty("currency", currency.getCurrencyCode());
+                json.writeStringProperty("time", Times.format(transfer.timeMicros()));
+            }
+        };
+    }
+
     Json.Members queued(CaseQueue.Row row) {
         return json -> {
             state(row.state()).write(json);
@@ -69,6 +84,14 @@ record CaseViews(Currency currency) {
         return json -> {
             state(file.state()).write(json);
             json.writeNumberProperty("alerts_through", file.alertsThrough());
+            json.writeNumberProperty("read_at", file.readAt());
+            json.writeNumberProperty(
+                    "confirmed_through",
+                    file.state()
+                            .history()
+                            .confirmation()
+                            .map(entry -> entry.action().alertsThrough())
+                            .orElse(0L));
             json.writeNumberProperty("closed_through", file.state().history().closedThrough());
             Json.objects(json, "actions", file.state().history().entries(), CaseViews::action);
             Json.objects(json, "alerts", file.exhibits(), this::exhibit);
@@ -105,6 +128,7 @@ record CaseViews(Currency currency) {
         return json -> {
             alert(exhibit.alert()).write(json);
             json.writeStringProperty("summary", Sentence.of(exhibit, currency));
+            Json.strings(json, "countries", exhibit.countries(), country -> country);
             object(json, "subject", transfer(exhibit.subject()));
             Json.objects(json, "legs", exhibit.legs(), this::transfer);
         };

@@ -42,8 +42,9 @@ final class LookRoutes {
     private CompletionStage<Reply> neighbours(Call call) {
         var kind = Choices.one("kind", call.query("kind"), List.of(Kind.ACCOUNT, Kind.CUSTOMER, Kind.IDENTIFIER));
         var id = required(call, "id");
+        var via = call.query("via") == null ? null : required(call, "via");
         return call.read(
-                service.casework().around(named(kind, id)),
+                service.casework().around(named(kind, id), via == null ? null : Name.of(via)),
                 () -> CaseRoutes.missing(Choices.label(kind), id),
                 around -> Reply.ok(json -> {
                     thing(around.centre()).write(json);
@@ -51,6 +52,7 @@ final class LookRoutes {
                     if (account != null) {
                         CaseViews.object(json, "account", Views.account(account));
                     }
+                    json.writeNumberProperty("seen", around.history().lastPosition());
                     Json.objects(json, "actions", around.history().entries(), CaseViews::action);
                     Json.objects(json, "groups", around.groups(), this::group);
                 }));

@@ -13,6 +13,9 @@ import ringwatch.graph.FactKey;
 import ringwatch.graph.Facts;
 import ringwatch.graph.Table;
 import ringwatch.graph.Transfers;
+import ringwatch.graph.reference.FlagState;
+import ringwatch.graph.reference.ReferenceData;
+import ringwatch.graph.reference.Span;
 import ringwatch.model.Action;
 import ringwatch.model.Alert;
 import ringwatch.model.Keys;
@@ -39,16 +42,26 @@ final class Archive {
     @WireId(704)
     record TransferAt(long position) implements Question.Query<TransferFile> {}
 
+    @WireId(711)
+    record MuleFlagOf(Name account, long position) implements Question.Query<FlagState> {}
+
     final Keys keys;
     final Facts facts;
+    final ReferenceData reference;
 
     Archive(Keys keys, Facts facts) {
         this.keys = keys;
         this.facts = facts;
+        this.reference = new ReferenceData(keys, facts);
     }
 
     void serve(Answers answers) {
         answers.serve(HistoryOf.class, History.class, (_, ask) -> history(ask.target, ask.subject));
+        answers.serve(
+                MuleFlagOf.class,
+                FlagState.class,
+                (_, ask) ->
+                        reference.account(ask.account, Span.at(ask.position)).mule());
         answers.serve(TransferAt.class, TransferFile.class, (shard, ask) -> transfer(shard, ask.position));
         answers.serve(TransferNamed.class, MaybeTransfer.class, (shard, ask) -> {
             var position = Transfers.positionOf(facts, shard, ask.id);
@@ -66,6 +79,16 @@ final class Archive {
                         .map(MaybeTransfer::file)
                         .filter(Objects::nonNull)
                         .toList()));
+    }
+
+    void askHistories(Reads reads, Action.Target target, List<Name> subjects, Consumer<List<History>> then) {
+        reads.askAll(subjects, keys::shard, subject -> new HistoryOf(target, subject), then);
+    }
+
+    /** Whether each transfer's payee is a mule at a position. */
+    void askPayeeFlags(Reads reads, List<TransferFile> files, long position, Consumer<List<FlagState>> then) {
+        var payees = files.stream().map(file -> file.transfer().payee()).toList();
+        reads.askAll(payees, keys::shard, payee -> new MuleFlagOf(payee, position), then);
     }
 
     History history(Action.Target target, Name subject) {

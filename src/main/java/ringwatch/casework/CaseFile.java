@@ -6,12 +6,14 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.cluster.Answers;
 import ringwatch.cluster.Question;
 import ringwatch.cluster.Reads;
 import ringwatch.model.Alert;
 import ringwatch.model.Name;
+import ringwatch.model.Reason;
 import ringwatch.sink.AlertSink;
 import ringwatch.wire.WireId;
 
@@ -19,11 +21,16 @@ import ringwatch.wire.WireId;
  * A case with a page of its alerts, oldest first, and the transfers that those cite.
  *
  * @param alertsThrough the number of the cluster's last alert when this was read
+ * @param readAt the last position when this was read
  * @param next the cursor for its further alerts, or 0 if there are none
  */
-public record CaseFile(CaseState state, List<Exhibit> exhibits, long alertsThrough, long next) {
-    /** An alert, its own transfer, and the transfers of its evidence in their order, or none of those if any is forgotten. */
-    public record Exhibit(Alert alert, TransferFile subject, List<TransferFile> legs) {}
+public record CaseFile(CaseState state, List<Exhibit> exhibits, long alertsThrough, long readAt, long next) {
+    /**
+     * An alert, its own transfer, and the transfers of its evidence in their order, or none of those if any is forgotten.
+     *
+     * @param countries the high-risk countries that a trail reached
+     */
+    public record Exhibit(Alert alert, TransferFile subject, List<TransferFile> legs, List<String> countries) {}
 
     @WireId(705)
     record PageOf(String caseId, long after, long through, int limit) implements Question.Query<Page> {}
@@ -39,18 +46,37 @@ public record CaseFile(CaseState state, List<Exhibit> exhibits, long alertsThrou
         });
     }
 
-    static void read(Archive archive, Reads reads, PageOf question, Consumer<Optional<CaseFile>> done) {
+    static void read(Archive archive, Reads reads, PageOf question, long position, Consumer<Optional<CaseFile>> done) {
         reads.ask(AlertSink.shardOf(archive.keys, question.caseId), question, page -> {
             var cited = page.alerts.stream()
                     .flatMap(alert -> Stream.concat(Stream.of(alert.transfer()), alert.evidence().transfers().stream()))
                     .distinct()
                     .toList();
             long next = page.more ? page.alerts.getLast().number() : 0;
-            archive.askTransfers(reads, cited, files -> {
-                var file = new CaseFile(page.state, exhibits(page.alerts, files), question.through, next);
-                done.accept(Optional.of(file).filter(_ -> page.state.alerts() > 0));
-            });
+            archive.askTransfers(
+                    reads,
+                    cited,
+                    files -> withCountries(archive, reads, exhibits(page.alerts, files), exhibits -> {
+                        var file = new CaseFile(page.state, exhibits, question.through, position, next);
+                        done.accept(Optional.of(file).filter(_ -> page.state.alerts() > 0));
+                    }));
         });
+    }
+
+    /** A case has either only trails or none. */
+    private static void withCountries(Archive archive, Reads reads, List<Exhibit> all, Consumer<List<Exhibit>> then) {
+        if (all.stream().noneMatch(exhibit -> exhibit.alert.evidence().kind() == Reason.HIGH_RISK_FLOW)) {
+            then.accept(all);
+            return;
+        }
+        TrailCountries.read(
+                archive,
+                reads,
+                all.stream().map(Exhibit::subject).toList(),
+                countries -> then.accept(IntStream.range(0, all.size())
+                        .mapToObj(i ->
+                                new Exhibit(all.get(i).alert, all.get(i).subject, all.get(i).legs, countries.get(i)))
+                        .toList()));
     }
 
     private static List<Exhibit> exhibits(List<Alert> alerts, List<TransferFile> files) {
@@ -66,6 +92,6 @@ public record CaseFile(CaseState state, List<Exhibit> exhibits, long alertsThrou
         var cited = alert.evidence().transfers();
         var legs = cited.stream().flatMap(id -> fileOf.apply(id).stream()).toList();
         return fileOf.apply(alert.transfer())
-                .map(subject -> new Exhibit(alert, subject, legs.size() == cited.size() ? legs : List.of()));
+                .map(subject -> new Exhibit(alert, subject, legs.size() == cited.size() ? legs : List.of(), List.of()));
     }
 }

@@ -31,6 +31,9 @@ public final class CaseQueue {
     /** There are no reverse scans, so the newest come from a stretch of the feed with about this many on each shard. */
     private static final int STRETCH_PER_SHARD = 64;
 
+    /** Most closed cases have no waiting transfer, so many are asked for to find a few. */
+    private static final int MIN_CLOSED_PER_QUESTION = 100;
+
     /** Which cases, and in what order. */
     public enum View {
         LARGEST,
@@ -39,10 +42,12 @@ public final class CaseQueue {
         /** Those that the asker has taken, the last taken first. */
         MINE,
         /** The last closed first. */
-        CLOSED
+        CLOSED,
+        /** Closed, but with a transfer that is neither released nor rejected. The last closed first. */
+        UNRESOLVED
     }
 
-    /** The reasons and the amount are those of an alert. They do not narrow the last two views. */
+    /** The reasons and the amount are those of an alert. They do not narrow the last three views. */
     public record Filter(View view, List<Reason> reasons, long minAmountMinor, String asker) {}
 
     /** A case, and the alert that it is listed for. */
@@ -61,21 +66,30 @@ public final class CaseQueue {
     record Hits(List<Hit> items, @Nullable Rank next) implements Merge.Part<Hit> {}
 
     @WireId(701)
-    record RowOf(String caseId, long number, long through) implements Question.Query<Row> {}
+    record RowOf(String caseId, long number, boolean orLarger, long through) implements Question.Query<Row> {}
 
     private final Archive archive;
+    private final WaitingTransfers waiting;
 
     CaseQueue(Archive archive) {
         this.archive = archive;
+        this.waiting = new WaitingTransfers(archive);
     }
 
     void serve(Answers answers) {
         answers.serve(Scan.class, Hits.class, (shard, scan) -> new Scanner(shard, scan).run());
-        answers.serve(
-                RowOf.class,
-                Row.class,
-                (shard, ask) -> new Row(
-                        CaseState.read(archive, shard, ask.caseId, ask.through), archive.alert(shard, ask.number)));
+        answers.serve(RowOf.class, Row.class, this::row);
+    }
+
+    private Row row(int shard, RowOf ask) {
+        var alert = archive.alert(shard, ask.number);
+        if (ask.orLarger) {
+            for (long number : archive.alertNumbers(shard, ask.caseId, ask.number, ask.through, CaseState.MAX_COUNT)) {
+                var later = archive.alert(shard, number);
+                alert = later.amountMinor() > alert.amountMinor() ? later : alert;
+            }
+        }
+        return new Row(CaseState.read(archive, shard, ask.caseId, ask.through), alert);
     }
 
     void list(Reads reads, Filter filter, long through, int limit, Consumer<Listing<Row>> done) {
@@ -87,14 +101,18 @@ public final class CaseQueue {
                         Merge.<Hits>everyShard(archive.keys, (from, wanted) -> new Scan(part, through, from, wanted))
                                 .stream())
                 .toList();
+        var search = waiting.new Search(reads, through);
+        boolean byLargest = filter.view == View.MINE || filter.view == View.CLOSED;
         new Merge<Hit, Hits>(
                         reads,
                         limit,
+                        filter.view == View.UNRESOLVED ? search::sift : (hits, then) -> then.accept(hits),
                         hits -> reads.<Hit, Row>askAll(
                                 hits.items(),
                                 hit -> AlertSink.shardOf(archive.keys, hit.caseId),
-                                hit -> new RowOf(hit.caseId, hit.number, through),
-                                rows -> done.accept(new Listing<>(rows, hits.gaveUpAt() == null))))
+                                hit -> new RowOf(hit.caseId, hit.number, byLargest, through),
+                                rows -> done.accept(
+                                        new Listing<>(rows, hits.gaveUpAt() == null && search.isComplete()))))
                 .gather(sources, Rank.FIRST);
     }
 
@@ -110,7 +128,8 @@ public final class CaseQueue {
         Scanner(int shard, Scan scan) {
             this.shard = shard;
             this.scan = scan;
-            this.gleaner = new Gleaner<>(scan.wanted);
+            this.gleaner = new Gleaner<>(
+                    scan.filter.view == View.UNRESOLVED ? Math.max(scan.wanted, MIN_CLOSED_PER_QUESTION) : scan.wanted);
         }
 
         Hits run() {
@@ -123,7 +142,7 @@ public final class CaseQueue {
                             scan.through,
                             alert -> step(Rank.of(alert.number()), alert));
                 case NEWEST -> newest();
-                case MINE, CLOSED -> worked();
+                case MINE, CLOSED, UNRESOLVED -> worked();
             }
             return new Hits(gleaner.items(), gleaner.next());
         }
@@ -186,6 +205,10 @@ public final class CaseQueue {
                     : open.isEmpty();
             if (!inView) {
                 return Optional.empty();
+            }
+            if (scan.filter.view == View.UNRESOLVED) {
+                // No alert of the case is above this number.
+                return Optional.of(new Hit(rank, caseId, history.closedThrough()));
             }
             var shown = open.isEmpty() ? archive.alertNumbers(shard, caseId, 0, scan.through, 1) : open;
             return shown.stream().findFirst().map(number -> new Hit(rank, caseId, number));

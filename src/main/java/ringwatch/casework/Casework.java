@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Reads;
 import ringwatch.ledger.Ledger;
 import ringwatch.loop.Loop;
 import ringwatch.model.Action;
 import ringwatch.model.Member;
 import ringwatch.model.Name;
+import ringwatch.model.Row;
 import ringwatch.sink.Inquiries;
 import ringwatch.sink.Read;
 import ringwatch.sink.Results;
@@ -46,16 +49,31 @@ public final class Casework {
                 (moment, reads, done) -> readers.cases.list(reads, filter, moment.alerts(), limit, found(done)));
     }
 
-    /** Asks the ledger first which checks have ended, so that the shards then have all that those found. */
     public CompletableFuture<Read<Listing<TimeoutQueue.Row>>> timeouts(List<TimeoutQueue.LateCheck> checks, int limit) {
-        return inquiries.ofLedger(Ledger::checkedThrough).thenCompose(read -> switch (read) {
-            case Read.Found<Long>(Long through) ->
-                inquiries.<Listing<TimeoutQueue.Row>>ofShards(
-                        (_, reads, done) -> readers.timeouts.list(reads, checks, through, limit, found(done)));
-            case Read.Missing<Long> _ -> throw new IllegalStateException("The ledger is always there");
-            case Read.Unavailable<Long>(String cause) ->
-                CompletableFuture.<Read<Listing<TimeoutQueue.Row>>>completedFuture(new Read.Unavailable<>(cause));
-        });
+        return afterChecks(through -> (moment, reads, done) ->
+                readers.timeouts.list(reads, checks, through, moment.lastPosition(), limit, found(done)));
+    }
+
+    /** Of those of the transfers that exist. */
+    public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids) {
+        return afterChecks(through -> (moment, reads, done) ->
+                Standing.read(readers.archive, reads, ids, through, moment.lastPosition(), found(done)));
+    }
+
+    /** A page of the feed of decisions, with their transfers. */
+    public CompletableFuture<Read<Results.Page<DecidedTransfers.Item>>> withTransfers(
+            CompletableFuture<Read<Results.Page<Row>>> decisions) {
+        return next(
+                decisions,
+                page -> (_, reads, done) -> DecidedTransfers.read(
+                        readers.archive,
+                        reads,
+                        page.items(),
+                        items -> done.accept(new Read.Found<>(new Results.Page<>(items, page.next(), page.missed())))));
+    }
+
+    public CompletableFuture<Read<Long>> lastPosition() {
+        return inquiries.ofLedger(Ledger::lastPosition);
     }
 
     public CompletableFuture<Read<CaseFile>> caseFile(String id, long after, int limit) {
@@ -63,6 +81,7 @@ public final class Casework {
                 readers.archive,
                 reads,
                 new CaseFile.PageOf(id, after, moment.alerts(), limit),
+                moment.lastPosition(),
                 file -> done.accept(Read.of(file))));
     }
 
@@ -72,8 +91,8 @@ public final class Casework {
     }
 
     public CompletableFuture<Read<List<History>>> histories(Action.Target target, List<Name> subjects) {
-        return inquiries.ofShards((_, reads, done) -> reads.<Name, History>askAll(
-                subjects, readers.archive.keys::shard, subject -> new Archive.HistoryOf(target, subject), found(done)));
+        return inquiries.ofShards(
+                (_, reads, done) -> readers.archive.askHistories(reads, target, subjects, found(done)));
     }
 
     /** Of the transfers of one bank, or of all if its name is empty. */
@@ -87,9 +106,11 @@ public final class Casework {
         });
     }
 
-    public CompletableFuture<Read<Surroundings>> around(Surroundings.Thing centre) {
+    /** The transfer {@code via} is listed even among a hub's. */
+    public CompletableFuture<Read<Surroundings>> around(Surroundings.Thing centre, @Nullable Name via) {
         return inquiries.ofShards((moment, reads, done) -> readers.neighbours.around(
                 centre,
+                via,
                 moment,
                 reads,
                 around -> done.accept(around.isEmpty() ? new Read.Missing<>() : new Read.Found<>(around))));
@@ -121,8 +142,23 @@ public final class Casework {
                         new CaseFile.PageOf(thing.name().toString(), 0, moment.alerts(), 1),
                         page -> then.accept(page.state().alerts() > 0));
             case ACCOUNT, CUSTOMER, IDENTIFIER ->
-                readers.neighbours.around(thing, moment, reads, around -> then.accept(!around.isEmpty()));
+                readers.neighbours.around(thing, null, moment, reads, around -> then.accept(!around.isEmpty()));
         }
+    }
+
+    /** Asks the ledger first which checks have ended, so that the shards then have all that those found. */
+    private <T> CompletableFuture<Read<T>> afterChecks(Function<Long, Inquiries.OfShards<T>> query) {
+        return next(inquiries.ofLedger(Ledger::checkedThrough), query);
+    }
+
+    private <A, T> CompletableFuture<Read<T>> next(
+            CompletableFuture<Read<A>> first, Function<A, Inquiries.OfShards<T>> query) {
+        return first.thenCompose(read -> switch (read) {
+            case Read.Found<A>(A value) -> inquiries.ofShards(query.apply(value));
+            case Read.Missing<A> _ -> CompletableFuture.<Read<T>>completedFuture(new Read.Missing<>());
+            case Read.Unavailable<A>(String cause) ->
+                CompletableFuture.<Read<T>>completedFuture(new Read.Unavailable<>(cause));
+        });
     }
 
     private static <T> Consumer<T> found(Consumer<Read<T>> done) {

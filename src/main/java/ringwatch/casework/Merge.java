@@ -47,15 +47,26 @@ final class Merge<T extends Merge.Item, P extends Merge.Part<T>> {
     /** The first items of the list. If it gave up, some from that rank on may be missing. */
     record Gathered<T>(List<T> items, @Nullable Rank gaveUpAt) {}
 
+    /** Drops or changes items by what other shards than their own know of them. Their ranks stay. */
+    interface Sieve<T> {
+        void sift(List<T> items, Consumer<List<T>> then);
+    }
+
     private record Cursor<P>(Source<P> source, Rank from) {}
 
     private final Reads reads;
     private final int limit;
+    private final Sieve<T> sieve;
     private final Consumer<Gathered<T>> done;
     private final Map<Object, T> found = new HashMap<>();
     private int questionsLeft = MAX_FURTHER_QUESTIONS;
 
     Merge(Reads reads, int limit, Consumer<Gathered<T>> done) {
+        this(reads, limit, (items, then) -> then.accept(items), done);
+    }
+
+    Merge(Reads reads, int limit, Sieve<T> sieve, Consumer<Gathered<T>> done) {
+        this.sieve = sieve;
         this.reads = reads;
         this.limit = limit;
         this.done = done;
@@ -80,13 +91,19 @@ final class Merge<T extends Merge.Item, P extends Merge.Part<T>> {
                 parts -> {
                     var unfinished = new ArrayList<Cursor<P>>();
                     for (int i = 0; i < parts.size(); i++) {
-                        parts.get(i).items().forEach(item -> found.merge(item.identity(), item, this::earlier));
                         var next = parts.get(i).next();
                         if (next != null) {
                             unfinished.add(new Cursor<>(cursors.get(i).source, next));
                         }
                     }
-                    goOn(unfinished);
+                    sieve.sift(
+                            parts.stream()
+                                    .flatMap(part -> part.items().stream())
+                                    .toList(),
+                            items -> {
+                                items.forEach(item -> found.merge(item.identity(), item, this::earlier));
+                                goOn(unfinished);
+                            });
                 });
     }
 

@@ -1,10 +1,13 @@
 package ringwatch.casework;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.casework.Surroundings.Group;
 import ringwatch.casework.Surroundings.Kind;
@@ -29,15 +32,18 @@ import ringwatch.sink.AccountLookup;
 import ringwatch.sink.Inquiries;
 import ringwatch.wire.WireId;
 
-/** Looks one step around. A hub costs no more than any other account: its lists are counted, not read. */
+/** Looks one step around. Of a hub's lists only a bounded part is read, and the latest of that are listed. */
 final class Neighbours {
     /** Counting the names on a list stops after this many pages. */
     private static final int MAX_PAGES = 20;
 
+    /** A list of edges is in the order of their amounts, so finding the latest means reading it. */
+    private static final int MAX_EDGES = 100_000;
+
     @WireId(707)
     record RefsOf(Name account, Direction direction, long position) implements Question.Query<Refs> {}
 
-    /** A hub's are left out. */
+    /** The latest of the refs that were read. */
     record Refs(long count, List<Long> refs) {}
 
     @WireId(708)
@@ -48,15 +54,17 @@ final class Neighbours {
     @WireId(709)
     record NamesOf(Tie tie, Name owner, @Nullable Name from, long position) implements Question.Query<Names> {}
 
+    private final Archive archive;
     private final Keys keys;
     private final Edges edges;
     private final ReferenceData reference;
     private final AccountLookup accounts;
 
     Neighbours(Archive archive, Edges edges) {
+        this.archive = archive;
         this.keys = archive.keys;
         this.edges = edges;
-        this.reference = new ReferenceData(keys, archive.facts);
+        this.reference = archive.reference;
         this.accounts = new AccountLookup(keys, edges, archive.facts);
     }
 
@@ -70,11 +78,13 @@ final class Neighbours {
         });
     }
 
-    void around(Thing centre, Inquiries.Moment moment, Reads reads, Consumer<Surroundings> done) {
+    void around(Thing centre, @Nullable Name via, Inquiries.Moment moment, Reads reads, Consumer<Surroundings> done) {
         var look = new Look(centre.name(), moment, reads);
         Consumer<List<Group>> plain = groups -> done.accept(new Surroundings(centre, null, History.EMPTY, groups));
         switch (centre.kind()) {
-            case ACCOUNT -> look.aroundAccount(done);
+            case ACCOUNT ->
+                archive.askTransfers(
+                        reads, via == null ? List.of() : List.of(via), came -> look.aroundAccount(came, done));
             case CUSTOMER ->
                 look.ownAccounts(
                         own -> look.names(Tie.IDENTIFIERS, Kind.IDENTIFIER, held -> plain.accept(List.of(own, held))));
@@ -85,15 +95,18 @@ final class Neighbours {
 
     private Refs refs(RefsOf ask) {
         long key = keys.key(ask.account);
-        var refs = new ArrayList<Long>();
-        edges.scan(
-                key,
-                ask.direction,
-                ask.position,
-                (_, _, _, ref) -> refs.add(ref) && refs.size() <= Surroundings.MAX_LISTED);
-        return refs.size() > Surroundings.MAX_LISTED
-                ? new Refs(edges.degree(key, ask.direction), List.of())
-                : new Refs(refs.size(), refs.stream().sorted().toList());
+        var latest = new PriorityQueue<Long>(Comparator.comparingLong(Ref::position));
+        int[] count = {0};
+        boolean whole = edges.scan(key, ask.direction, ask.position, (_, _, _, ref) -> {
+            latest.add(ref);
+            if (latest.size() > Surroundings.MAX_LISTED) {
+                latest.remove();
+            }
+            return ++count[0] < MAX_EDGES;
+        });
+        return new Refs(
+                whole ? count[0] : edges.degree(key, ask.direction),
+                latest.stream().sorted().toList());
     }
 
     private Glance glance(GlanceAt ask) {
@@ -115,7 +128,7 @@ final class Neighbours {
             this.reads = reads;
         }
 
-        void aroundAccount(Consumer<Surroundings> done) {
+        void aroundAccount(List<TransferFile> via, Consumer<Surroundings> done) {
             var actions = new Archive.HistoryOf(Action.Target.ACCOUNT, centre);
             accounts.find(
                     centre,
@@ -126,8 +139,10 @@ final class Neighbours {
                             actions,
                             history -> payments(
                                     Direction.IN,
+                                    via,
                                     in -> payments(
                                             Direction.OUT,
+                                            via,
                                             out -> done.accept(new Surroundings(
                                                     new Thing(Kind.ACCOUNT, centre),
                                                     view,
@@ -145,7 +160,7 @@ final class Neighbours {
                             .filter(i -> centre.equals(glances.get(i).customer))
                             .mapToObj(i -> account(names.get(i), glances.get(i), null))
                             .toList();
-                    then.accept(names.isEmpty() ? ever : new Group(Tie.ACCOUNTS, own.size(), own));
+                    then.accept(new Group(Tie.ACCOUNTS, ever.count() - names.size() + own.size(), own));
                 });
             });
         }
@@ -153,7 +168,7 @@ final class Neighbours {
         void names(Tie tie, Kind kind, Consumer<Group> then) {
             var names = new ArrayList<Name>();
             collect(new NamesOf(tie, centre, null, moment.lastPosition()), MAX_PAGES, names, () -> {
-                var listed = names.size() > Surroundings.MAX_LISTED ? List.<Name>of() : names;
+                var listed = names.subList(0, Math.min(names.size(), Surroundings.MAX_LISTED));
                 then.accept(new Group(
                         tie,
                         names.size(),
@@ -172,18 +187,23 @@ final class Neighbours {
             });
         }
 
-        private void payments(Direction direction, Consumer<Group> then) {
+        private void payments(Direction direction, List<TransferFile> via, Consumer<Group> then) {
             var tie = direction == Direction.OUT ? Tie.PAID : Tie.PAID_BY;
             reads.ask(keys.shard(centre), new RefsOf(centre, direction, moment.announcedThrough()), list -> {
-                if (list.refs.isEmpty()) {
-                    then.accept(new Group(tie, list.count, List.of()));
-                } else {
-                    reads.<Long, TransferFile>askAll(
-                            list.refs,
-                            Ref::idShard,
-                            ref -> new Archive.TransferAt(Ref.position(ref)),
-                            files -> farEnds(files, direction, ends -> then.accept(new Group(tie, ends.size(), ends))));
-                }
+                boolean isHub = list.count > list.refs.size();
+                reads.<Long, TransferFile>askAll(
+                        list.refs, Ref::idShard, ref -> new Archive.TransferAt(Ref.position(ref)), latest -> {
+                            var missed = via.stream()
+                                    .filter(came -> isHub
+                                            && latest.stream()
+                                                    .noneMatch(file -> file.stored()
+                                                                    .position()
+                                                            == came.stored().position()));
+                            farEnds(
+                                    Stream.concat(missed, latest.stream()).toList(),
+                                    direction,
+                                    ends -> then.accept(new Group(tie, isHub ? list.count : ends.size(), ends)));
+                        });
             });
         }
 

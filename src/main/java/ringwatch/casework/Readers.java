@@ -28,5 +28,7 @@ public final class Readers {
         resolutions.serve(answers);
         neighbours.serve(answers);
         CaseFile.serve(archive, answers);
+        TrailCountries.serve(archive, answers);
+        DecidedTransfers.serve(archive, answers);
     }
 }

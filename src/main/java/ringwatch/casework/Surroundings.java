@@ -11,7 +11,7 @@ import ringwatch.model.Name;
  * @param account the row and flags, if it is an account
  */
 public record Surroundings(Thing centre, @Nullable AccountView account, History history, List<Group> groups) {
-    /** A group with more members than this is a hub's, and is only counted. */
+    /** A group with more members than this is a hub's, and only so many of them are listed. */
     public static final int MAX_LISTED = 40;
 
     /** What a search can find. */
@@ -39,7 +39,7 @@ public record Surroundings(Thing centre, @Nullable AccountView account, History 
     /**
      * The neighbours with one kind of tie: one for each transfer, where the tie is a payment.
      *
-     * @param count exact if they are listed. A hub's count of transfers is close, and its other counts are lower bounds
+     * @param count exact if all are listed. A large hub's count of transfers is close, and so are its other counts
      */
     public record Group(Tie tie, long count, List<Neighbour> listed) {}
 

@@ -1,5 +1,6 @@
 package ringwatch.casework;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -19,7 +20,9 @@ public final class TimeoutQueue {
     public enum LateCheck {
         RUNNING,
         CLEAN,
-        SUSPECT;
+        SUSPECT,
+        /** They found nothing, but the payee has been flagged as a mule since. */
+        FLAGGED;
 
         public String label() {
             return name().toLowerCase(Locale.ROOT);
@@ -51,16 +54,45 @@ public final class TimeoutQueue {
         answers.serve(Scan.class, Hits.class, this::scan);
     }
 
-    void list(Reads reads, List<LateCheck> checks, long checkedThrough, int limit, Consumer<Listing<Row>> done) {
+    void list(
+            Reads reads,
+            List<LateCheck> checks,
+            long checkedThrough,
+            long position,
+            int limit,
+            Consumer<Listing<Row>> done) {
+        var onShards = checks.stream()
+                .map(check -> check == LateCheck.FLAGGED ? LateCheck.CLEAN : check)
+                .toList();
         new Merge<Hit, Hits>(
                         reads,
                         limit,
+                        (hits, then) -> markFlagged(
+                                reads,
+                                hits,
+                                position,
+                                marked -> then.accept(marked.stream()
+                                        .filter(hit -> checks.contains(hit.row.check))
+                                        .toList())),
                         hits -> done.accept(new Listing<>(
                                 hits.items().stream().map(Hit::row).toList(), hits.gaveUpAt() == null)))
                 .gather(
                         Merge.everyShard(
-                                archive.keys, (from, wanted) -> new Scan(checks, checkedThrough, from, wanted)),
+                                archive.keys, (from, wanted) -> new Scan(onShards, checkedThrough, from, wanted)),
                         Rank.FIRST);
+    }
+
+    private void markFlagged(Reads reads, List<Hit> hits, long position, Consumer<List<Hit>> then) {
+        archive.askPayeeFlags(reads, hits.stream().map(hit -> hit.row.file).toList(), position, flags -> {
+            var marked = new ArrayList<>(hits);
+            for (int i = 0; i < hits.size(); i++) {
+                var row = hits.get(i).row;
+                if (row.check == LateCheck.CLEAN && row.file.isOutdatedBy(flags.get(i))) {
+                    marked.set(i, new Hit(hits.get(i).rank, new Row(row.file, LateCheck.FLAGGED)));
+                }
+            }
+            then.accept(marked);
+        });
     }
 
     /** Seeks again after each run that it can jump over. */
@@ -92,6 +124,6 @@ public final class TimeoutQueue {
         if (!file.findings().isEmpty()) {
             return LateCheck.SUSPECT;
         }
-        return file.stored().position() <= checkedThrough ? LateCheck.CLEAN : LateCheck.RUNNING;
+        return file.isBeingChecked(checkedThrough) ? LateCheck.RUNNING : LateCheck.CLEAN;
     }
 }

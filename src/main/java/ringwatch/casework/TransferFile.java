@@ -1,6 +1,7 @@
 package ringwatch.casework;
 
 import java.util.List;
+import ringwatch.graph.reference.FlagState;
 import ringwatch.model.Decision;
 import ringwatch.model.Reason;
 import ringwatch.model.Transfer;
@@ -16,6 +17,18 @@ public record TransferFile(Results.Stored stored, List<Finding> findings, Histor
 
     public Transfer transfer() {
         return stored.payment().transfer();
+    }
+
+    /** Whether its payee's mule flag came after its check, which therefore did not know of it. */
+    boolean isOutdatedBy(FlagState payee) {
+        return payee.set()
+                && payee.since() > stored.position()
+                && findings.stream().noneMatch(finding -> finding.kind == Reason.MULE);
+    }
+
+    /** The checks of all transfers through the position have ended, and their alerts are stored. */
+    boolean isBeingChecked(long checkedThrough) {
+        return findings.isEmpty() && stored.position() > checkedThrough;
     }
 
     /** Held or in review, whether or not someone has resolved it since. */

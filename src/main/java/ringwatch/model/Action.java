@@ -14,6 +14,8 @@ import java.util.Locale;
 public record Action(
         Target target, Name subject, Verb verb, String by, long atMicros, String why, long seen, long alertsThrough) {
 
+    private static final String DESPITE = "\nReleased although ";
+
     /** What a subject is. The order is part of the stored format. */
     public enum Target {
         CASE,
@@ -55,6 +57,16 @@ public record Action(
         public String label() {
             return name().toLowerCase(Locale.ROOT);
         }
+    }
+
+    /** A release that overrules objections says so in its reason, wherever that is shown or exported. */
+    public Action despite(String objections) {
+        return new Action(target, subject, verb, by, atMicros, why + DESPITE + objections + ".", seen, alertsThrough);
+    }
+
+    /** Whether its author gave this reason. */
+    public boolean hasReason(String given) {
+        return why.equals(given) || why.startsWith(given + DESPITE);
     }
 
     public Action withAlertsThrough(long number) {

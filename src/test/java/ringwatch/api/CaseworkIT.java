@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -155,7 +156,7 @@ class CaseworkIT {
     }
 
     @Test
-    void neighboursAreListedAndAHubsAreCounted() throws Exception {
+    void neighboursAreListedAndOfAHubsTheLatestAndTheOneThatLedThere() throws Exception {
         admin.post("/v1/accounts", "{'account':'N0','customer':'c0'}").ok();
         admin.post("/v1/identifiers", "{'customer':'c0','kind':'phone','value':'+49 30 7'}")
                 .ok();
@@ -168,7 +169,13 @@ class CaseworkIT {
                 "the notice",
                 () -> neighbours("account", "HUB").at("/groups/1/count").asInt() == 41);
 
-        assertThat(neighbours("account", "HUB").at("/groups/1/items")).isEmpty();
+        assertThat(neighbours("account", "HUB").at("/groups/1/items"))
+                .extracting(item -> item.get("id").asString())
+                .isEqualTo(IntStream.range(1, 41).mapToObj(i -> "N" + i).toList());
+        assertThat(ana.get("/v1/neighbours?kind=account&id=HUB&via=n0").ok().at("/groups/1/items"))
+                .extracting(item -> item.get("id").asString())
+                .hasSize(41)
+                .contains("N0");
         assertThat(neighbours("account", "n0").at("/groups/2/items/0/transfers").asInt())
                 .isEqualTo(41);
         assertThat(ana.get("/v1/search?q=%2B49-307").ok())
@@ -179,6 +186,102 @@ class CaseworkIT {
                 .isEqualTo("c0");
         assertThat(neighbours("customer", "c0").at("/groups/0/items/0/id").asString())
                 .isEqualTo("N0");
+    }
+
+    @Test
+    void confirmedFraudIsReleasedOnlyBySomeoneWhoOverrulesItOnRecord() throws Exception {
+        var path = "/v1/cases/" + muleCase("KM", "k1", "50000");
+        var stale = ben.get(path + "/file").ok();
+        long confirmed = confirm(ana, path);
+        var release = "{'action':'release','why':'fine'%s}";
+
+        var refused = ben.post("/v1/transfers/k1/actions", release.formatted(""));
+        refused.isProblem(409, "ana confirmed fraud");
+        assertThat(refused.json().get("despite").asLong()).isEqualTo(confirmed);
+        ben.post(path + "/transfers", release.formatted("")).isProblem(409, "ana chose confirm");
+        ben.post(path + "/transfers", "{'action':'reject','why':'no','seen':" + stale.get("read_at") + "}")
+                .isProblem(409, "ana chose confirm");
+        ben.post("/v1/transfers/k1/actions", release.formatted(",'despite':" + (confirmed - 1)))
+                .isProblem(409, "ana confirmed fraud");
+        assertThat(ids(ana.get("/v1/resolutions"))).doesNotContain("k1");
+
+        var released = ben.post("/v1/transfers/k1/actions", release.formatted(",'despite':" + confirmed))
+                .ok();
+        assertThat(released.get("why").asString()).startsWith("fine\nReleased although ana confirmed fraud");
+        assertThat(ben.post("/v1/transfers/k1/actions", release.formatted(",'despite':" + confirmed))
+                        .ok())
+                .isEqualTo(released);
+    }
+
+    @Test
+    void releasingAllOfAReopenedCaseSparesItsConfirmedFraudWhateverIsSaidOfTheNewAlert() throws Exception {
+        var path = "/v1/cases/" + muleCase("LM", "l1", "50000");
+        confirm(ana, path);
+        muleCase("LM", "l2", "7");
+        ana.post(path + "/actions", "{'action':'false_alarm','why':'small'}").ok();
+
+        assertThat(ben.post(path + "/transfers", "{'action':'release','why':'small'}")
+                        .ok())
+                .isEqualTo(tree("{'resolved':1,'in_other_cases':0,'confirmed_fraud':1,'next':null}"));
+        assertThat(ids(ana.get("/v1/resolutions"))).contains("l2").doesNotContain("l1");
+    }
+
+    @Test
+    void noReleaseCountsAfterAConfirmationThatWasSentToAnotherNodeAtTheSameMoment() throws Exception {
+        for (int i = 0; i < 40; i++) {
+            var id = "race" + i;
+            var path = "/v1/cases/" + muleCase("RACE" + i, id, "10");
+            // A release reads for longer than a confirmation does, so these delays straddle the moment of its check.
+            var later = CompletableFuture.delayedExecutor(i % 20, TimeUnit.MILLISECONDS);
+            var confirming = CompletableFuture.supplyAsync(() -> confirm(ana, path), later);
+            var release = ben.post(
+                    i % 2 == 0 ? "/v1/transfers/" + id + "/actions" : path + "/transfers",
+                    "{'action':'release','why':'fine'}");
+            long confirmed = confirming.join();
+
+            var actions = ana.get("/v1/transfers/" + id + "/file").ok().get("actions");
+            assertThat(actions)
+                    .hasSize(
+                            release.status() == 200
+                                            && release.json().path("resolved").asInt(1) == 1
+                                    ? 1
+                                    : 0)
+                    .allMatch(action -> action.get("position").asLong() < confirmed);
+        }
+    }
+
+    @Test
+    void aTransferWhosePayeeWasFlaggedSinceIsNotReleased() throws Exception {
+        admin.submitLines(
+                        timed("g1", "GA", "GB", "100", "10:00"),
+                        timed("g2", "GB", "GC", "90", "11:00"),
+                        timed("g3", "GC", "GA", "80", "12:00"))
+                .lines();
+        var path = "/v1/cases/" + caseOf(cluster, ana, "g3");
+        admin.post("/v1/flags", "{'subject':'GA','flag':'mule'}").ok();
+
+        ben.post("/v1/transfers/g3/actions", "{'action':'release','why':'fine'}")
+                .isProblem(409, "GA has been flagged");
+        assertThat(ben.post(path + "/transfers", "{'action':'release','why':'fine'}")
+                        .ok())
+                .isEqualTo(tree("{'resolved':0,'in_other_cases':0,'payee_flagged':1,'next':null}"));
+        confirm(ana, path);
+    }
+
+    @Test
+    void anActionOnAViewThatLacksAnAlertOrAColleaguesFlagIsRefused() throws Exception {
+        muleCase("VM", "v1", "10");
+        ana.post("/v1/accounts/PAYER-v1/actions", "{'action':'flag_mule','why':'police'}")
+                .ok();
+
+        ben.post("/v1/transfers/v1/actions", "{'action':'release','why':'fine','alerts_through':0}")
+                .isProblem(409, "raised a mule alert since");
+        ben.post("/v1/accounts/PAYER-v1/actions", "{'action':'exempt','why':'a shop','seen':0}")
+                .isProblem(409, "ana chose flag_mule");
+        var seen = neighbours("account", "PAYER-v1").get("seen");
+        ben.post("/v1/accounts/PAYER-v1/actions", "{'action':'unflag_mule','why':'a shop','seen':" + seen + "}")
+                .ok();
+        assertThat(neighbours("account", "PAYER-v1").at("/account/flags")).isEmpty();
     }
 
     @Test
@@ -198,6 +301,25 @@ class CaseworkIT {
         assertThat(ben.get("/v1/overview").ok().get("nodes")).hasSize(5);
         assertThat(ben.get("/v1/timeouts").ok().get("complete").asBoolean()).isTrue();
         assertThat(ben.get("/v1/me").ok()).isEqualTo(tree("{'name':'ben','role':'analyst','currency':'EUR'}"));
+    }
+
+    private static String muleCase(String mule, String id, String amount) throws InterruptedException {
+        return muleCase(cluster, admin, mule, id, amount);
+    }
+
+    /** Flags an account and pays it, and gives the case. */
+    static String muleCase(LocalCluster cluster, Caller admin, String mule, String id, String amount)
+            throws InterruptedException {
+        admin.post("/v1/flags", "{'subject':'" + mule + "','flag':'mule'}").ok();
+        admin.submit(transfer(id, "PAYER-" + id, mule, amount)).ok();
+        return caseOf(cluster, admin, id);
+    }
+
+    static long confirm(Caller analyst, String casePath) {
+        return analyst.post(casePath + "/actions", "{'action':'confirm','why':'fraud'}")
+                .ok()
+                .get("position")
+                .asLong();
     }
 
     private static JsonNode neighbours(String kind, String id) {

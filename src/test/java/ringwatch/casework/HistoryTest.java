@@ -40,6 +40,27 @@ class HistoryTest {
                 .isZero();
     }
 
+    @Test
+    void onlyReopeningUndoesAConfirmationOfFraud() {
+        var history = History.EMPTY.with(1, onCase("ana", Verb.CONFIRM, 0)).with(2, onCase("ben", Verb.FALSE_ALARM, 1));
+        var reopened = history.with(3, onCase("ben", Verb.REOPEN, 2));
+
+        assertThat(history.confirmation()).map(History.Entry::position).contains(1L);
+        assertThat(reopened.confirmation()).isPresent();
+        assertThat(reopened.with(4, onCase("ben", Verb.REOPEN, 3)).confirmation())
+                .isEmpty();
+    }
+
+    @Test
+    void theSameNoteIsAResendOnlyIfItComesSoonAndItsAuthorHadNotSeenTheFirst() {
+        var history = History.EMPTY.with(5, onCase("ana", Verb.NOTE, 0));
+        var anHourLater = new Action(Target.CASE, Name.of("case"), Verb.NOTE, "ana", 3_600_000_000L, "why", 0, 0);
+
+        assertThat(history.originalOf(onCase("ana", Verb.NOTE, 0))).isPresent();
+        assertThat(history.originalOf(onCase("ana", Verb.NOTE, 5))).isEmpty();
+        assertThat(history.originalOf(anHourLater)).isEmpty();
+    }
+
     private static Action onCase(String by, Verb verb, long seen) {
         return new Action(Target.CASE, Name.of("case"), verb, by, 1, "why", seen, verb.closesCase() ? 7 : 0);
     }

@@ -10,16 +10,19 @@ import ringwatch.check.OneProcessReads;
 import ringwatch.graph.FactStore;
 import ringwatch.graph.MemoryDisk;
 import ringwatch.graph.Transfers;
+import ringwatch.graph.reference.ReferenceData;
 import ringwatch.graph.runs.RunEdgeStore;
 import ringwatch.ledger.Change;
 import ringwatch.model.Action;
 import ringwatch.model.Alert;
 import ringwatch.model.Event;
 import ringwatch.model.Evidence;
+import ringwatch.model.Flag;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
 import ringwatch.model.Row;
+import ringwatch.model.Saved;
 import ringwatch.model.Transfer;
 import ringwatch.sink.AlertSink;
 import ringwatch.sink.RowSink;
@@ -48,7 +51,11 @@ final class Office {
 
     /** A transfer that timed out. */
     Name timeout(String id) {
-        var transfer = new Transfer(Name.of(id), Name.of("A"), Name.of("B"), 1, 1, false, null);
+        return timeout(id, "B");
+    }
+
+    Name timeout(String id, String payee) {
+        var transfer = new Transfer(Name.of(id), Name.of("A"), Name.of(payee), 1, 1, false, null);
         int shard = keys.shard(transfer.id());
         var decided = new Change.Decided(++rows, new Row(transfer.id(), ++position, List.of(Reason.TIMEOUT), 1, 0));
         facts.write(Transfers.factsOf(shard, position, new Event.Live(transfer)));
@@ -80,6 +87,21 @@ final class Office {
         return batch;
     }
 
+    void flag(String account) {
+        var batch = new ArrayList<FactStore.Fact>();
+        var saved = new Saved(++position, new Event.Flagged(Name.of(account), Flag.MULE, false));
+        ReferenceData.addFacts(keys, saved, _ -> true, batch);
+        facts.write(batch);
+    }
+
+    List<Standing.Ground> objectionsTo(Name id, long checkedThrough) {
+        List<Standing> found =
+                await(done -> Standing.read(readers.archive, reads, List.of(id), checkedThrough, position, done));
+        return found.getFirst().objections().stream()
+                .map(Standing.Objection::ground)
+                .toList();
+    }
+
     /** By someone who has seen all that came before. */
     long act(Action.Target target, Name subject, Action.Verb verb) {
         var action = new Action(target, subject, verb, "ana", 1, "why", position, verb.closesCase() ? alerts : 0);
@@ -93,7 +115,7 @@ final class Office {
     }
 
     Listing<TimeoutQueue.Row> timeouts(List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
-        return await(done -> readers.timeouts.list(reads, checks, checkedThrough, limit, done));
+        return await(done -> readers.timeouts.list(reads, checks, checkedThrough, position, limit, done));
     }
 
     <T> T await(Consumer<Consumer<T>> query) {

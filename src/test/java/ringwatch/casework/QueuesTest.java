@@ -159,7 +159,77 @@ class QueuesTest {
         assertThat(office.timeouts(List.of(LateCheck.CLEAN), office.position, 10)
                         .items())
                 .hasSize(1);
-        assertThat(office.reads.questions() - before).isEqualTo(2);
+        assertThat(office.reads.questions() - before)
+                .as("one for each shard, and one for the payee's flag")
+                .isEqualTo(3);
+    }
+
+    @Test
+    void aTimeoutWhosePayeeWasFlaggedSinceIsNotCleanAndHidesNoneThatIs() {
+        var office = new Office(1, 3, new MemoryFacts());
+        IntStream.range(0, 50).forEach(i -> office.timeout("bad" + i, "MULE"));
+        var good = office.timeout("good", "SHOP");
+        office.flag("MULE");
+
+        assertThat(office.timeouts(List.of(LateCheck.CLEAN), office.position, 2).items())
+                .map(row -> row.file().transfer().id())
+                .containsExactly(good);
+        assertThat(office.timeouts(List.of(LateCheck.FLAGGED), office.position, 100)
+                        .items())
+                .hasSize(50);
+        assertThat(office.objectionsTo(Name.of("bad0"), office.position))
+                .containsExactly(Standing.Ground.PAYEE_FLAGGED);
+        assertThat(office.objectionsTo(good, office.position)).isEmpty();
+        assertThat(office.objectionsTo(good, 0)).containsExactly(Standing.Ground.STILL_CHECKING);
+    }
+
+    @Test
+    void aClosedCaseIsListedAsUnresolvedAtItsFirstWaitingTransfer() {
+        for (int seed = 0; seed < 20; seed++) {
+            var random = new SplittableRandom(seed);
+            var office = new Office(seed, 1 + random.nextInt(5), new MemoryFacts());
+            var waiting = new ArrayList<Alert>();
+            var closed = new HashSet<String>();
+            for (int round = 0; round < 30; round++) {
+                for (int i = random.nextInt(12); i > 0; i--) {
+                    waiting.add(office.alert(
+                            office.timeout("T" + office.position), Reason.MULE, "A" + random.nextInt(15), 1));
+                    closed.remove(waiting.getLast().caseId());
+                }
+                for (int i = random.nextInt(12); i > 0 && !waiting.isEmpty(); i--) {
+                    var alert = waiting.remove(random.nextInt(waiting.size()));
+                    office.act(Target.CASE, Name.of(alert.caseId()), Verb.CONFIRM);
+                    closed.add(alert.caseId());
+                    office.act(Target.TRANSFER, alert.transfer(), Verb.REJECT);
+                }
+                var listed = new HashSet<String>();
+
+                assertThat(office.queue(View.UNRESOLVED, Office.ALL, 0, 50).items())
+                        .as("seed %d", seed)
+                        .map(CaseQueue.Row::alert)
+                        .containsExactlyInAnyOrderElementsOf(waiting.stream()
+                                .filter(alert -> closed.contains(alert.caseId()) && listed.add(alert.caseId()))
+                                .toList());
+            }
+        }
+    }
+
+    @Test
+    void aSearchForWaitingTransfersThatGaveUpGoesOnTheNextTime() {
+        var office = new Office(1, 2, new MemoryFacts());
+        for (int i = 0; i < 25_000; i++) {
+            office.act(
+                    Target.TRANSFER,
+                    office.alert(office.timeout("T" + i), Reason.MULE, "A", 1).transfer(),
+                    Verb.REJECT);
+        }
+        var last = office.alert(office.timeout("last"), Reason.MULE, "A", 1);
+        office.act(Target.CASE, Name.of(last.caseId()), Verb.CONFIRM);
+
+        assertThat(office.queue(View.UNRESOLVED, Office.ALL, 0, 50).complete()).isFalse();
+        assertThat(office.queue(View.UNRESOLVED, Office.ALL, 0, 50).items())
+                .map(CaseQueue.Row::alert)
+                .containsExactly(last);
     }
 
     private static long follow(Office office, long after, int limit, List<Long> positions) {
