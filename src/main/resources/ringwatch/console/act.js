@@ -1,7 +1,7 @@
 // Doing things, and showing what was done.
 import { json, messageOf, Problem, pathOf } from "./api.js";
 import { button, card, el, facts, toast } from "./dom.js";
-import { alertHref, chip, label, link, money, stateOf, time } from "./show.js";
+import { alertHref, chip, endLink, label, link, money, stateOf, time } from "./show.js";
 
 /**
  * An action with no question is done at once.
@@ -14,12 +14,12 @@ const VERBS = {
   confirm: [
     "Confirm fraud",
     "confirmed fraud",
-    "Closes the case. Its transfers stay stopped until they are released or rejected.",
+    "Closes the case. Its transfers stay stopped, and it is listed as Unresolved until they are released or rejected.",
   ],
   false_alarm: [
     "False alarm",
     "closed it as a false alarm",
-    "Closes the case. Its transfers stay stopped until they are released or rejected.",
+    "Closes the case. Its transfers stay stopped, and it is listed as Unresolved until they are released or rejected.",
   ],
   reopen: ["Reopen", "reopened the case", "Puts the case back in the queue."],
   release: ["Release", "released the transfer", "Tells the payment switch to pay. This cannot be undone."],
@@ -38,25 +38,52 @@ const VERBS = {
   unexempt: ["End exemption", "ended the exemption", "The account counts in the mule check again."],
 };
 
-/** @typedef {{ kind: Thing["kind"], id: string, seen?: number, alerts_through?: number }} Subject */
+/**
+ * What an action is about, and how much of it the page showed. The node refuses an action on a view that is out of date.
+ * @typedef {{ kind: Thing["kind"], id: string, seen?: number, alerts_through?: number }} Subject
+ */
+
+/** @typedef {{ title: string, subject?: string, about: string, maxLength: number }} Question */
 
 /**
- * Asks why, and stays open with the text if the work fails.
- * @param {{ title: string, subject?: string, about: string, maxLength: number }} question
- * @param {(why: string) => Promise<void>} work
- * @param {() => void} onClose
+ * Asks why, and stays open with the text if the work fails. Work that is sent cannot be called off, so the dialog
+ * cannot be left until it has ended.
+ * @param {Question} question
+ * @param {(why: string, despite?: number) => Promise<void>} work
+ * @param {() => void} refresh
  */
-export function askWhy({ title, subject, about, maxLength }, work, onClose) {
+export function askWhy({ title, subject, about, maxLength }, work, refresh) {
   const dialog = el("dialog");
   const why = el("textarea", { required: true, rows: 3, maxLength });
   const error = el("p", { className: "error", role: "alert" });
   const submit = el("button", "primary", title);
-  const controls = el(
-    "div",
-    "row end",
-    button("Cancel", () => dialog.close()),
-    submit,
-  );
+  const cancel = button("Cancel", () => dialog.close());
+  const controls = el("div", "row end", cancel, submit);
+  /** @param {boolean} isSending */
+  const setSending = (isSending) => {
+    submit.disabled = cancel.disabled = isSending;
+    cancel.textContent = isSending ? "Sending…" : "Cancel";
+    dialog.setAttribute("closedby", isSending ? "none" : "closerequest");
+  };
+  /** @param {number} [despite] */
+  async function send(despite) {
+    if (submit.disabled || !why.reportValidity()) return;
+    controls.replaceChildren(cancel, submit);
+    setSending(true);
+    try {
+      await work(why.value, despite);
+      dialog.close();
+    } catch (failure) {
+      error.textContent = explain(failure);
+      if (!dialog.open) toast(explain(failure));
+      const objection = failure instanceof Problem && failure.despite;
+      // It stands apart from the first button, so that a double click cannot reach it.
+      if (objection) controls.prepend(button(`${title} anyway`, () => send(objection), "bad first"));
+    }
+    setSending(false);
+    if (dialog.open) dialog.onclose = refresh;
+    else refresh();
+  }
   const form = el(
     "form",
     {},
@@ -67,19 +94,12 @@ export function askWhy({ title, subject, about, maxLength }, work, onClose) {
     error,
     controls,
   );
-  dialog.append(form);
-  form.onsubmit = async (event) => {
+  form.onsubmit = (event) => {
     event.preventDefault();
-    submit.disabled = true;
-    dialog.addEventListener("close", onClose);
-    try {
-      await work(why.value);
-      dialog.close();
-    } catch (failure) {
-      error.textContent = explain(failure);
-      submit.disabled = false;
-    }
+    send();
   };
+  dialog.append(form);
+  dialog.oncancel = (event) => cancel.disabled && event.preventDefault();
   dialog.addEventListener("close", () => dialog.remove());
   document.body.append(dialog);
   dialog.showModal();
@@ -88,24 +108,29 @@ export function askWhy({ title, subject, about, maxLength }, work, onClose) {
 /**
  * @param {Subject} subject
  * @param {string} action
+ * @param {number} [despite]
  */
-export async function act({ kind, id, ...seen }, action, why = "") {
-  await json(`${pathOf(kind, id)}/actions`, { action, why, ...seen });
-  toast(`You ${VERBS[action]?.[1]}.`);
+export async function act({ kind, id, ...seen }, action, why = "", despite = undefined) {
+  /** @type {{ open_alert_count?: number }} */
+  const done = await json(`${pathOf(kind, id)}/actions`, { action, why, despite, ...seen });
+  const rest = done.open_alert_count ? " The case stays open, because new alerts came meanwhile." : "";
+  toast(`You ${VERBS[action]?.[1]}.${rest}`);
 }
 
 /**
  * @param {Subject} subject
  * @param {string} action
  * @param {() => void} refresh
+ * @param {string} [warning] makes it ask first, whatever the action
  */
-export function actionButton(subject, action, refresh, className = "") {
-  const [title = action, , about] = VERBS[action] ?? [];
+export function actionButton(subject, action, refresh, className = "", warning = undefined) {
+  const [title = action, , usual] = VERBS[action] ?? [];
+  const about = warning ?? usual;
   const run = () =>
     about
       ? askWhy(
           { title, subject: `${subject.kind} ${subject.id}`, about, maxLength: 2000 },
-          (why) => act(subject, action, why),
+          (why, despite) => act(subject, action, why, despite),
           refresh,
         )
       : act(subject, action)
@@ -143,10 +168,12 @@ export function activity(actions, ...controls) {
  * Release and reject, while the transfer waits for one.
  * @param {Transfer} transfer
  * @param {() => void} refresh
+ * @param {{ styled?: boolean, seen?: number }} options `seen` is the position at which the page read the case
  */
-export function resolveButtons(transfer, refresh, styled = true) {
+export function resolveButtons(transfer, refresh, { styled = true, ...seen } = {}) {
+  const lastAlert = Math.max(0, ...transfer.alerts.map((alert) => alert.number));
   /** @type {Subject} */
-  const subject = { kind: "transfer", id: transfer.id };
+  const subject = { kind: "transfer", id: transfer.id, alerts_through: lastAlert, ...seen };
   return (
     ["hold", "review"].includes(stateOf(transfer)) &&
     el(
@@ -174,8 +201,9 @@ export const caseLinks = (transfer) =>
  * @param {string} title
  * @param {Transfer} transfer
  * @param {() => void} refresh
+ * @param {{ seen?: number }} [view]
  */
-export const transferCard = (title, transfer, refresh) =>
+export const transferCard = (title, transfer, refresh, view) =>
   card(
     title,
     el(
@@ -185,15 +213,16 @@ export const transferCard = (title, transfer, refresh) =>
       chip(stateOf(transfer)),
     ),
     facts({
-      From: link("account", transfer.payer),
-      To: link("account", transfer.payee),
+      From: endLink(transfer, "payer"),
+      To: endLink(transfer, "payee"),
       Country: transfer.payee_country,
       Made: `${time(transfer.time)} UTC`,
+      Decision: transfer.decision && `${label(transfer.decision)} at ${time(transfer.decided_at ?? "")} UTC`,
       Reasons: transfer.reasons?.map(label).join(", "),
       Cases: caseLinks(transfer),
       Id: link("transfer", transfer.id),
     }),
-    resolveButtons(transfer, refresh),
+    resolveButtons(transfer, refresh, view),
   );
 
 /** @param {unknown} failure */

@@ -1,43 +1,39 @@
-// Calls to the node that served the page. The token lives only as long as the tab.
+// Calls to the node that served the page.
+import { token } from "./token.js";
 
-const TOKEN = "ringwatch-token";
 const PATIENCE_MILLIS = 20_000;
 
 export class Problem extends Error {
   /**
    * @param {number} status
    * @param {string} detail
+   * @param {number} [despite] what to send to overrule the objections to a release
    */
-  constructor(status, detail) {
+  constructor(status, detail, despite) {
     super(detail);
     this.status = status;
+    this.despite = despite;
   }
-}
-
-export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
-
-/** @param {string | null} token */
-export function setToken(token) {
-  if (token === null) sessionStorage.removeItem(TOKEN);
-  else sessionStorage.setItem(TOKEN, token);
 }
 
 /**
  * @param {string} path
  * @param {object} [body] makes it a POST
  */
-export async function call(path, body) {
+export async function call(path, body, patienceMillis = PATIENCE_MILLIS) {
   const response = await fetch(`v1/${path}`, {
     method: body ? "POST" : "GET",
-    headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, "content-type": "application/json" },
+    headers: { authorization: `Bearer ${token()}`, "content-type": "application/json" },
     body: body ? JSON.stringify(body) : null,
     cache: "no-store",
-    signal: AbortSignal.timeout(PATIENCE_MILLIS),
+    signal: AbortSignal.timeout(patienceMillis),
   }).catch(() => {
-    throw new Problem(0, "This node does not answer. Try again, or open the console on another node.");
+    const doubt = body ? ", so it is not known whether this was done" : "";
+    throw new Problem(0, `This node does not answer${doubt}. Try again, or open the console on another node.`);
   });
-  if (!response.ok) throw new Problem(response.status, (await response.json()).detail);
-  return response;
+  if (response.ok) return response;
+  const { detail, despite } = await response.json();
+  throw new Problem(response.status, detail, despite);
 }
 
 /**

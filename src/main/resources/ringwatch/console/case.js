@@ -3,10 +3,29 @@ import { actionButton, activity, askWhy, transferCard } from "./act.js";
 import { call, json, messageOf, pathOf } from "./api.js";
 import { button, card, el, heading, hrefWith, table, toast } from "./dom.js";
 import { evidence } from "./evidence.js";
-import { age, alertCount, chip, count, hrefOf, label, link, money, stateOf } from "./show.js";
+import {
+  age,
+  alertCount,
+  alertHref,
+  chip,
+  count,
+  endLink,
+  hrefOf,
+  label,
+  lastPosition,
+  money,
+  stateOf,
+} from "./show.js";
 
 const ALERTS_PER_PAGE = 10;
 const ALERTS_PER_EXPORT_CALL = 500;
+
+/** Why a release of all passes a transfer over, by the field that counts such. */
+const SPARED = {
+  confirmed_fraud: "as confirmed fraud",
+  payee_flagged: "as their payee has been flagged since",
+  in_other_cases: "in other cases",
+};
 
 /** @param {Visit} visit */
 export async function casePage(visit) {
@@ -20,9 +39,15 @@ export async function casePage(visit) {
   /**
    * @param {string} action
    * @param {string} [className]
+   * @param {string} [warning]
    */
-  const control = (action, className) => actionButton(subject, action, visit.reload, className);
-  const take = file.owner === visit.me.name ? control("put_back") : control("take", file.owner ? "" : "primary");
+  const control = (action, className, warning) => actionButton(subject, action, visit.reload, className, warning);
+  const take =
+    file.owner === visit.me.name
+      ? control("put_back")
+      : file.owner
+        ? control("take", "", `${file.owner} is working on this case. Taking it leaves them without it.`)
+        : control("take", "primary");
   const controls = file.status === "open" ? [take, control("confirm"), control("false_alarm")] : [control("reopen")];
   const about = `${file.owner ? `Taken by ${file.owner}` : "Not taken"} · alert age ${age(alert.made_at)}`;
   return [
@@ -32,7 +57,8 @@ export async function casePage(visit) {
       el("div", "row", chip(alert.kind), chip(file.status), el("span", "soft said", about)),
       el("div", "row", ...controls, exportButton(file.id, "JSON"), exportButton(file.id, "CSV")),
     ),
-    el("h1", {}, alert.summary),
+    el("div", {}, el("h1", {}, alert.summary), el("div", "soft id", `Case ${file.id}`)),
+    ...notices(file),
     el(
       "div",
       "columns",
@@ -40,10 +66,35 @@ export async function casePage(visit) {
       el(
         "div",
         "stack",
-        transferCard("The transfer that was stopped", alert.subject, visit.reload),
+        transferCard("The transfer that was stopped", alert.subject, visit.reload, { seen: file.read_at }),
         activity([...file.actions, ...alert.subject.actions], control("note")),
       ),
     ),
+  ];
+}
+
+/**
+ * What a page that begins at a later alert would otherwise hide.
+ * @param {CaseFile} file
+ */
+function notices(file) {
+  const isBack = file.status === "open" && file.closed_through > 0;
+  const hasEarlierFraud = file.confirmed_through > 0 && file.status !== "confirmed";
+  return [
+    isBack &&
+      el(
+        "p",
+        "notice",
+        `This case was closed, but is open because of alerts that came later: ${alertCount(file.open_alert_count)}. `,
+        el("a", { href: alertHref(file.id, file.closed_through + 1) }, "Show the new alerts"),
+      ),
+    hasEarlierFraud &&
+      el(
+        "p",
+        "notice",
+        "Earlier alerts of this case are confirmed fraud. Release all spares their transfers. ",
+        el("a", { href: hrefOf("case", file.id) }, "Show them"),
+      ),
   ];
 }
 
@@ -51,7 +102,11 @@ export async function casePage(visit) {
 export async function transferPage(visit) {
   /** @type {Transfer} */
   const transfer = await json(`${pathOf("transfer", visit.id)}/file`);
-  const note = actionButton({ kind: "transfer", id: transfer.id }, "note", visit.reload);
+  const note = actionButton(
+    { kind: "transfer", id: transfer.id, seen: lastPosition(transfer.actions) },
+    "note",
+    visit.reload,
+  );
   return [
     heading(transfer.id, "Transfer"),
     el("div", "columns", transferCard("", transfer, visit.reload), activity(transfer.actions, note)),
@@ -70,8 +125,8 @@ function alertList(visit, file, shown) {
     file.alerts,
     {
       Alert: (alert) => el("a", { href: href(alert) }, chip(alert.kind)),
-      From: (alert) => link("account", alert.subject.payer),
-      To: (alert) => link("account", alert.subject.payee),
+      From: (alert) => endLink(alert.subject, "payer"),
+      To: (alert) => endLink(alert.subject, "payee"),
       "Amount#": (alert) => money(alert.amount),
       "Age#": (alert) => age(alert.made_at),
       Transfer: (alert) => chip(stateOf(alert.subject)),
@@ -102,18 +157,21 @@ function alertList(visit, file, shown) {
  */
 function resolveAllButton(visit, file, action) {
   const title = action === "release" ? "Release all" : "Reject all";
-  const about = `Tells the payment switch to ${action} every transfer of this case that is still waiting, also those on other pages. This cannot be undone.`;
+  const about = `Tells the payment switch to ${action} every transfer of this case that is still waiting, also those on other pages${action === "release" ? ", but for confirmed fraud and payees that have been flagged since" : ""}. This cannot be undone.`;
   /** @param {string} why */
   async function resolveAll(why) {
-    const body = { action, why, alerts_through: file.alerts_through };
-    let [resolved, spared] = [0, 0];
+    const body = { action, why, alerts_through: file.alerts_through, seen: file.read_at };
+    /** @type {Record<string, number>} */
+    const sums = {};
     for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
-      /** @type {{ resolved: number, in_other_cases: number, next: string | null }} */
+      /** @type {Record<string, number> & { next: string | null }} */
       const page = await json(`${pathOf("case", file.id)}/transfers?after=${after}`, body);
-      resolved += page.resolved;
-      spared += page.in_other_cases;
+      for (const name of ["resolved", ...Object.keys(SPARED)]) sums[name] = (sums[name] ?? 0) + (page[name] ?? 0);
       after = page.next;
-      toast(`${label(action)}: ${count(resolved)}.${spared ? ` Still waiting in other cases: ${count(spared)}.` : ""}`);
+      const spared = Object.entries(SPARED)
+        .filter(([name]) => sums[name])
+        .map(([name, cause]) => ` Still waiting ${cause}: ${count(sums[name] ?? 0)}.`);
+      toast(`${label(action)}: ${count(sums.resolved ?? 0)}.${spared.join("")}`);
     }
   }
   return button(title, () => askWhy({ title, about, maxLength: 200 }, resolveAll, visit.reload));

@@ -60,10 +60,17 @@ export function table(items, columns, hrefOf) {
     const row = el(
       "tr",
       hrefOf ? "opens" : "",
-      ...all.map((column) => el("td", column.className, column.cell(item, index))),
+      ...all.map((column) => {
+        const cell = el("td", column.className, column.cell(item, index));
+        cell.dataset.title = column.title;
+        return cell;
+      }),
     );
     row.onclick = (event) => {
-      if (hrefOf && event.target instanceof Element && !event.target.closest("a, button")) location.hash = hrefOf(item);
+      if (hrefOf && event.target instanceof Element && !event.target.closest("a, button")) {
+        if (event.ctrlKey || event.metaKey) open(hrefOf(item));
+        else location.hash = hrefOf(item);
+      }
     };
     return row;
   });

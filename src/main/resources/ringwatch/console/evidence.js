@@ -1,7 +1,7 @@
 // One alert's evidence: a picture in time order, and the same as a table.
 import { card, el, table } from "./dom.js";
 import { drawGraph } from "./graph.js";
-import { chip, hrefOf, link, money, short, span, stateOf, time } from "./show.js";
+import { accountHref, chip, endLink, link, money, short, span, stateOf, time } from "./show.js";
 
 /**
  * A transfer, or a customer or identifier that two accounts share.
@@ -29,7 +29,9 @@ export function evidence(alert, signal) {
       ...steps.map((step, index) => edgeOf(alert, step, toMule ? "" : `Leg ${index + 1}\n`)),
     ]);
     graph.on("tap", "node", (event) => {
-      location.hash = hrefOf("account", event.target.id());
+      const account = event.target.id();
+      const step = steps.find(({ from, to, leg }) => leg && (from === account || to === account));
+      location.hash = accountHref(account, step?.leg);
     });
   });
   const title = toMule
@@ -73,7 +75,9 @@ function stepsToMule(alert) {
 function nodesOf(alert, steps) {
   const first = steps[0]?.from ?? "";
   const accounts = alert.accounts.includes(first) ? alert.accounts : [first, ...alert.accounts];
-  const end = { ring: "", mule: "mule", near_mule: "mule", high_risk_flow: "high-risk country" }[alert.kind];
+  const end = { ring: "", mule: "mule", near_mule: "mule", high_risk_flow: `high-risk: ${alert.countries.join(", ")}` }[
+    alert.kind
+  ];
   return accounts.map((id, index) => {
     const isEnd = end !== "" && index === accounts.length - 1;
     const role = isEnd ? end : id !== first ? "" : end === "mule" ? "payer" : "start";
@@ -125,8 +129,8 @@ function legTable(legs) {
   return table(legs, {
     Leg: (leg, index) => link("transfer", leg.id, `Leg ${index + 1}`),
     "Time (UTC)": (leg) => time(leg.time),
-    From: (leg) => link("account", leg.payer, short(leg.payer)),
-    To: (leg) => link("account", leg.payee, short(leg.payee)),
+    From: (leg) => endLink(leg, "payer", short(leg.payer)),
+    To: (leg) => endLink(leg, "payee", short(leg.payee)),
     "Amount#": (leg) => el("b", {}, money(leg.amount)),
     "Of the leg before#": sinceLast(
       (leg, before) => `${((100 * Number(leg.amount)) / Number(before.amount)).toFixed(1)}%`,
@@ -139,8 +143,8 @@ function legTable(legs) {
 /** @param {Step[]} steps */
 const stepTable = (steps) =>
   table(steps, {
-    From: (step) => link("account", step.from),
-    To: (step) => link("account", step.to),
+    From: ({ leg, from }) => (leg ? endLink(leg, "payer") : link("account", from)),
+    To: ({ leg, to }) => (leg ? endLink(leg, "payee") : link("account", to)),
     "Tied by": ({ leg, shared = "" }) =>
       leg
         ? link("transfer", leg.id, `a transfer at ${time(leg.time)}`)

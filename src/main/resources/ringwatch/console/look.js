@@ -1,10 +1,12 @@
 // Finding things, and walking from one to its neighbours.
 import { actionButton, activity } from "./act.js";
-import { json, messageOf } from "./api.js";
+import { json, messageOf, Problem } from "./api.js";
 import { card, el, facts, heading, table, toast } from "./dom.js";
 import { drawGraph } from "./graph.js";
-import { chip, chips, hrefOf, link, money, stateOf, time } from "./show.js";
+import { accountHref, chip, chips, count, hrefOf, link, money, stateOf, time } from "./show.js";
 import { counted, expand, TIES } from "./web.js";
+
+/** @typedef {Thing & { via?: string }} Step a thing, and the transfer that led to it */
 
 /** @param {Visit} visit */
 export async function searchPage(visit) {
@@ -19,7 +21,17 @@ export async function searchPage(visit) {
     "empty",
     "Nothing has this id. Give a whole transfer id, account, customer, phone, email, address or device.",
   );
-  return [heading(text, "Search"), card("", first ? rows : none)];
+  return [heading(text, "Search"), card("", first ? rows : none), !first && unknownAccount(text, visit)];
+}
+
+/**
+ * A mule may be reported before its first transfer.
+ * @param {string} id
+ * @param {Visit} visit
+ */
+function unknownAccount(id, visit) {
+  const about = "If this is an account that has made no transfer yet, it can be flagged all the same.";
+  return card("", el("p", "soft", about), actionButton({ kind: "account", id }, "flag_mule", visit.reload));
 }
 
 /**
@@ -27,7 +39,12 @@ export async function searchPage(visit) {
  * @returns {(visit: Visit) => Promise<Child[]>}
  */
 export const lookPage = (kind) => async (visit) => {
-  const centre = await neighboursOf({ kind, id: visit.id });
+  const start = { kind, id: visit.id, via: visit.query.get("via") ?? "" };
+  const centre = await neighboursOf(start).catch((failure) => {
+    if (!(kind === "account" && failure instanceof Problem && failure.status === 404)) throw failure;
+  });
+  if (!centre) return [heading(visit.id, "Nothing is known of this account."), unknownAccount(visit.id, visit)];
+  const top = el("div");
   const picture = el("div", {
     className: "graph tall",
     role: "img",
@@ -40,34 +57,42 @@ export const lookPage = (kind) => async (visit) => {
    * @param {() => void} refresh
    */
   const describe = (around, refresh) => {
+    const about = `Look around this ${around.kind}. Money flows from left to right. Click a neighbour to take one more step.`;
+    top.replaceChildren(heading(around.id, about));
     side.replaceChildren(...details(around, refresh));
     lists.replaceChildren(...around.groups.filter((group) => group.count > 0).map(groupCard));
   };
   drawGraph(picture, visit.signal, (graph) => {
-    /** @param {Neighbours} around */
-    const open = (around) => {
-      expand(graph, around);
-      describe(around, () => choose(around));
+    /** @type {Step} */
+    let latest = start;
+    /**
+     * @param {Step} step
+     * @param {Neighbours} around
+     */
+    const open = (step, around) => {
+      if (step !== latest) return;
+      expand(graph, around, step.via ?? "");
+      describe(around, () => choose(step));
     };
-    /** @param {Thing} thing */
-    const choose = (thing) => neighboursOf(thing).then(open, (failure) => toast(messageOf(failure)));
+    /** @param {Step} step */
+    const choose = (step) => {
+      latest = step;
+      neighboursOf(step).then(
+        (around) => open(step, around),
+        (failure) => toast(messageOf(failure)),
+      );
+    };
     graph.on("tap", "node[thing]", (event) => choose(event.target.data("thing")));
-    open(centre);
+    open(start, centre);
   });
-  return [
-    heading(
-      centre.id,
-      `Look around this ${kind}. Money flows from left to right. Click a neighbour to take one more step.`,
-    ),
-    el("div", "columns", el("div", "stack", card("", picture), lists), side),
-  ];
+  return [top, el("div", "columns", el("div", "stack", card("", picture), lists), side)];
 };
 
 /**
- * @param {Thing} thing
+ * @param {Step} step
  * @returns {Promise<Neighbours>}
  */
-const neighboursOf = ({ kind, id }) => json(`neighbours?${new URLSearchParams({ kind, id })}`);
+const neighboursOf = ({ kind, id, via = "" }) => json(`neighbours?${new URLSearchParams({ kind, id, via })}`);
 
 /**
  * @param {Neighbours} around
@@ -83,7 +108,7 @@ function details(around, refresh) {
   const name = el("b", {}, link(around.kind, around.id));
   if (!account) return [card(around.kind, name, facts(totals))];
   /** @param {string} action */
-  const control = (action) => actionButton({ kind: "account", id: around.id }, action, refresh);
+  const control = (action) => actionButton({ kind: "account", id: around.id, seen: around.seen }, action, refresh);
   const customer = account.customer && link("customer", account.customer);
   return [
     card(
@@ -110,17 +135,23 @@ function details(around, refresh) {
 /** @param {Group} group */
 function groupCard(group) {
   const title = TIES[group.tie]?.[0] ?? "";
-  if (group.count > group.items.length)
-    return card(title, `A hub, with ${counted(group)}. They are counted, not listed.`);
+  const hub =
+    group.count > group.items.length &&
+    el("p", "soft", `A hub, with ${counted(group)}. ${count(group.items.length)} of them are listed.`);
   /** @param {Neighbour} neighbour */
-  const name = (neighbour) => el("span", "row", link(neighbour.kind, neighbour.id), neighbour.mule && chip("mule"));
+  const name = ({ kind, id, transfer, mule }) => {
+    const anchor = link(kind, id);
+    if (transfer) anchor.href = accountHref(id, transfer);
+    return el("span", "row", anchor, mule && chip("mule"));
+  };
   if (!group.tie.startsWith("paid"))
-    return card(title, ...group.items.map((neighbour) => el("p", {}, name(neighbour))));
+    return card(title, hub, ...group.items.map((neighbour) => el("p", {}, name(neighbour))));
   const latestFirst = group.items.toSorted(
     (one, other) => other.transfer?.time.localeCompare(one.transfer?.time ?? "") ?? 0,
   );
   return card(
     title,
+    hub,
     table(latestFirst, {
       [group.tie === "paid" ? "To" : "From"]: name,
       "Time (UTC)": ({ transfer }) => transfer && link("transfer", transfer.id, time(transfer.time)),

@@ -1,10 +1,11 @@
 // Signing in, the menu, and drawing the page that the address names.
-import { hasToken, json, messageOf, Problem, setToken } from "./api.js";
+import { json, messageOf, Problem } from "./api.js";
 import { casePage, transferPage } from "./case.js";
 import { button, byId, card, el } from "./dom.js";
 import { lookPage, searchPage } from "./look.js";
 import { overviewPage, watchCluster } from "./overview.js";
 import { queuePage, timeoutsPage } from "./queues.js";
+import { setToken, shareToken, signOutEverywhere, token } from "./token.js";
 
 /** @type {Map<string, (visit: Visit) => Promise<Child[]>>} */
 const PAGES = new Map([
@@ -27,7 +28,7 @@ let latest = shown;
 /** The old page stays until the new one is ready, and a page that was overtaken is never shown. */
 async function draw() {
   takeTokenFromAddress();
-  if (!hasToken()) return signOut();
+  if (token() === null) return signOut();
   const visit = new AbortController();
   if (latest !== shown) latest.abort();
   latest = visit;
@@ -75,10 +76,10 @@ function show(visit, content) {
 
 /** A link may carry a token in its fragment, which browsers never send. It leaves the address at once. */
 function takeTokenFromAddress() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token) {
+  const given = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (given) {
     endSession();
-    setToken(token);
+    setToken(given);
     history.replaceState(null, "", "#/");
   }
 }
@@ -110,7 +111,10 @@ async function signIn() {
     el("nav", {}, ...links),
     search,
     el("span", "said", me.name),
-    button("Sign out", () => signOut()),
+    button("Sign out", () => {
+      signOutEverywhere();
+      signOut();
+    }),
   );
   return me;
 }
@@ -126,24 +130,25 @@ function signOut(problem = "") {
   setToken(null);
   latest.abort();
   latest = new AbortController();
-  const token = el("input", { type: "password", required: true, pattern: "\\s*[!-~]+\\s*", autocomplete: "off" });
+  const field = el("input", { type: "password", required: true, pattern: "\\s*[!-~]+\\s*", autocomplete: "off" });
   const form = el(
     "form",
     "card login",
     el("h1", {}, "Sign in"),
     el("p", "soft", "An admin makes a token with “ringwatch token create --role analyst”."),
-    el("label", {}, "Token", token),
+    el("label", {}, "Token", field),
     el("p", { className: "error", role: "alert" }, problem),
     el("button", "primary", "Sign in"),
   );
   form.onsubmit = (event) => {
     event.preventDefault();
-    setToken(token.value.trim());
+    setToken(field.value.trim());
     draw();
   };
   show(latest, [el("div", {}, form)]);
-  token.focus();
+  field.focus();
 }
 
 addEventListener("hashchange", () => draw().then(() => scrollTo(0, 0)));
 draw();
+shareToken(draw);

@@ -1,5 +1,5 @@
 // The whole cluster at a glance, live.
-import { json, messageOf } from "./api.js";
+import { call, json, messageOf } from "./api.js";
 import { byId, card, el, heading, table } from "./dom.js";
 import { chip, count, time } from "./show.js";
 import uPlot from "./uplot.js";
@@ -7,6 +7,7 @@ import uPlot from "./uplot.js";
 const RECENT_SECONDS = 10;
 const CHART_HEIGHT = 170;
 const MAX_TIMEOUT_SHARE = 0.001;
+const POLL_PATIENCE_MILLIS = 4000;
 const WORRYING_LAG_MILLIS = 1000;
 const [GREEN, AMBER, RED, BLUE] = ["#1c7a4b", "#d08700", "#c0342b", "#2457c5"];
 
@@ -18,7 +19,10 @@ const [GREEN, AMBER, RED, BLUE] = ["#1c7a4b", "#d08700", "#c0342b", "#2457c5"];
  */
 const lags = new Map();
 
-/** @type {Set<(overview: Overview) => void>} */
+/**
+ * Each gets null when the node has not answered.
+ * @type {Set<(overview: Overview | null) => void>}
+ */
 const watchers = new Set();
 
 /**
@@ -28,9 +32,10 @@ const watchers = new Set();
 export async function watchCluster(signal) {
   while (!signal.aborted) {
     try {
-      if (!document.hidden) onOverview(await json("overview"));
+      if (!document.hidden) onOverview(await (await call("overview", undefined, POLL_PATIENCE_MILLIS)).json());
     } catch (failure) {
       byId("banner").textContent = messageOf(failure);
+      for (const watcher of watchers) watcher(null);
     }
     await new Promise((resume) => setTimeout(resume, watchers.size ? 1000 : 3000));
   }
@@ -71,8 +76,22 @@ export async function overviewPage(visit) {
       { label: "Slowest node", stroke: BLUE, value: (second) => lagNear(second.epoch_second) },
     ]),
   ];
-  /** @param {Overview} overview */
+  const top = el("div");
+  const figures = el(
+    "div",
+    "stack",
+    tiles,
+    el("div", "charts", ...charts.map((each) => each.element)),
+    card("Nodes", nodes),
+  );
+  const lost = card("", el("div", "empty", "This node does not answer, so nothing is known of the cluster here."));
+  /** @param {Overview | null} overview */
   const update = (overview) => {
+    const about = `The whole cluster, live. The figures cover the last ${RECENT_SECONDS} seconds, and the charts five minutes.`;
+    top.replaceChildren(heading("Overview", overview ? about : "Out of touch. Trying again."));
+    figures.hidden = !overview;
+    lost.hidden = !!overview;
+    if (!overview) return;
     tiles.replaceChildren(...tilesOf(overview));
     nodes.replaceChildren(nodeTable(overview.nodes));
     for (const each of charts) each.update(overview.seconds);
@@ -80,15 +99,7 @@ export async function overviewPage(visit) {
   update(first);
   if (!visit.signal.aborted) watchers.add(update);
   visit.signal.addEventListener("abort", () => watchers.delete(update));
-  return [
-    heading(
-      "Overview",
-      `The whole cluster, live. The figures cover the last ${RECENT_SECONDS} seconds, and the charts five minutes.`,
-    ),
-    tiles,
-    el("div", "charts", ...charts.map((each) => each.element)),
-    card("Nodes", nodes),
-  ];
+  return [top, lost, figures];
 }
 
 /** @param {Second} second */

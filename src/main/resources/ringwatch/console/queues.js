@@ -1,20 +1,27 @@
 // The queue of cases, and that of timeouts.
 import { act, askWhy, caseLinks, explain, resolveButtons } from "./act.js";
-import { json } from "./api.js";
+import { json, Problem } from "./api.js";
 import { button, el, heading, hrefWith, listed, table, tabs, toast } from "./dom.js";
-import { age, alertCount, alertHref, chip, count, label, link, money, short } from "./show.js";
+import { age, alertCount, alertHref, chip, count, endLink, label, link, money, short } from "./show.js";
 
 /** @typedef {CaseState & { alert: Alert }} Queued */
 
 const ROWS = 100;
-const VIEWS = { "": "Largest", oldest: "Oldest", newest: "Newest", mine: "Mine", closed: "Closed" };
+const VIEWS = {
+  "": "Largest",
+  oldest: "Oldest",
+  newest: "Newest",
+  mine: "Mine",
+  unresolved: "Unresolved",
+  closed: "Closed",
+};
 const REASONS = ["ring", "mule", "near_mule", "high_risk_flow"];
 
 /** @param {Visit} visit */
 export async function queuePage(visit) {
-  /** @type {Listing<Queued>} */
-  const queue = await json(`queue?${visit.query}&limit=${ROWS}`);
-  const isOpenView = !["mine", "closed"].includes(visit.query.get("view") ?? "");
+  const view = visit.query.get("view") ?? "";
+  const isOpenView = !["mine", "unresolved", "closed"].includes(view);
+  const { queue, badLeast } = await readQueue(visit.query);
   const rows = table(
     queue.items,
     {
@@ -23,7 +30,8 @@ export async function queuePage(visit) {
       [`Value (${visit.me.currency})#`]: ({ alert }) => el("b", {}, money(alert.amount)),
       "Age#": ({ alert }) => age(alert.made_at),
       "Alerts#": (row) => alertCount(row.open_alert_count || row.alert_count),
-      "Taken by": (row) => (row.status === "open" ? el("span", "said", row.owner) : chip(row.status)),
+      [isOpenView || view === "mine" ? "Taken by" : "Outcome"]: (row) =>
+        row.status === "open" ? row.owner && el("span", "said", row.owner) : chip(row.status),
     },
     hrefOfRow,
   );
@@ -31,13 +39,30 @@ export async function queuePage(visit) {
   return [
     heading(
       "Cases",
-      `Rings, mules and money trails that need a person.${queue.items.length === ROWS ? ` These are the first ${ROWS}.` : ""}`,
+      `${view === "unresolved" ? "Closed cases whose transfers still wait to be released or rejected." : "Rings, mules and money trails that need a person."}${queue.items.length === ROWS ? ` These are the first ${ROWS}.` : ""}`,
       button("Refresh", visit.reload),
       next && button("Take next case", () => take(next, visit), "primary"),
     ),
     el("div", "row apart", tabs(visit, "view", VIEWS), isOpenView && filters(visit)),
+    badLeast && el("p", "notice", `The least value is not used: ${badLeast}`),
     listed(queue, "No cases here.", rows),
   ];
+}
+
+/**
+ * A least value that the node refuses is left out, so that the page stays and it can be put right.
+ * @param {URLSearchParams} query
+ * @returns {Promise<{ queue: Listing<Queued>, badLeast?: string }>}
+ */
+async function readQueue(query) {
+  try {
+    return { queue: await json(`queue?${query}&limit=${ROWS}`) };
+  } catch (failure) {
+    if (!(failure instanceof Problem && failure.status === 400 && query.has("min_amount"))) throw failure;
+    const rest = new URLSearchParams(query);
+    rest.delete("min_amount");
+    return { ...(await readQueue(rest)), badLeast: failure.message.replace(/^\w+: /, "") };
+  }
 }
 
 /** @param {Visit} visit */
@@ -46,17 +71,17 @@ export async function timeoutsPage(visit) {
   const queue = await json(`timeouts?${visit.query}&limit=${ROWS}`);
   const rows = table(queue.items, {
     Transfer: (transfer) => link("transfer", transfer.id, short(transfer.id, 21)),
-    From: (transfer) => link("account", transfer.payer),
-    To: (transfer) => link("account", transfer.payee),
+    From: (transfer) => endLink(transfer, "payer"),
+    To: (transfer) => endLink(transfer, "payee"),
     [`Amount (${visit.me.currency})#`]: (transfer) => el("b", {}, money(transfer.amount)),
     "Waiting#": (transfer) => age(transfer.decided_at ?? transfer.time),
     "The late check found": (transfer) => caseLinks(transfer) || chip(transfer.late_check ?? ""),
-    "": (transfer) => resolveButtons(transfer, visit.reload, false),
+    "": (transfer) => resolveButtons(transfer, visit.reload, { styled: false }),
   });
   const question = {
     title: "Release all clean",
     about:
-      "Releases every timeout whose late check has ended and found nothing, also those beyond this page. This cannot be undone.",
+      "Releases every timeout whose late check has ended and found nothing, also those beyond this page, unless its payee has been flagged since. This cannot be undone.",
     maxLength: 200,
   };
   return [
@@ -69,7 +94,13 @@ export async function timeoutsPage(visit) {
     el(
       "div",
       "row",
-      tabs(visit, "late_check", { "": "All", suspect: "Suspect", clean: "Clean", running: "Still checking" }),
+      tabs(visit, "late_check", {
+        "": "All",
+        suspect: "Suspect",
+        flagged: "Payee flagged",
+        clean: "Clean",
+        running: "Still checking",
+      }),
     ),
     listed(queue, "No timeouts are waiting here.", rows),
   ];

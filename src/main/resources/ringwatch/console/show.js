@@ -20,6 +20,7 @@ const WORDS = {
   false_alarm: ["Closed: false alarm", ""],
   running: ["Still checking", ""],
   clean: ["Clean", "green"],
+  flagged: ["Payee flagged since", "red"],
   exempt: ["Exempt", "green"],
   ready: ["Ready", "green"],
 };
@@ -100,3 +101,21 @@ export const alertHref = (id, number) => `${hrefOf("case", id)}?after=${number -
  * @param {string} id
  */
 export const link = (kind, id, text = id) => el("a", { href: hrefOf(kind, id), title: id, className: "id" }, text);
+
+/**
+ * Leads to an account by a transfer, which is then listed there however many others it has.
+ * @param {string} account
+ * @param {Transfer} [transfer]
+ */
+export const accountHref = (account, transfer) =>
+  hrefOf("account", account) + (transfer ? `?${new URLSearchParams({ via: transfer.id })}` : "");
+
+/**
+ * @param {Transfer} transfer
+ * @param {"payer" | "payee"} end
+ */
+export const endLink = (transfer, end, text = transfer[end]) =>
+  el("a", { href: accountHref(transfer[end], transfer), title: transfer[end], className: "id" }, text);
+
+/** @param {Action[]} actions */
+export const lastPosition = (actions) => Math.max(0, ...actions.map((action) => action.position));

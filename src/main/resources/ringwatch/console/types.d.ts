@@ -3,7 +3,7 @@ type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow";
 type Thing = { kind: "transfer" | "case" | "account" | "customer" | "identifier"; id: string };
 type Listing<T> = { items: T[]; complete: boolean };
 type Me = { name: string; role: string; currency: string };
-type Action = { action: string; at: string; by: string; why: string; counts: boolean };
+type Action = { position: number; action: string; at: string; by: string; why: string; counts: boolean };
 
 interface Transfer {
   id: string;
@@ -36,6 +36,7 @@ interface Alert {
 
 interface Exhibit extends Alert {
   summary: string;
+  countries: string[];
   subject: Transfer;
   legs: Transfer[];
 }
@@ -51,6 +52,9 @@ interface CaseState {
 
 interface CaseFile extends CaseState {
   alerts_through: number;
+  closed_through: number;
+  confirmed_through: number;
+  read_at: number;
   actions: Action[];
   alerts: Exhibit[];
   next: string | null;
@@ -65,7 +69,7 @@ type Account = {
 };
 type Neighbour = Thing & { transfers: number; mule: boolean; transfer?: Transfer };
 type Group = { tie: string; count: number; items: Neighbour[] };
-type Neighbours = Thing & { account?: Account; actions: Action[]; groups: Group[] };
+type Neighbours = Thing & { account?: Account; seen: number; actions: Action[]; groups: Group[] };
 
 type Second = Record<"epoch_second" | "approve" | "review" | "hold" | "timeouts" | "p50_micros" | "p99_micros", number>;
 

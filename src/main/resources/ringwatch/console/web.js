@@ -12,6 +12,9 @@ const MAX_HEIGHT = 900;
 /** The API lists no more of one kind of neighbour. */
 const MAX_LISTED = 40;
 
+/** Of a hub's neighbours the picture has only a few. The table has all that were listed. */
+const DRAWN_OF_HUB = 8;
+
 /** @type {Record<string, [title: string, counted: string]>} */
 export const TIES = {
   customer: ["Customer", "customers"],
@@ -29,14 +32,15 @@ export const counted = (group) => `${count(group.count)} ${TIES[group.tie]?.[1]}
  * Chooses a node, and adds those of its neighbours that are new.
  * @param {import("cytoscape").Core} graph
  * @param {Neighbours} around
+ * @param {string} via the transfer that led to it
  */
-export function expand(graph, around) {
+export function expand(graph, around, via) {
   if (graph.nodes().empty()) graph.add({ data: nodeData(around, ""), classes: "start small" });
   const centre = graph.getElementById(keyOf(around));
   graph.nodes().removeClass("chosen");
   centre.addClass("chosen").toggleClass("danger", around.account?.flags.includes("mule") ?? false);
   for (const group of around.groups) {
-    for (const { data, classes, label } of spokesOf(centre.id(), group)) {
+    for (const { data, classes, label } of spokesOf(centre.id(), group, via)) {
       if (graph.getElementById(data.id).empty()) {
         graph.add({
           data,
@@ -59,12 +63,12 @@ export function expand(graph, around) {
 const keyOf = (thing) => `${thing.kind} ${thing.id}`;
 
 /**
- * @param {Thing} thing
+ * @param {Thing & { transfer?: Transfer }} thing
  * @param {string} note
  */
-const nodeData = ({ kind, id }, note) => ({
+const nodeData = ({ kind, id, transfer }, note) => ({
   id: keyOf({ kind, id }),
-  thing: { kind, id },
+  thing: { kind, id, via: transfer?.id },
   label: `${short(id, 19)}\n${note}`.trim(),
 });
 
@@ -76,22 +80,23 @@ const columnOf = (around, { tie }) =>
   tie === "customer" && around.account ? 0 : tie === "paid_by" || tie === "identifiers" ? -1 : 1;
 
 /**
- * One for each neighbour, however many transfers it has with the centre, or one for all of a hub's.
+ * One for each neighbour, however many transfers it has with the centre, and one for all of a hub's.
  * @param {string} centre
  * @param {Group} group
+ * @param {string} via
  * @returns {{ data: { id: string, label: string }, classes: string, label: string }[]}
  */
-function spokesOf(centre, group) {
-  if (group.count > group.items.length) {
-    return [
-      {
-        data: { id: `count ${group.tie} ${centre}`, label: counted(group).replace(" ", "\n") },
-        classes: "count",
-        label: "",
-      },
-    ];
-  }
-  return group.items.map((neighbour) => {
+function spokesOf(centre, group, via) {
+  const isPart = group.count > group.items.length;
+  const all = {
+    data: { id: `count ${group.tie} ${centre}`, label: counted(group).replace(" ", "\n") },
+    classes: "count",
+    label: "",
+  };
+  const drawn = isPart
+    ? group.items.filter((item, index) => item.transfer?.id === via || index >= group.items.length - DRAWN_OF_HUB)
+    : group.items;
+  const spokes = drawn.map((neighbour) => {
     const { transfer, mule, transfers, kind } = neighbour;
     const isHub = transfers > 2 * MAX_LISTED;
     const note = mule ? "mule" : isHub ? `${count(transfers)} transfers` : kind === "customer" ? kind : "";
@@ -102,6 +107,7 @@ function spokesOf(centre, group) {
       label: !transfer ? "" : times > 1 ? `${times} transfers` : money(transfer.amount),
     };
   });
+  return isPart ? [...spokes, all] : spokes;
 }
 
 /**

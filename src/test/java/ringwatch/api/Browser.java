@@ -106,6 +106,62 @@ final class Browser implements AutoCloseable {
                 .perform();
     }
 
+    /** Follows a link into a new tab, as a click with Ctrl does, and runs there until it closes the tab. */
+    void inNewTab(String words, Runnable there) {
+        var first = driver.getWindowHandle();
+        until("the link " + words, () -> {
+            new Actions(driver)
+                    .keyDown(Keys.CONTROL)
+                    .click(find(By.linkText(words)))
+                    .keyUp(Keys.CONTROL)
+                    .perform();
+            return true;
+        });
+        until("a new tab", () -> driver.getWindowHandles().size() == 2);
+        driver.getWindowHandles().stream().filter(tab -> !tab.equals(first)).forEach(driver.switchTo()::window);
+        try {
+            there.run();
+        } finally {
+            driver.close();
+            driver.switchTo().window(first);
+        }
+    }
+
+    /** Holds back every answer to the page's calls until {@link #letAnswersThrough}. The calls do reach the node. */
+    void holdAnswers() {
+        driver.executeScript("""
+                const [plain, gate] = [window.fetch, Promise.withResolvers()];
+                window.fetch = (...call) => plain(...call).then(answer => gate.promise.then(() => answer));
+                window.letThrough = gate.resolve;""");
+    }
+
+    void letAnswersThrough() {
+        driver.executeScript("window.letThrough()");
+    }
+
+    void escape() {
+        new Actions(driver).sendKeys(Keys.ESCAPE).perform();
+    }
+
+    void asPhone(boolean on) {
+        if (on) {
+            driver.executeCdpCommand(
+                    "Emulation.setDeviceMetricsOverride",
+                    Map.of("width", 390, "height", 1200, "deviceScaleFactor", 1, "mobile", false));
+        } else {
+            driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        }
+    }
+
+    boolean scrollsSideways() {
+        return Boolean.TRUE.equals(driver.executeScript(
+                "return [...document.querySelectorAll('html, .card')].some(box => box.scrollWidth > box.clientWidth)"));
+    }
+
+    String textOf(String selector) {
+        return find(By.cssSelector(selector)).getText();
+    }
+
     String text() {
         return driver.findElement(By.tagName("body")).getText();
     }

@@ -36,6 +36,7 @@ class ConsoleIT {
     private static LocalCluster cluster;
     private static Caller admin;
     private static Caller ana;
+    private static Caller ben;
     private static Browser browser;
 
     @BeforeAll
@@ -44,6 +45,7 @@ class ConsoleIT {
         cluster = LocalCluster.up(scratch, 5);
         admin = new Caller(cluster.folder().urls().getFirst(), cluster.folder().adminToken());
         ana = admin.as("analyst", "ana");
+        ben = admin.as("analyst", "ben");
     }
 
     @AfterAll
@@ -63,8 +65,8 @@ class ConsoleIT {
 
     @AfterEach
     void keepAPicture(TestInfo test) throws IOException {
-        var folder = Files.createDirectories(Path.of("target", "screenshots"));
-        Files.write(folder.resolve(test.getTestMethod().orElseThrow().getName() + ".png"), browser.screenshot());
+        picture(test.getTestMethod().orElseThrow().getName());
+        browser.asPhone(false);
         assertThat(browser.complaints()).isEmpty();
     }
 
@@ -124,8 +126,7 @@ class ConsoleIT {
         browser.sees("25 EUR was sent to CM, which was flagged as a mule.", MARKUP);
         browser.seesInGraph("CA\npayer", "CM\nmule");
 
-        admin.as("analyst", "ben")
-                .post("/v1/cases/" + id + "/actions", "{'action':'confirm','why':'known'}")
+        ben.post("/v1/cases/" + id + "/actions", "{'action':'confirm','why':'known'}")
                 .ok();
         browser.act("False alarm", "looks fine");
 
@@ -156,13 +157,160 @@ class ConsoleIT {
         browser.sees("ana flagged it as a mule", "Remove mule flag");
         browser.clickInGraph("SHOP\n100 transfers");
         browser.seesInGraph("100\ntransfers in");
-        browser.sees("A hub, with 100 transfers in");
+        browser.sees("A hub, with 100 transfers in. 41 of them are listed.", "W7", "W99");
+        assertThat(browser.textOf("h1")).isEqualTo("SHOP");
         browser.act("Exempt", "a merchant");
         browser.sees("End exemption");
 
         assertThat(admin.get("/v1/accounts/W7").ok().at("/flags/0").asString()).isEqualTo("mule");
         assertThat(admin.get("/v1/accounts/SHOP").ok().at("/flags/0").asString())
                 .isEqualTo("exempt");
+    }
+
+    @Test
+    void aPageFromBeforeFraudWasConfirmedReleasesNothing() throws Exception {
+        muleCase("SM", "s1", "50000");
+        var id = muleCase("SM", "s2", "40");
+        openCase(id);
+        CaseworkIT.confirm(ben, "/v1/cases/" + id);
+
+        browser.act("Release all", "looks fine");
+        browser.sees("Not done: ben chose confirm");
+        browser.press("Cancel");
+        browser.sees("Closed: fraud");
+        browser.act("Release", "looks fine");
+        browser.sees("Not done: ben confirmed fraud");
+        picture("objection");
+        assertThat(resolved()).doesNotContain("s1", "s2");
+
+        browser.press("Release anyway");
+        browser.sees("Released although ben confirmed fraud");
+        assertThat(browser.textOf("dl")).containsPattern("Decision\\s(Held|In review) at");
+        assertThat(resolved()).contains("s1").doesNotContain("s2");
+    }
+
+    @Test
+    void anAlertThatCameMeanwhileKeepsTheCaseOpenAndReleasingAllSparesTheFraud() throws Exception {
+        var id = muleCase("NM", "n1", "50000");
+        openCase(id);
+        muleCase("NM", "n2", "7");
+
+        browser.act("Confirm fraud", "a mule");
+        browser.sees("The case stays open", "open because of alerts that came later: 1.");
+        browser.press("Show the new alerts");
+        browser.sees("7 EUR was sent", "Earlier alerts of this case are confirmed fraud");
+        browser.act("Release all", "small");
+
+        browser.sees("Released: 1. Still waiting as confirmed fraud: 1.");
+        assertThat(resolved()).contains("n2").doesNotContain("n1");
+    }
+
+    @Test
+    void aSlowReleaseCannotBeCancelledAndEndsOnThePage() throws Exception {
+        openCase(muleCase("DM", "d1", "10"));
+        browser.holdAnswers();
+        browser.act("Release", "fine");
+        browser.escape();
+
+        browser.sees("Sending…");
+        assertThat(browser.text()).doesNotContain("Cancel");
+        browser.letAnswersThrough();
+        browser.sees("ana released the transfer");
+    }
+
+    @Test
+    void theSameNoteIsKeptTwice() throws Exception {
+        var id = muleCase("EM", "e1", "10");
+        for (var page : List.of("case/" + id, "transfer/e1", "account/EM")) {
+            browser.open(ana.node() + "/#/" + page);
+            browser.reload();
+            for (int count = 1; count <= 2; count++) {
+                int expected = count;
+                browser.act("Add note", "No answer at the bank");
+                browser.until(
+                        "the note", () -> browser.textOf(".activity").split("No answer", -1).length == expected + 1);
+            }
+        }
+    }
+
+    @Test
+    void aCaseIsListedByItsLargestAlertAndStaysInAQueueUntilItsTransfersAreResolved() throws Exception {
+        muleCase("UM", "u1", "3");
+        var id = muleCase("UM", "u2", "6543");
+        ben.post("/v1/cases/" + id + "/actions", "{'action':'take'}").ok();
+        openCase(id);
+        browser.press("Take case");
+        browser.sees("ben is working on this case");
+        browser.press("Cancel");
+        browser.act("Take case", "ben is ill");
+        browser.sees("Taken by ana");
+        browser.press("Cases");
+        browser.press("Mine");
+        browser.until(
+                "my case",
+                () -> browser.address().endsWith("mine")
+                        && browser.textOf("table").contains("6,543.00"));
+
+        browser.press("Payment to the mule UM");
+        browser.act("Confirm fraud", "a mule");
+        browser.sees("Closed: fraud");
+        browser.open(ana.node() + "/#/queue?view=closed");
+        browser.sees("Outcome", "6,543.00");
+        browser.press("Unresolved");
+        browser.sees("still wait to be released", "Payment to the mule UM");
+        picture("unresolved");
+        browser.press("Payment to the mule UM");
+        browser.act("Reject all", "a mule");
+        browser.sees("Rejected: 2.");
+        assertThat(CaseworkIT.ids(ana.get("/v1/queue?view=unresolved"))).doesNotContain(id);
+    }
+
+    @Test
+    void aTrailNamesItsCountryAndAnUnknownAccountCanBeFlagged() throws Exception {
+        admin.post("/v1/high-risk", "{'country':'KP'}").ok();
+        admin.post("/v1/accounts", "{'account':'HC','country':'KP'}").ok();
+        admin.submitLines(
+                        transfer("h1", "HA", "HB", "10"),
+                        transfer("h2", "HB", "HC", "10").replace("}", ",\"payee_country\":\"DE\"}"))
+                .lines();
+        openCase(caseOf("h2"));
+        browser.sees("reached a high-risk country (KP)");
+        browser.seesInGraph("HC\nhigh-risk: KP");
+
+        browser.enter("[type=search]", "never seen");
+        browser.act("Flag as mule", "a police report");
+        browser.sees("NEVERSEEN", "Remove mule flag");
+    }
+
+    @Test
+    void theQueueOutlivesABadLeastValueANewTabAndAPhone() throws Exception {
+        var id = muleCase("DE89370400440532013000", "p1", "1234567");
+        browser.press("Cases");
+        browser.enter("[name=min_amount]", "0.001");
+        browser.sees("The least value is not used", "1,234,567.00");
+
+        browser.inNewTab("Payment to the mule DE89370400440532013000", () -> browser.sees("Case " + id));
+
+        browser.asPhone(true);
+        assertThat(browser.scrollsSideways()).isFalse();
+        picture("queueOnAPhone");
+        openCase(id);
+        browser.until("the graph to fit", () -> !browser.scrollsSideways());
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
+    void theOverviewOfAStoppedNodeStopsSayingThatAllIsWell() throws Exception {
+        browser.sees("5 of 5");
+        cluster.freeze(0);
+        try {
+            browser.sees("Out of touch");
+            assertThat(browser.text()).doesNotContain("live", "5 of 5");
+            picture("outOfTouch");
+        } finally {
+            cluster.thaw(0);
+        }
+        browser.sees("live", "5 of 5");
     }
 
     @Test
@@ -176,6 +324,20 @@ class ConsoleIT {
         var clean = timeouts("clean");
         assertThat(suspect).anyMatch(id -> id.startsWith("bad")).noneMatch(id -> id.startsWith("good"));
         assertThat(clean).isNotEmpty().noneMatch(id -> id.startsWith("bad"));
+
+        admin.post("/v1/flags", "{'subject':'TB','flag':'mule'}").ok();
+        var toTheNewMule = clean.stream().filter(id -> id.startsWith("good")).toList();
+        browser.press("Timeouts");
+        browser.sees("Payee flagged since");
+        browser.act("Release all clean", "too soon");
+        browser.sees("You released");
+        assertThat(timeouts("flagged")).isNotEmpty().isEqualTo(toTheNewMule);
+        picture("timeouts");
+        browser.asPhone(true);
+        picture("timeoutsOnAPhone");
+        assertThat(browser.scrollsSideways()).isFalse();
+        browser.asPhone(false);
+        admin.post("/v1/flags", "{'subject':'TB','flag':'mule','remove':true}").ok();
 
         browser.press("Timeouts");
         browser.act("Release all clean", "a stall");
@@ -231,6 +393,24 @@ class ConsoleIT {
         browser.press("Export " + format);
         browser.until("the download", () -> file.toFile().length() > 0);
         return Files.readString(file);
+    }
+
+    private static void picture(String name) throws IOException {
+        var folder = Files.createDirectories(Path.of("target", "screenshots"));
+        Files.write(folder.resolve(name + ".png"), browser.screenshot());
+    }
+
+    private static void openCase(String id) {
+        browser.open(ana.node() + "/#/case/" + id);
+        browser.sees("Case " + id);
+    }
+
+    private static List<String> resolved() {
+        return CaseworkIT.ids(ana.get("/v1/resolutions"));
+    }
+
+    private static String muleCase(String mule, String id, String amount) throws InterruptedException {
+        return CaseworkIT.muleCase(cluster, admin, mule, id, amount);
     }
 
     private static String caseOf(String transfer) throws InterruptedException {
