@@ -1,7 +1,9 @@
 package ringwatch.export;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +11,19 @@ import ringwatch.command.Failure;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
-/** How far a target has come in each feed. A feed of which it holds nothing has no mark. */
-record Bookmark(int format, Map<String, Mark> feeds) {
-    private static final int FORMAT = 1;
-    static final Bookmark START = new Bookmark(FORMAT, Map.of());
+/**
+ * How far a target has come in each feed. A feed of which it holds nothing has no mark.
+ *
+ * @param format 2 for tables with transfers and resolutions, to which an exporter of format 1 must not write
+ * @param backfillThrough the cursor of decisions through which rows were written without their transfers
+ */
+record Bookmark(
+        int format,
+        Map<String, Mark> feeds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String backfillThrough) {
+    private static final int FIRST_FORMAT = 1;
+    private static final int FORMAT = 2;
+    static final Bookmark START = new Bookmark(FIRST_FORMAT, Map.of(), null);
 
     /**
      * @param next the cursor to go on from
@@ -25,17 +36,32 @@ record Bookmark(int format, Map<String, Mark> feeds) {
     static Bookmark parse(String json) {
         try {
             var tree = JsonMapper.shared().readTree(json);
-            if (tree.path("format").asInt(0) == FORMAT) {
+            int format = tree.path("format").asInt(0);
+            if (format == FIRST_FORMAT || format == FORMAT) {
                 return JsonMapper.shared().treeToValue(tree, Bookmark.class);
             }
         } catch (JacksonException _) {
             // Refused below, like any other text that this version did not write.
         }
-        throw new Failure("The target's bookmark is damaged, or is not of format " + FORMAT + ": " + json);
+        throw new Failure("The target's bookmark is damaged, or is of a format above " + FORMAT + ": " + json);
     }
 
     String json() {
         return JsonMapper.shared().writeValueAsString(this);
+    }
+
+    boolean isOfFirstFormat() {
+        return format == FIRST_FORMAT;
+    }
+
+    Bookmark upgraded() {
+        return new Bookmark(FORMAT, feeds, cursor(Feed.DECISIONS));
+    }
+
+    boolean needsBackfill() {
+        return backfillThrough != null
+                && Long.parseLong(Objects.requireNonNullElse(cursor(Feed.BACKFILL), "0"))
+                        < Long.parseLong(backfillThrough);
     }
 
     Optional<Mark> mark(Feed feed) {
@@ -60,6 +86,6 @@ record Bookmark(int format, Map<String, Mark> feeds) {
             var last = feed.fingerprint(page.items().getLast());
             marks.put(feed.label(), new Mark(page.next(), written(feed) + items, page.after(), items, last));
         }
-        return new Bookmark(FORMAT, marks);
+        return new Bookmark(format, marks, backfillThrough);
     }
 }

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 /** {@code ringwatch export}. Secrets come only from files. */
 @Command(name = "export", description = "Copies decisions, alerts and cases to PostgreSQL or Kafka, each exactly once.")
 public final class ExportCommand {
-    @Command(name = "postgres", description = "Follows the results into three tables.")
+    @Command(name = "postgres", description = "Follows the results into four tables.")
     void postgres(
             @Mixin ExportOptions options,
             @Option(
@@ -46,7 +46,13 @@ public final class ExportCommand {
                             defaultValue = "ringwatch",
                             paramLabel = "NAME",
                             description = "The start of the topics' names. Default: ${DEFAULT-VALUE}.")
-                    String prefix)
+                    String prefix,
+            @Option(
+                            names = "--copies",
+                            paramLabel = "N",
+                            description =
+                                    "Of each new topic. Default: 3, or fewer if Kafka is set up with fewer brokers.")
+                    Optional<Integer> copies)
             throws IOException, InterruptedException {
         var properties = new Properties();
         if (propertiesFile.isPresent()) {
@@ -54,6 +60,6 @@ public final class ExportCommand {
                 properties.load(reader);
             }
         }
-        options.exportTo(new KafkaTarget(brokers, properties, prefix));
+        options.exportTo(new KafkaTarget(brokers, properties, prefix, copies));
     }
 }

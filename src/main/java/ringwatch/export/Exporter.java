@@ -31,7 +31,7 @@ final class Exporter {
     void run(boolean once) throws InterruptedException {
         while (true) {
             try (var session = target.open()) {
-                source.confirm(session.bookmark());
+                source.confirm(target.feeds(), session.bookmark());
                 report("Starting after", session.bookmark());
                 report("Caught up with", follow(session, once ? source.reachesThePresent() : _ -> false));
                 return;
@@ -50,7 +50,7 @@ final class Exporter {
             var read = asked.stream().map(Source.Pending::await).toList();
             var pages = read.stream().filter(page -> !page.items().isEmpty()).toList();
             bookmark = bookmark.after(pages);
-            if (read.stream().allMatch(isLast)) {
+            if (read.stream().allMatch(isDone(isLast, bookmark))) {
                 write(session, pages, bookmark);
                 return bookmark;
             }
@@ -66,10 +66,19 @@ final class Exporter {
         }
     }
 
+    private static Predicate<Page> isDone(Predicate<Page> isLast, Bookmark after) {
+        return page ->
+                page.feed() == Feed.BACKFILL ? page.items().isEmpty() || !after.needsBackfill() : isLast.test(page);
+    }
+
     private List<Source.Pending> askAfter(Bookmark bookmark) {
-        return Stream.of(Feed.values())
+        return feedsOf(bookmark)
                 .map(feed -> source.ask(feed, bookmark.cursor(feed)))
                 .toList();
+    }
+
+    private Stream<Feed> feedsOf(Bookmark bookmark) {
+        return Stream.concat(target.feeds().stream(), Stream.of(Feed.BACKFILL).filter(_ -> bookmark.needsBackfill()));
     }
 
     private void write(Target.Session session, List<Page> pages, Bookmark after) {
@@ -84,7 +93,7 @@ final class Exporter {
 
     private void report(String what, Bookmark bookmark) {
         reportedNanos = System.nanoTime();
-        say(Stream.of(Feed.values())
+        say(feedsOf(bookmark)
                 .map(feed -> bookmark.written(feed) + " " + feed.label())
                 .collect(Collectors.joining(", ", what + " ", "")));
     }

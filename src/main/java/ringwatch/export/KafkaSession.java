@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
@@ -88,7 +87,7 @@ final class KafkaSession implements Target.Session {
 
     /** A bookmark is committed before any result is sent, so records in topics that have none are someone else's. */
     private void adopt(Consumer<String, String> consumer) {
-        var partitions = Stream.of(Feed.values())
+        var partitions = KafkaTarget.FEEDS.stream()
                 .flatMap(feed -> consumer.partitionsFor(target.topic(feed)).stream())
                 .map(info -> new TopicPartition(info.topic(), info.partition()))
                 .toList();

@@ -12,11 +12,9 @@ import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
@@ -29,8 +27,8 @@ import ringwatch.command.Failure;
 /** The topics under one prefix in a Kafka cluster: how to reach them, and which of its errors pass. */
 final class KafkaTarget implements Target {
     static final Duration PATIENCE = Duration.ofSeconds(30);
+    static final List<Feed> FEEDS = List.of(Feed.DECISIONS, Feed.ALERTS, Feed.CASES);
 
-    private static final short COPIES = 3;
     private static final Pattern PREFIX = Pattern.compile("[A-Za-z0-9._-]{1,200}");
 
     /** Only closed segments are compacted, and each start reads the whole topic. */
@@ -38,14 +36,19 @@ final class KafkaTarget implements Target {
             Map.of("cleanup.policy", "compact", "segment.bytes", Integer.toString(4 << 20));
 
     private final String prefix;
+    private final Optional<Integer> copies;
     private final Map<String, Object> settings = new HashMap<>();
 
     /** The user's properties replace the tuning, but not the settings on which exactly-once rests. */
-    KafkaTarget(String brokers, Properties properties, String prefix) {
+    KafkaTarget(String brokers, Properties properties, String prefix, Optional<Integer> copies) {
         if (!PREFIX.matcher(prefix).matches()) {
             throw new Failure("--prefix: expected up to 200 letters, digits, dots, _ and -");
         }
+        if (copies.filter(number -> number < 1 || number > Short.MAX_VALUE).isPresent()) {
+            throw new Failure("--copies: expected a number from 1 to that of the brokers");
+        }
         this.prefix = prefix;
+        this.copies = copies;
         settings.putAll(Map.of(
                 "batch.size",
                 256 << 10,
@@ -78,9 +81,14 @@ final class KafkaTarget implements Target {
     }
 
     @Override
+    public List<Feed> feeds() {
+        return FEEDS;
+    }
+
+    @Override
     public Session open() {
         try {
-            createMissingTopics();
+            ensureTopics();
             return KafkaSession.over(
                     new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer()), this);
         } catch (KafkaException | CompletionException | IllegalStateException e) {
@@ -100,32 +108,12 @@ final class KafkaTarget implements Target {
         return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
     }
 
-    /** With the brokers' default partitions. Topics made beforehand need no right to create any. */
-    private void createMissingTopics() {
+    private void ensureTopics() {
+        var topics = new ArrayList<>(List.of(new KafkaTopics.Topic(bookmarkTopic(), Optional.of(1), BOOKMARK_TOPIC)));
+        FEEDS.forEach(feed -> topics.add(new KafkaTopics.Topic(topic(feed), Optional.empty(), Map.of())));
         try (var admin = Admin.create(settings)) {
-            int brokers = await(admin.describeCluster().nodes()).size();
-            var topics = new ArrayList<>(List.of(newTopic(bookmarkTopic(), Optional.of(1), BOOKMARK_TOPIC, brokers)));
-            for (var feed : Feed.values()) {
-                topics.add(newTopic(topic(feed), Optional.empty(), Map.of(), brokers));
-            }
-            var present = await(admin.listTopics().names());
-            topics.removeIf(topic -> present.contains(topic.name()));
-            await(admin.createTopics(topics).all());
+            new KafkaTopics(admin, copies).ensure(topics);
         }
-    }
-
-    /** Kafka's own default is one copy. A lost disk could then take results and leave their bookmark. */
-    static NewTopic newTopic(String name, Optional<Integer> partitions, Map<String, String> configs, int brokers) {
-        if (brokers < COPIES) {
-            return new NewTopic(name, partitions, Optional.empty()).configs(configs);
-        }
-        var durable = new HashMap<>(configs);
-        durable.put("min.insync.replicas", Integer.toString(COPIES - 1));
-        return new NewTopic(name, partitions, Optional.of(COPIES)).configs(durable);
-    }
-
-    private static <T> T await(KafkaFuture<T> future) {
-        return future.toCompletionStage().toCompletableFuture().join();
     }
 
     static RuntimeException explain(RuntimeException e) {

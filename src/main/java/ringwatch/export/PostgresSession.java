@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.command.Failure;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The tables. A page goes to the server as one JSON parameter, so users' text never becomes part of a statement. */
 final class PostgresSession implements Target.Session {
@@ -26,10 +27,32 @@ final class PostgresSession implements Target.Session {
                 opened_at timestamptz NOT NULL);
             CREATE TABLE bookmark (one boolean PRIMARY KEY DEFAULT true CHECK (one), value text NOT NULL)""";
 
+    /** From the first format, with which new tables begin too. No row is rewritten here, so the lock is brief. */
+    private static final String UPGRADE = """
+            ALTER TABLE decisions ADD payer text COLLATE "C", ADD payee text COLLATE "C", ADD amount numeric,
+                ADD currency text, ADD time timestamptz;
+            CREATE TABLE resolutions (
+                id text COLLATE "C", position bigint, action text NOT NULL, resolved_by text NOT NULL, why text NOT NULL,
+                resolved_at timestamptz NOT NULL, PRIMARY KEY (id, position))""";
+
     private static final String INSERT_DECISIONS = """
-            INSERT INTO decisions (id, position, decision, reasons, decided_at, rules_version)
+            INSERT INTO decisions (
+                id, position, decision, reasons, decided_at, rules_version, payer, payee, amount, currency, time)
             SELECT * FROM json_to_recordset(?::json) AS item(
-                id text, position bigint, decision text, reasons text[], decided_at timestamptz, rules_version bigint)""";
+                id text, position bigint, decision text, reasons text[], decided_at timestamptz, rules_version bigint,
+                payer text, payee text, amount numeric, currency text, time timestamptz)""";
+
+    private static final String FILL_DECISIONS = """
+            UPDATE decisions SET (payer, payee, amount, currency, time)
+                = (item.payer, item.payee, item.amount, item.currency, item.time)
+            FROM json_to_recordset(?::json) AS item(
+                id text, position bigint, payer text, payee text, amount numeric, currency text, time timestamptz)
+            WHERE decisions.id = item.id AND decisions.position = item.position AND decisions.payer IS NULL""";
+
+    private static final String INSERT_RESOLUTIONS = """
+            INSERT INTO resolutions (id, position, action, resolved_by, why, resolved_at)
+            SELECT * FROM json_to_recordset(?::json) AS item(
+                id text, position bigint, action text, "by" text, why text, "at" timestamptz)""";
 
     private static final String INSERT_ALERTS = """
             INSERT INTO alerts (id, kind, transfer, transfers, accounts, links, case_id, announced_through, made_at)
@@ -80,7 +103,20 @@ final class PostgresSession implements Target.Session {
         }
         stored = String.valueOf(query("SELECT min(value) FROM bookmark"));
         first = Bookmark.parse(stored);
+        if (first.isOfFirstFormat()) {
+            first = first.upgraded();
+            replaceBookmark(first);
+            execute(UPGRADE);
+            stored = first.json();
+        }
         connection.commit();
+    }
+
+    /** The row's lock makes a rival wait here, and then find the value changed. */
+    private void replaceBookmark(Bookmark next) throws SQLException {
+        if (update("UPDATE bookmark SET value = ? WHERE value = ?", next.json(), stored) != 1) {
+            throw Setback.byRival("Another exporter is writing to this schema");
+        }
     }
 
     @Override
@@ -91,12 +127,9 @@ final class PostgresSession implements Target.Session {
     @Override
     public void write(List<Page> pages, Bookmark after) {
         try {
-            // The row's lock makes a rival wait here, and then find the value changed.
-            if (update("UPDATE bookmark SET value = ? WHERE value = ?", after.json(), stored) != 1) {
-                throw Setback.byRival("Another exporter is writing to this schema");
-            }
+            replaceBookmark(after);
             for (var page : pages) {
-                update(insertInto(page.feed()), JsonMapper.shared().writeValueAsString(page.items()));
+                update(insertInto(page.feed()), jsonOf(page));
             }
             connection.commit();
             stored = after.json();
@@ -114,9 +147,21 @@ final class PostgresSession implements Target.Session {
         }
     }
 
+    /** An analyst's reason may hold the one character that PostgreSQL's text cannot. */
+    private static String jsonOf(Page page) {
+        for (var item : page.items()) {
+            if (item instanceof ObjectNode fields && item.has("why")) {
+                fields.put("why", item.required("why").asString().replace('\0', '\uFFFD'));
+            }
+        }
+        return JsonMapper.shared().writeValueAsString(page.items());
+    }
+
     private static String insertInto(Feed feed) {
         return switch (feed) {
-            case DECISIONS -> INSERT_DECISIONS;
+            case DECISIONS, DECIDED_TRANSFERS -> INSERT_DECISIONS;
+            case BACKFILL -> FILL_DECISIONS;
+            case RESOLUTIONS -> INSERT_RESOLUTIONS;
             case ALERTS -> INSERT_ALERTS;
             case CASES -> INSERT_CASES;
         };

@@ -2,6 +2,7 @@ package ringwatch.export;
 
 import java.net.InetAddress;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
@@ -48,6 +49,11 @@ final class PostgresTarget implements Target {
         PGProperty.SOCKET_TIMEOUT.set(properties, 60);
         PGProperty.LOG_SERVER_ERROR_DETAIL.set(properties, false);
         password.ifPresent(text -> PGProperty.PASSWORD.set(properties, text));
+    }
+
+    @Override
+    public List<Feed> feeds() {
+        return List.of(Feed.DECIDED_TRANSFERS, Feed.ALERTS, Feed.CASES, Feed.RESOLUTIONS);
     }
 
     @Override

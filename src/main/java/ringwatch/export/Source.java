@@ -43,9 +43,11 @@ final class Source {
     Predicate<Page> reachesThePresent() {
         var totals = answer(client.get("/v1/totals"), Feed.DECISIONS);
         return page -> page.items().isEmpty()
-                || Long.parseLong(page.next())
-                        >= totals.required(page.feed() == Feed.DECISIONS ? "decisions" : "alerts")
-                                .asLong();
+                || (page.feed() == Feed.RESOLUTIONS
+                        ? !page.isFull()
+                        : Long.parseLong(page.next())
+                                >= totals.required(page.feed().countsAlerts() ? "alerts" : "decisions")
+                                        .asLong());
     }
 
     /** Gathers a page from small requests, one at a time: a node that builds a large reply keeps its decisions waiting. */
@@ -59,7 +61,13 @@ final class Source {
             found.forEach(item -> items.add(feed == Feed.CASES ? withoutAlerts(item) : item));
             cursor = reply.required("next").asString();
             if (found.size() < wanted || items.size() == limit) {
-                return new Page(feed, after, items, cursor);
+                // Their feed's own cursor runs ahead of its items, perhaps beyond what a restored cluster has.
+                boolean byPosition = feed == Feed.RESOLUTIONS && !items.isEmpty();
+                return new Page(
+                        feed,
+                        after,
+                        items,
+                        byPosition ? items.getLast().required("position").asString() : cursor);
             }
         }
     }
@@ -68,8 +76,8 @@ final class Source {
      * Fails unless the cluster's feeds have the target's last items at the same places. A cluster's name would not do: one
      * restored from a backup may be followed if the target is behind the backup, and must not be if it is ahead.
      */
-    void confirm(Bookmark bookmark) {
-        for (var feed : Feed.values()) {
+    void confirm(List<Feed> feeds, Bookmark bookmark) {
+        for (var feed : feeds) {
             bookmark.mark(feed).ifPresent(mark -> {
                 if (isStillThere(feed, mark)) {
                     confirm(feed, mark);
@@ -78,14 +86,17 @@ final class Source {
         }
     }
 
-    /** Cases move in their feed once any alert is forgotten. */
+    /** Cases move in their feed once any alert is forgotten, and a resolution leaves its own if its id comes again. */
     private boolean isStillThere(Feed feed, Bookmark.Mark mark) {
         var retention = answer(client.get("/v1/retention"), feed);
         long forgotten = retention
-                .required(feed == Feed.DECISIONS ? "decisions_forgotten" : "alerts_forgotten")
+                .required(feed.countsAlerts() ? "alerts_forgotten" : "decisions_forgotten")
                 .asLong();
         return forgotten == 0
-                || (feed != Feed.CASES && mark.pageAfter() != null && Long.parseLong(mark.pageAfter()) >= forgotten);
+                || (feed != Feed.CASES
+                        && feed != Feed.RESOLUTIONS
+                        && mark.pageAfter() != null
+                        && Long.parseLong(mark.pageAfter()) >= forgotten);
     }
 
     private void confirm(Feed feed, Bookmark.Mark mark) {
@@ -101,7 +112,13 @@ final class Source {
     }
 
     private JsonNode request(Feed feed, @Nullable String after, int limit) {
-        return answer(client.page(feed.label(), after, limit), feed);
+        // A backfill that the retention has overtaken goes on with the oldest that is kept.
+        return answer(
+                client.page(feed.path(), after, limit)
+                        .thenCompose(reply -> feed == Feed.BACKFILL && reply.status() == 410
+                                ? client.page(feed.path(), null, limit)
+                                : CompletableFuture.completedFuture(reply)),
+                feed);
     }
 
     private static JsonNode answer(CompletableFuture<Reply> call, Feed feed) {

@@ -4,6 +4,8 @@ import java.util.List;
 
 /** Where results go. Its methods throw {@link Setback} for what may pass, and {@code Failure} for what a person must mend. */
 interface Target {
+    List<Feed> feeds();
+
     /** Connects, and creates the tables or topics if this is the first time. */
     Session open();
 

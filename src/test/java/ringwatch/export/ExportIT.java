@@ -1,5 +1,6 @@
 package ringwatch.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,6 +54,8 @@ class ExportIT {
                 .orThrow();
         Payments.send(cluster.client(), "first", 1);
         awaitAllChecks();
+        resolve("release", "fine");
+        resolve("reject", "a mule");
     }
 
     @AfterAll
@@ -104,8 +108,8 @@ class ExportIT {
         }
         awaitAllChecks();
         for (var store : stores()) {
-            for (var feed : Feed.values()) {
-                awaitCount(store, feed, cluster.feed(feed.label()).size());
+            for (var feed : store.target("faults").feeds()) {
+                awaitCount(store, feed, cluster.feed(feed.path()).size());
             }
             assertHoldsTheFeeds(store, "faults");
         }
@@ -118,9 +122,11 @@ class ExportIT {
 
     @Test
     void postgresTakesIdsAndCasesThatComeAgainAfterTheyWereForgotten() throws Exception {
-        var pages = Stream.of(Feed.values()).map(feed -> firstPage(feed, 1)).toList();
+        var pages = Stream.of(Feed.DECIDED_TRANSFERS, Feed.ALERTS, Feed.CASES)
+                .map(feed -> firstPage(feed, 1))
+                .toList();
         try (var session = open(postgres, "again")) {
-            var once = Bookmark.START.after(pages);
+            var once = session.bookmark().after(pages);
             session.write(pages, once);
             ((ObjectNode) pages.get(0).items().getFirst()).put("position", 1L << 40);
             ((ObjectNode) pages.get(1).items().getFirst()).put("made_at", "2100-01-01T00:00:00Z");
@@ -171,7 +177,7 @@ class ExportIT {
         for (var page : List.of(sameIds, ahead)) {
             var place = "foreign" + page.next();
             try (var session = open(store, place)) {
-                session.write(List.of(page), Bookmark.START.after(List.of(page)));
+                session.write(List.of(page), session.bookmark().after(List.of(page)));
             }
 
             assertRefused(exportOnce(store.arguments(place)), "decisions that this cluster never made");
@@ -201,14 +207,52 @@ class ExportIT {
     }
 
     @Test
+    void tablesOfTheFirstReleaseGetTheirTransfersAndResolutionsOnce() throws Exception {
+        Payments.send(cluster.client(), "upgrade", 320);
+        awaitAllChecks();
+        int written = Feed.BACKFILL.pageSize() + 5;
+        assertThat(cluster.feed("decisions")).hasSizeGreaterThan(written);
+        postgres.writeAsFirstRelease("upgraded", firstPage(Feed.DECISIONS, written));
+        // An exporter that dies after the upgrade, with nothing filled in yet.
+        open(postgres, "upgraded").close();
+
+        for (int run = 0; run < 2; run++) {
+            exportOnce(postgres.arguments("upgraded")).succeeded();
+            assertHoldsTheFeeds(postgres, "upgraded");
+            resolve("release", "later");
+        }
+        assertThat(postgres.read("upgraded", Feed.DECISIONS))
+                .allSatisfy(row -> assertThat(row.propertyNames()).contains("payer", "payee", "amount"));
+        var row = postgres.read("upgraded", Feed.DECISIONS).getFirst();
+        var path = "/v1/transfers/"
+                + URLEncoder.encode(row.required("id").asString(), UTF_8).replace("+", "%20");
+        var transfer = cluster.client().get(path).join().orThrow().json();
+        row.forEachEntry((field, value) -> assertThat((Object) value).isEqualTo(transfer.get(field)));
+    }
+
+    @Test
+    void aReasonWithACharacterThatPostgresLacksDoesNotStopTheExport() throws Exception {
+        var page = firstPage(Feed.RESOLUTIONS, 1);
+        ((ObjectNode) page.items().getFirst()).put("why", "a\0b");
+        try (var session = open(postgres, "nul")) {
+            session.write(List.of(page), session.bookmark().after(List.of(page)));
+        }
+        assertThat(postgres.read("nul", Feed.RESOLUTIONS)
+                        .getFirst()
+                        .required("why")
+                        .asString())
+                .isEqualTo("a\uFFFDb");
+    }
+
+    @Test
     void oneRoundEndsUnderSteadyTrafficWithAllThatWasThereAtItsStart() throws Exception {
         try (var _ = new Payments(cluster.client(), "steady")) {
-            var atStart =
-                    Stream.of(Feed.values()).collect(toMap(feed -> feed, feed -> ids(cluster.feed(feed.label()))));
+            var feeds = postgres.target("steady").feeds();
+            var atStart = feeds.stream().collect(toMap(feed -> feed, feed -> ids(cluster.feed(feed.path()))));
 
             exportOnce(postgres.arguments("steady")).succeeded();
 
-            for (var feed : Feed.values()) {
+            for (var feed : feeds) {
                 var missing = new HashSet<>(atStart.get(feed));
                 missing.removeAll(ids(postgres.read("steady", feed)));
                 assertThat(missing).as("missing %s", feed).isEmpty();
@@ -244,6 +288,21 @@ class ExportIT {
         assertRefused(exportOnce(kafka.arguments("secret"), "--properties=" + malformed), "sasl.jaas.config");
     }
 
+    /** Resolves the transfer of the first alert that still waits. */
+    private void resolve(String action, String why) {
+        var done = ids(cluster.feed("resolutions"));
+        var id = cluster.feed("alerts").stream()
+                .map(alert -> alert.required("transfer").asString())
+                .filter(transfer -> !done.contains(transfer))
+                .findFirst()
+                .orElseThrow();
+        var path = "/v1/transfers/" + URLEncoder.encode(id, UTF_8).replace("+", "%20") + "/actions";
+        cluster.client()
+                .post(path, "{\"action\":\"" + action + "\",\"why\":\"" + why + "\"}")
+                .join()
+                .orThrow();
+    }
+
     private static Set<String> ids(List<JsonNode> items) {
         return items.stream().map(item -> item.required("id").asString()).collect(toSet());
     }
@@ -256,9 +315,9 @@ class ExportIT {
     private void assertHoldsTheFeeds(Store store, String place) throws Exception {
         var byId = Comparator.<JsonNode, String>comparing(
                 item -> item.required("id").asString());
-        for (var feed : Feed.values()) {
-            var expected = cluster.feed(feed.label());
-            expected.forEach(item -> ((ObjectNode) item).remove(List.of("alerts", "alerts_next")));
+        for (var feed : store.target(place).feeds()) {
+            var expected = cluster.feed(feed.path());
+            expected.forEach(item -> ((ObjectNode) item).remove(List.of("alerts", "alerts_next", "counts")));
             assertThat(store.read(place, feed).stream().sorted(byId).toList())
                     .as("%s in %s", feed, store)
                     .isNotEmpty()
@@ -278,11 +337,15 @@ class ExportIT {
         return new Source(cluster.client()).read(feed, null, items);
     }
 
-    /** The server may still be starting. */
     private static Target.Session open(Store store, String place) throws InterruptedException {
+        return open(store.target(place));
+    }
+
+    /** The server may still be starting. */
+    static Target.Session open(Target target) throws InterruptedException {
         while (true) {
             try {
-                return store.target(place).open();
+                return target.open();
             } catch (Setback _) {
                 Thread.sleep(200);
             }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -23,7 +24,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One Kafka broker in a process of its own, on loopback. Topics have three partitions. */
 final class KafkaStore implements Store {
-    private final String address = "127.0.0.1:" + Ports.free();
+    final String address = "127.0.0.1:" + Ports.free();
+
+    private final String controller;
     private final Path folder;
     private final Thread atExit = new Thread(this::kill);
     private volatile Process broker;
@@ -32,14 +35,20 @@ final class KafkaStore implements Store {
     static final class Broker {
         public static void main(String[] args) {
             if (!Files.exists(Path.of("data"))) {
-                var format = new String[] {"format", "--cluster-id=" + Uuid.randomUuid(), "--config", args[0]};
+                var format = new String[] {"format", "--cluster-id=" + new Uuid(1, 1), "--config", args[0]};
                 assertThat(kafka.tools.StorageTool.execute(format, System.out)).isZero();
             }
             kafka.Kafka.main(args);
         }
     }
 
-    KafkaStore(Path folder) throws IOException {
+    /** A broker that is the controller too. Later settings replace earlier ones. */
+    KafkaStore(Path folder, String... settings) throws IOException {
+        this(folder, "127.0.0.1:" + Ports.free(), List.of(settings));
+    }
+
+    private KafkaStore(Path folder, String controller, List<String> settings) throws IOException {
+        this.controller = controller;
         this.folder = Files.createDirectories(folder);
         Files.writeString(folder.resolve("server.properties"), """
                 process.roles=broker,controller
@@ -55,9 +64,15 @@ final class KafkaStore implements Store {
                 broker.heartbeat.interval.ms=500
                 broker.session.timeout.ms=3000
                 log.cleaner.dedupe.buffer.size=4194304
-                """.formatted(address, "127.0.0.1:" + Ports.free()));
+                """.concat(String.join("\n", settings))
+                .formatted(address, controller));
         Runtime.getRuntime().addShutdownHook(atExit);
         start();
+    }
+
+    KafkaStore furtherBroker(Path itsFolder, int id) throws IOException {
+        return new KafkaStore(
+                itsFolder, controller, List.of("process.roles=broker", "node.id=" + id, "listeners=PLAINTEXT://%1$s"));
     }
 
     @Override
@@ -67,7 +82,7 @@ final class KafkaStore implements Store {
 
     @Override
     public Target target(String place) {
-        return new KafkaTarget(address, new Properties(), place);
+        return new KafkaTarget(address, new Properties(), place, Optional.empty());
     }
 
     @Override

@@ -2,14 +2,22 @@ package ringwatch.export;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
 final class PostgresStore implements Store {
+    private static final Map<String, String> FIELDS =
+            Map.of("case_id", "case", "resolved_by", "by", "resolved_at", "at");
+    private static final DateTimeFormatter TIME =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSS'Z'").withZone(ZoneOffset.UTC);
+
     final LocalPostgres server = new LocalPostgres(List.of());
 
     PostgresStore() throws IOException, InterruptedException {}
@@ -27,25 +35,57 @@ final class PostgresStore implements Store {
 
     @Override
     public List<JsonNode> read(String place, Feed feed) throws SQLException {
-        var time = switch (feed) {
-            case DECISIONS -> "decided_at";
-            case ALERTS -> "made_at";
-            case CASES -> "opened_at";
-        };
-        var sql = "SELECT json_strip_nulls(to_json(t)), to_char(" + time + " AT TIME ZONE 'UTC', "
-                + "'YYYY-MM-DD\"T\"HH24:MI:SS.US\"Z\"') FROM " + place + "." + feed.label() + " t";
+        var sql =
+                "SELECT json_strip_nulls(to_json(t)), to_jsonb(t)->>'amount' FROM " + place + "." + feed.label() + " t";
         var items = new ArrayList<JsonNode>();
         try (var connection = server.connect();
                 var rows = connection.createStatement().executeQuery(sql)) {
             while (rows.next()) {
-                var item = (ObjectNode) JsonMapper.shared().readTree(rows.getString(1));
-                if (item.has("case_id")) {
-                    item.set("case", item.remove("case_id"));
-                }
-                items.add(item.put(time, rows.getString(2)));
+                var item = JsonMapper.shared().createObjectNode();
+                var amount = rows.getString(2);
+                JsonMapper.shared().readTree(rows.getString(1)).forEachEntry((column, value) -> {
+                    var field = FIELDS.getOrDefault(column, column);
+                    if (column.endsWith("_at") || column.equals("time")) {
+                        item.put(field, TIME.format(OffsetDateTime.parse(value.asString())));
+                    } else if (column.equals("amount")) {
+                        item.put(field, amount);
+                    } else {
+                        item.set(field, value);
+                    }
+                });
+                items.add(item);
             }
         }
         return items;
+    }
+
+    /** Makes the tables as release 0.1.0 did, and writes these decisions to them as it did. */
+    void writeAsFirstRelease(String place, Page decisions) throws SQLException {
+        var last = decisions.items().getLast();
+        var bookmark = """
+                {"format":1,"feeds":{"decisions":{"next":"%s","written":%2$d,"pageAfter":null,"pageItems":%2$d,\
+                "last":"%3$s"}}}""".formatted(decisions.next(), decisions.items().size(), Feed.DECISIONS.fingerprint(last));
+        try (var connection = server.connect()) {
+            connection.createStatement().execute("CREATE SCHEMA " + place + "; SET search_path = " + place + """
+                    ; CREATE TABLE decisions (
+                        id text COLLATE "C", position bigint NOT NULL, decision text NOT NULL,
+                        reasons text[] NOT NULL, decided_at timestamptz NOT NULL, rules_version bigint NOT NULL,
+                        PRIMARY KEY (id, position));
+                    CREATE TABLE alerts (
+                        id text COLLATE "C", kind text NOT NULL, transfer text COLLATE "C" NOT NULL,
+                        transfers text[] NOT NULL, accounts text[] NOT NULL, links text[], case_id text COLLATE "C" NOT NULL,
+                        announced_through bigint NOT NULL, made_at timestamptz NOT NULL, PRIMARY KEY (id, made_at));
+                    CREATE TABLE cases (
+                        id text COLLATE "C" PRIMARY KEY, kind text NOT NULL, accounts text[] NOT NULL,
+                        opened_at timestamptz NOT NULL);
+                    CREATE TABLE bookmark (one boolean PRIMARY KEY DEFAULT true CHECK (one), value text NOT NULL)""");
+            var insert = connection.prepareStatement("""
+                    INSERT INTO decisions SELECT * FROM json_populate_recordset(NULL::decisions, ?::json);
+                    INSERT INTO bookmark (value) VALUES (?)""");
+            insert.setString(1, JsonMapper.shared().writeValueAsString(decisions.items()));
+            insert.setString(2, bookmark);
+            insert.execute();
+        }
     }
 
     @Override
