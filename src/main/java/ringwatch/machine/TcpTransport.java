@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 import ringwatch.cluster.Transport;
 import ringwatch.config.Credentials;
 import ringwatch.model.Member;
+import ringwatch.tls.MutualTls;
 import ringwatch.wire.Codec;
 
 /**
@@ -57,7 +58,7 @@ final class TcpTransport implements Transport, AutoCloseable {
 
     private final String cluster;
     private final Member self;
-    private final Optional<MeshTls> tls;
+    private final Optional<MutualTls> tls;
     private final EventLoopGroup group;
     private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
     private final Map<Integer, Channel> inbound = new ConcurrentHashMap<>();
@@ -66,7 +67,7 @@ final class TcpTransport implements Transport, AutoCloseable {
     TcpTransport(UUID cluster, Member self, Optional<Credentials> credentials) {
         this.cluster = cluster.toString();
         this.self = self;
-        this.tls = credentials.map(MeshTls::of);
+        this.tls = credentials.map(MutualTls::of);
         int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
         this.group = new MultiThreadIoEventLoopGroup(
                 threads, new DefaultThreadFactory("mesh", true), EpollIoHandler.newFactory());

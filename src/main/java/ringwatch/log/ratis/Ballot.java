@@ -1,9 +1,8 @@
 package ringwatch.log.ratis;
 
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -17,10 +16,8 @@ final class Ballot {
 
     private Ballot() {}
 
-    /** Makes the call, and gives it up as soon as this member no longer stands. */
-    static <T> T await(Callable<T> call, CheckedSupplier<Boolean, IOException> stands) throws IOException {
-        var vote = new FutureTask<>(call);
-        Thread.ofVirtual().start(vote);
+    /** Gives the vote up as soon as this member no longer stands. */
+    static <T> T await(Future<T> vote, CheckedSupplier<Boolean, IOException> stands) throws IOException {
         try {
             while (stands.get()) {
                 try {

@@ -2,22 +2,23 @@ package ringwatch.log.ratis;
 
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.slf4j.Logger;
 import ringwatch.config.ClusterConfig;
+import ringwatch.tls.MutualTls;
 
 /**
  * What the parts of one node's log share.
  *
- * @param changed tells the listener that more is committed or the state may be another
+ * @param changed tells the listener, if more is committed or the state is another
  * @param fatal stops the node
  */
 record Context(
         ClusterConfig config,
         int node,
         LogFolder folder,
-        Optional<GrpcTlsConfig> tls,
+        Optional<MutualTls> tls,
+        LogLoop loop,
         Founding founding,
         Hazards hazards,
         Vigil vigil,

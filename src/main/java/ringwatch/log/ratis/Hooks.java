@@ -84,6 +84,10 @@ final class Hooks extends BaseStateMachine {
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
         setLastAppliedTermIndex(TermIndex.valueOf(term, index));
+    }
+
+    @Override
+    public void notifyLeaderReady() {
         context.changed().run();
     }
 

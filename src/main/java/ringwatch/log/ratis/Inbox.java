@@ -1,18 +1,18 @@
 package ringwatch.log.ratis;
 
 import java.io.IOException;
-import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -35,8 +35,7 @@ final class Inbox {
     /** A member that has restarted knows of no commit, and must not ask for the whole log again. */
     static final int LONGEST_STEP_BACK = 64;
 
-    /** A leader whose first entry does not commit appends nothing more, yet its heartbeats would keep it in place for good. */
-    private static final long LONGEST_START_MILLIS = 5_000;
+    private static final Message YES = new Message.Answer(true);
 
     private final Context context;
     private final Gate gate;
@@ -47,6 +46,12 @@ final class Inbox {
     /** Guarded by {@link #order}. */
     private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
 
+    /** The highest entry here that a leader has called committed. */
+    private final AtomicLong committed = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
+
+    /** Whether the present election was begun without a pre-vote. */
+    private volatile boolean outOfTurn;
+
     Inbox(Context context, Gate gate, TrimPoint trimPoint, RaftServer server) {
         this.context = context;
         this.gate = gate;
@@ -54,64 +59,84 @@ final class Inbox {
         this.server = server;
     }
 
-    /** The server as the network sees it. Ratis's calls for clients and administrators are not on offer. */
-    RaftServer asServer() {
-        return (RaftServer) Proxy.newProxyInstance(
-                RaftServer.class.getClassLoader(),
-                new Class<?>[] {RaftServer.class},
-                (_, method, arguments) -> switch (method.getName()) {
-                    case "getId" -> Seat.id(context.node());
-                    case "getProperties" -> server.getProperties();
-                    case "appendEntriesAsync" -> append((AppendEntriesRequestProto) arguments[0]);
-                    case "requestVote" -> vote((RequestVoteRequestProto) arguments[0]);
-                    case "installSnapshot" -> install((InstallSnapshotRequestProto) arguments[0]);
-                    case "startLeaderElection" -> takeLead((StartLeaderElectionRequestProto) arguments[0]);
-                    default -> throw new UnsupportedOperationException(method.getName());
+    /** On the loop. */
+    CompletableFuture<Message> answer(int from, Frame frame) throws IOException {
+        if (!context.hazards().hears(from)) {
+            throw new RaftException("Cut off from node " + from);
+        }
+        if (frame.message() instanceof Message.Append append) {
+            return append(from, append, frame.entries());
+        }
+        return CompletableFuture.completedFuture(
+                switch (frame.message()) {
+                    case Message.Commit commit -> onNotice(commit);
+                    case Message.Vote(var request) -> vote(RequestVoteRequestProto.parseFrom(request));
+                    case Message.Install(var request) -> install(InstallSnapshotRequestProto.parseFrom(request));
+                    case Message.Stand(var leadersLast) -> new Message.Answer(stand(Seat.id(from), leadersLast));
+                    case Message.Bid(var last) -> new Message.Answer(backs(from, last));
+                    case Message.Ask(long fence) -> new Message.Reported(report(fence));
+                    case Message.Ping _ -> YES;
+                    default -> throw new RaftException("That is no call");
                 });
     }
 
-    private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto sent) throws IOException {
-        hear(sent.getServerRequest());
-        gate.admitLeader(sent.getLeaderTerm(), division().getInfo().getCurrentTerm());
-        if (sent.getEntriesCount() > 0 && context.vigil().shuns(sent.getLeaderTerm(), System.nanoTime())) {
+    private CompletableFuture<Message> append(int from, Message.Append append, List<LogEntryProto> entries)
+            throws IOException {
+        var commit = append.commit();
+        var log = division().getRaftLog();
+        gate.admitLeader(commit.term(), division().getInfo().getCurrentTerm());
+        if (!entries.isEmpty() && context.vigil().shuns(commit.term(), System.nanoTime())) {
             throw new RaftException("This member backs another for the lead");
         }
-        context.vigil().onAppend(sent.getLeaderTerm(), sent.getLeaderCommit(), System.nanoTime());
-        var request = withProvenCommit(sent);
-        var reply = request.getEntriesCount() == 0 ? submit(request) : appendInOrder(request);
-        var log = division().getRaftLog();
-        return reply.thenApply(answer -> pastDisputedEntries(log, request, onlySynced(log, answer)))
-                .whenComplete((_, failure) -> {
-                    stopIfDiskFailed(failure);
-                    context.changed().run();
-                });
-    }
-
-    /**
-     * After it has cut off disputed entries, Ratis takes their replacements for synced as soon as they are buffered. The
-     * last message in the queue does wait for the disk, and its reply covers the others.
-     */
-    private static AppendEntriesReplyProto onlySynced(RaftLog log, AppendEntriesReplyProto reply) {
-        return reply.toBuilder()
-                .setMatchIndex(Math.min(reply.getMatchIndex(), log.getFlushIndex()))
-                .build();
-    }
-
-    /**
-     * Where two logs differ, Ratis goes back by one entry for each round trip, and soon pauses between the trips. A leader
-     * that was cut off leaves dozens of such entries. The logs are sure to agree through this member's last commit.
-     */
-    private static AppendEntriesReplyProto pastDisputedEntries(
-            RaftLog log, AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
-        long next = reply.getNextIndex();
-        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.INCONSISTENCY
-                || next != request.getPreviousLog().getIndex()
-                || next >= log.getNextIndex()) {
-            return reply;
+        var request = request(from, append, entries);
+        long agreed = append.previous().index() + entries.size();
+        long lastIndex = log.getNextIndex() - 1;
+        CompletableFuture<Message> answer;
+        if (entries.isEmpty()) {
+            // While writes are queued, the flush index may still count entries that are about to be cut off.
+            long synced = isWriting() ? RaftLog.INVALID_LOG_INDEX : log.getFlushIndex();
+            answer = submit(request).thenApply(reply -> answer(reply, Math.min(agreed, synced), lastIndex));
+        } else {
+            answer = appendInOrder(request)
+                    .thenApply(reply -> answer(reply, Math.min(agreed, log.getFlushIndex()), lastIndex));
         }
-        return reply.toBuilder()
-                .setNextIndex(Math.min(next, Math.max(reply.getFollowerCommit() + 1, next - LONGEST_STEP_BACK)))
-                .build();
+        onCommit(commit);
+        return answer.whenComplete((_, failure) -> {
+            stopIfDiskFailed(failure);
+            showCommit(log);
+        });
+    }
+
+    private AppendEntriesRequestProto request(int from, Message.Append append, List<LogEntryProto> entries) {
+        var request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(headerFrom(Seat.id(from)))
+                .setLeaderTerm(append.commit().term())
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .setInitializing(append.joining())
+                .addAllEntries(entries);
+        if (!append.previous().equals(Place.NOWHERE)) {
+            request.setPreviousLog(append.previous().toTermIndex().toProto());
+        }
+        return request.build();
+    }
+
+    /**
+     * Ratis's own acknowledgement is not passed on. After it has cut off disputed entries, it takes their replacements
+     * for synced as soon as they are buffered.
+     *
+     * <p>Where two logs differ, it goes back by one entry for each round trip. A leader that was cut off leaves dozens of
+     * such entries, but the logs are sure to agree through this member's last commit.
+     */
+    private static Message answer(AppendEntriesReplyProto reply, long synced, long lastIndex) {
+        return switch (reply.getResult()) {
+            case SUCCESS -> new Message.Holds(synced);
+            case INCONSISTENCY -> {
+                long next = reply.getNextIndex();
+                yield new Message.Differs(
+                        Math.max(reply.getFollowerCommit() + 1, next > lastIndex ? next : next - LONGEST_STEP_BACK));
+            }
+            case NOT_LEADER, UNRECOGNIZED -> new Message.Deposed(reply.getTerm());
+        };
     }
 
     /** Ratis acknowledges a resent entry at once, though its first copy may still be waiting for the disk. */
@@ -124,24 +149,48 @@ final class Inbox {
         }
     }
 
+    private boolean isWriting() {
+        synchronized (order) {
+            return !lastAppend.isDone();
+        }
+    }
+
     /** The server's method of the same name goes through another thread and back. */
     private CompletableFuture<AppendEntriesReplyProto> submit(AppendEntriesRequestProto request) throws IOException {
         return ((RaftServerAsynchronousProtocol) division()).appendEntriesAsync(request);
     }
 
-    /** Given no previous entry, Ratis commits one entry more than the request shows to be the leader's. */
-    private static AppendEntriesRequestProto withProvenCommit(AppendEntriesRequestProto request) {
-        return request.hasPreviousLog()
-                ? request
-                : request.toBuilder()
-                        .setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L))
-                        .build();
+    private Message onNotice(Message.Commit commit) throws IOException {
+        gate.admitLeader(commit.term(), division().getInfo().getCurrentTerm());
+        onCommit(commit);
+        return YES;
     }
 
-    private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
-        hear(request.getServerRequest());
+    /**
+     * A log that holds a committed entry agrees with every leader's up to there (Raft's Log Matching Property). Moving the
+     * commit index here saves waking two of Ratis's threads, which have nothing to do with it.
+     */
+    private void onCommit(Message.Commit commit) throws IOException {
+        context.vigil().onWord(commit.term(), commit.index(), commit.idle(), System.nanoTime());
+        var log = division().getRaftLog();
+        if (commit.sent().index() > committed.get()
+                && log.contains(commit.sent().toTermIndex())) {
+            committed.set(commit.sent().index());
+        }
+        showCommit(log);
+    }
+
+    /** Ratis commits nothing that this member has not synced, so this is called after each sync too. */
+    private void showCommit(RaftLog log) {
+        if (committed.get() > log.getLastCommittedIndex()) {
+            log.updateCommitIndex(committed.get(), 0, false);
+        }
+        context.changed().run();
+    }
+
+    private Message vote(RequestVoteRequestProto request) throws IOException {
         gate.admitVote(request);
-        return voteInOrder(request);
+        return new Message.Vote(voteInOrder(request).toByteArray());
     }
 
     private RequestVoteReplyProto voteInOrder(RequestVoteRequestProto request) throws IOException {
@@ -155,8 +204,7 @@ final class Inbox {
         }
     }
 
-    private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
-        hear(request.getServerRequest());
+    private Message install(InstallSnapshotRequestProto request) throws IOException {
         gate.admitLeader(request.getLeaderTerm(), division().getInfo().getCurrentTerm());
         synchronized (trimPoint) {
             synchronized (order) {
@@ -164,7 +212,7 @@ final class Inbox {
                 if (!lastAppend.isDone()) {
                     throw new RaftException("Still syncing earlier entries");
                 }
-                var reply = server.installSnapshot(request);
+                server.installSnapshot(request);
                 try {
                     Folders.force(context.folder().group());
                     Folders.force(context.folder().segments());
@@ -173,65 +221,53 @@ final class Inbox {
                     context.fatal().accept(e);
                     throw e;
                 }
-                return reply;
+                return YES;
             }
-        }
-    }
-
-    private StartLeaderElectionReplyProto takeLead(StartLeaderElectionRequestProto request) throws IOException {
-        hear(request.getServerRequest());
-        return startElection(request);
-    }
-
-    private StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
-        gate.admitHandOver();
-        synchronized (order) {
-            return server.startLeaderElection(request);
         }
     }
 
     /** Starts an election as if the leader had asked for it, unless a term later than the entry's has begun. */
     boolean stand(Place last) throws IOException {
-        var leader = Objects.requireNonNullElse(division().getInfo().getLeaderId(), Seat.id(context.node()));
-        return startElection(StartLeaderElectionRequestProto.newBuilder()
-                        .setServerRequest(headerFrom(leader))
-                        .setLeaderLastEntry(
-                                TermIndexProto.newBuilder().setTerm(last.term()).setIndex(last.index()))
-                        .build())
-                .getServerReply()
-                .getSuccess();
+        return stand(Objects.requireNonNullElse(division().getInfo().getLeaderId(), Seat.id(context.node())), last);
+    }
+
+    private boolean stand(RaftPeerId leader, Place last) throws IOException {
+        gate.admitHandOver();
+        var request = StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(headerFrom(leader))
+                .setLeaderLastEntry(last.toTermIndex().toProto());
+        synchronized (order) {
+            outOfTurn = true;
+            return server.startLeaderElection(request.build()).getServerReply().getSuccess();
+        }
     }
 
     boolean isCandidate() throws IOException {
         return division().getInfo().isCandidate();
     }
 
-    boolean leadsWell(Peers.Hail hail) throws IOException {
-        hear(hail.from());
-        var division = division();
-        var info = division.getInfo();
-        return info.isLeader()
-                && (info.isLeaderReady() || info.getRoleInfoProto().getRoleElapsedTimeMs() < LONGEST_START_MILLIS)
-                && GatedRpc.of(division).onThreeOthers()
-                        <= division.getRaftLog().getFlushIndex();
+    /** Whether this member's own request belongs to an election without a pre-vote. */
+    boolean isOutOfTurn(RequestVoteRequestProto request) {
+        if (request.getPreVote()) {
+            outOfTurn = false;
+        }
+        return outOfTurn;
     }
 
     /** Of two with the same log, only the lower id is backed. */
-    boolean backs(Peers.Bid bid) throws IOException {
-        hear(bid.from());
+    private boolean backs(int bidder, Place bid) throws IOException {
         var division = division();
         var last = Replica.last(division);
         return gate.counts()
-                && division.getInfo().getCurrentTerm() == bid.last().term()
-                && (last.isBelow(bid.last()) || (last.equals(bid.last()) && bid.from() < context.node()))
-                && context.vigil().back(bid.from(), System.nanoTime());
+                && division.getInfo().getCurrentTerm() == bid.term()
+                && (last.isBelow(bid) || (last.equals(bid) && bidder < context.node()))
+                && context.vigil().back(bidder, System.nanoTime());
     }
 
     /** Answers another member's guard. */
-    Report answer(Peers.Question question) throws IOException {
-        hear(question.from());
+    private Report report(long fence) throws IOException {
         if (gate.counts()) {
-            moveToTerm(question.fence());
+            moveToTerm(fence);
         }
         return report();
     }
@@ -293,16 +329,6 @@ final class Inbox {
 
     private RaftServer.Division division() throws IOException {
         return server.getDivision(context.group());
-    }
-
-    private void hear(RaftRpcRequestProto request) throws RaftException {
-        hear(Seat.node(RaftPeerId.valueOf(request.getRequestorId())));
-    }
-
-    private void hear(int node) throws RaftException {
-        if (!context.hazards().hears(node)) {
-            throw new RaftException("Cut off from node " + node);
-        }
     }
 
     /** Ratis's refusals have a type of their own. Any other I/O error here comes from a file. */

@@ -1,6 +1,7 @@
 package ringwatch.log.ratis;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.protocol.exceptions.RaftException;
@@ -14,6 +15,8 @@ import ringwatch.model.Invariant;
  * may wait for a disk or the network. Any thread may call the rest.
  */
 final class Keeper {
+    private static final Duration PAUSE = Duration.ofMillis(50);
+
     private final Context context;
     private final Gate gate;
     private final Peers peers;
@@ -52,7 +55,7 @@ final class Keeper {
         } else {
             tend(running, named);
         }
-        Thread.sleep(Leadership.TICK);
+        Thread.sleep(PAUSE);
     }
 
     private void tend(Replica running, List<Seat> named) throws IOException, InterruptedException {

@@ -12,14 +12,12 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.slf4j.Logger;
 
-/** What a leader does besides sending entries: it gives way, moves seats, and redials. Owned by one thread. */
+/** What a leader does besides sending entries: it gives way, and moves seats. Owned by the loop. */
 final class Leadership {
-    static final Duration TICK = Duration.ofMillis(25);
-
     /** A tick on which the leader's disk holds up commits adds this much, and any other takes one away. */
     private static final int SLOW_TICK = 3;
 
-    private static final int TOO_SLOW = 10 * SLOW_TICK;
+    private static final int TOO_SLOW = 25 * SLOW_TICK;
 
     /** Lets a new leader's node catch up and name the right seats, and keeps the lead from going round in circles. */
     private static final Duration SETTLE = Duration.ofSeconds(1);
@@ -43,9 +41,8 @@ final class Leadership {
             slowness = 0;
             return;
         }
-        var followers = replica.rpc().followers();
+        var followers = replica.rpc().appenders().followers();
         watchDisk(replica);
-        followers.forEach(follower -> replica.rpc().lines().watch(follower, replica.leads()));
         if (askedToHandOver) {
             handOver(replica, followers, named, "it was asked to");
         } else if (sinceChange.passed(SETTLE) && change.isDone()) {
@@ -63,17 +60,24 @@ final class Leadership {
     private void watchDisk(Replica replica) {
         boolean late = replica.log().getFlushIndex() < onThreeOthers;
         slowness = Math.clamp(slowness + (late ? SLOW_TICK : -1L), 0, TOO_SLOW);
-        onThreeOthers = replica.rpc().onThreeOthers();
+        onThreeOthers = replica.rpc().appenders().followers().stream()
+                .map(FollowerInfo::getMatchIndex)
+                .sorted(Comparator.reverseOrder())
+                .skip(2)
+                .findFirst()
+                .orElse(RaftLog.INVALID_LOG_INDEX);
     }
 
     private void handOver(Replica replica, List<FollowerInfo> followers, List<Seat> named, String why) {
         followers.stream()
-                .filter(follower -> !Lines.isSilent(follower, Settings.ELECTION_MAX))
+                .filter(follower ->
+                        follower.getLastRpcResponseTime().elapsedTimeMs() < Settings.ELECTION_MAX.toMillis())
                 .filter(follower -> Seat.among(replica.seating().current(), Seat.node(follower.getId())))
                 .filter(follower -> named.isEmpty() || Seat.among(named, Seat.node(follower.getId())))
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
                 .ifPresent(successor -> {
                     logger.info("Node {} passes the lead to node {}, because {}", node, successor.getId(), why);
+                    replica.rpc().appenders().expectHandOverTo(successor);
                     begin(() -> replica.handOverTo(successor.getId()));
                 });
     }
@@ -83,7 +87,7 @@ final class Leadership {
         var seats = new ArrayList<>(replica.seating().current());
         var joining =
                 named.stream().filter(seat -> !Seat.among(seats, seat.node())).findFirst();
-        var leaving = replica.rpc().followers().stream()
+        var leaving = replica.rpc().appenders().followers().stream()
                 .filter(follower -> !Seat.among(named, Seat.node(follower.getId())))
                 .min(Comparator.comparingLong(FollowerInfo::getMatchIndex))
                 .map(follower -> Seat.node(follower.getId()));

@@ -16,6 +16,10 @@ record Place(long term, long index) implements Comparable<Place> {
         return entry == null || entry.getTerm() <= 0 ? NOWHERE : new Place(entry.getTerm(), entry.getIndex());
     }
 
+    TermIndex toTermIndex() {
+        return TermIndex.valueOf(term, index);
+    }
+
     boolean isBelow(Place other) {
         return compareTo(other) < 0;
     }

@@ -3,12 +3,12 @@ package ringwatch.log.ratis;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,13 +19,16 @@ import ringwatch.graph.reference.Span;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.model.Invariant;
 import ringwatch.model.Member;
+import ringwatch.tls.MutualTls;
 
 /**
- * The log of a real node. Beside Ratis's threads it runs four: the {@link Keeper} does what may wait for a disk or the
- * network (starting, the guard, trimming), the <em>watcher</em> what must not, the <em>vigil</em> minds the leader,
- * and the fourth submits proposals.
+ * The log of a real node. Beside Ratis's threads it runs two: the {@link Keeper} does what may wait for a disk or the
+ * network (starting, the guard, trimming), and the {@link LogLoop} all else.
  */
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
+    /** A node without a seat has little to look at. */
+    private static final Duration IDLE_TICK = Duration.ofMillis(100);
+
     private final Context context;
     private final Consumer<Throwable> fatal;
     private final Gate gate = new Gate();
@@ -34,16 +37,17 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final Keeper keeper;
     private final Leadership leadership;
     private final Succession succession;
-    private final Proposals proposals = new Proposals();
-    private final Crew crew = new Crew(this::fail);
-    private final Semaphore handOverAsked = new Semaphore(0);
+    private final Proposals proposals;
+    private final DiskLag diskLag = new DiskLag();
+    private final AtomicBoolean stopped = new AtomicBoolean();
+    private final AtomicReference<@Nullable Shown> shown = new AtomicReference<>();
+    private final Thread keeping;
 
     private volatile Runnable listener = () -> {};
     private volatile List<Seat> named = List.of();
 
-    // Owned by the watcher.
-    private @Nullable State shownState;
-    private long shownCommit;
+    /** What the listener was last told of. */
+    private record Shown(long commit, State state) {}
 
     private RatisLog(
             ClusterConfig config,
@@ -55,27 +59,29 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             Hazards hazards,
             Logger logger) {
         this.fatal = fatal;
-        var mutualTls = tls.map(files -> new GrpcTlsConfig(
-                files.key().toFile(),
-                files.certificate().toFile(),
-                files.authority().toFile(),
-                true));
         context = new Context(
                 config,
                 node,
                 folder,
-                mutualTls,
+                tls.map(MutualTls::of),
+                new LogLoop(node, this::fail),
                 founding,
                 hazards,
                 new Vigil(System.nanoTime()),
                 logger,
-                () -> listener.run(),
+                this::show,
                 this::fail);
         peers = new Peers(context);
         guard = new Guard(context, gate, peers);
         keeper = new Keeper(context, gate, peers, guard);
         leadership = new Leadership(node, logger);
         succession = new Succession(context, gate, peers);
+        proposals = new Proposals(context);
+        keeping = Thread.ofPlatform()
+                .name("log-keeper-" + node)
+                .daemon()
+                .uncaughtExceptionHandler((_, e) -> fail(e))
+                .unstarted(this::keep);
     }
 
     /**
@@ -114,11 +120,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void start() {
-        int node = context.node();
-        crew.repeat("log-keeper-" + node, () -> keeper.step(named));
-        crew.repeat("log-watcher-" + node, this::watch);
-        crew.repeat("log-vigil-" + node, this::keepVigil);
-        crew.repeat("log-proposer-" + node, () -> proposals.submitNext(Leadership.TICK));
+        keeping.start();
+        context.loop().execute(this::tick);
     }
 
     @Override
@@ -183,7 +186,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public void handOver() {
-        handOverAsked.release();
+        context.loop().execute(() -> onReplica(running -> leadership.tick(running, named, true)));
     }
 
     @Override
@@ -191,45 +194,66 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         guard.declareLost(node);
     }
 
-    private void watch() throws InterruptedException {
-        // Transfers wait while the lead passes, so being asked cuts the pause short.
-        boolean handOver = handOverAsked.tryAcquire(Leadership.TICK.toNanos(), TimeUnit.NANOSECONDS);
-        var running = keeper.replica();
-        long commit = shownCommit;
-        if (running != null && running.log().isOpened()) {
-            running.lastIfOpen().ifPresent(gate::onLogEndsAt);
-            leadership.tick(running, named, handOver);
-            commit = running.log().getLastCommittedIndex();
+    private void keep() {
+        try {
+            while (!stopped.get()) {
+                keeper.step(named);
+            }
+        } catch (IOException | InterruptedException e) {
+            fail(e);
         }
-        var state = state();
-        if (commit != shownCommit || !state.equals(shownState)) {
-            shownCommit = commit;
-            shownState = state;
+    }
+
+    private void tick() {
+        peers.tick();
+        onReplica(running -> {
+            var log = running.log();
+            running.lastIfOpen().ifPresent(gate::onLogEndsAt);
+            running.rpc().appenders().tick();
+            leadership.tick(running, named, false);
+            succession.tick(running, diskLag.tick(log.getFlushIndex(), log.getNextIndex() - 1, System.nanoTime()));
+        });
+        show();
+        context.loop().after(keeper.replica() == null ? IDLE_TICK : LogLoop.TICK, this::tick);
+    }
+
+    /** Ratis may close the log at any moment. */
+    private void onReplica(Consumer<Replica> step) {
+        var running = keeper.replica();
+        try {
+            if (running != null && !stopped.get() && running.log().isOpened()) {
+                step.accept(running);
+            }
+        } catch (IllegalStateException e) {
+            if (running == null || running.log().isOpened()) {
+                throw e;
+            }
+        }
+    }
+
+    private void show() {
+        var running = keeper.replica();
+        var now = new Shown(running == null ? 0 : running.log().getLastCommittedIndex(), state());
+        if (!now.equals(shown.getAndSet(now))) {
             listener.run();
         }
     }
 
-    private void keepVigil() throws InterruptedException {
-        var running = keeper.replica();
-        if (running != null) {
-            succession.tick(running);
-        }
-        Thread.sleep(running == null ? Leadership.TICK : Succession.TICK);
-    }
-
     private void fail(Throwable cause) {
         gate.shut();
-        if (crew.stop()) {
+        if (stopped.compareAndSet(false, true)) {
             fatal.accept(cause);
         }
     }
 
     @Override
     public void close() {
-        crew.stop();
-        peers.close();
-        try (var _ = context.folder()) {
-            crew.awaitEnd();
+        stopped.set(true);
+        try (var _ = context.folder();
+                var _ = context.loop()) {
+            if (!keeping.equals(Thread.currentThread())) {
+                keeping.join(Settings.CALL_TIMEOUT.multipliedBy(5));
+            }
             gate.shut();
             var running = keeper.replica();
             if (running != null) {

@@ -22,7 +22,6 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 import ringwatch.log.ReplicatedLog;
 
@@ -42,8 +41,6 @@ final class Replica implements AutoCloseable {
     }
 
     static Replica start(Context context, Seat self, Gate gate, Peers peers) throws IOException {
-        // Otherwise a port in use ends the process from inside Ratis.
-        ExitUtils.disableSystemExit();
         Inspection.repair(context.folder());
         var first = Seating.first(context.config());
         // A spare starts with no members, and learns them from the log.
@@ -54,11 +51,8 @@ final class Replica implements AutoCloseable {
                 .setGroup(RaftGroup.valueOf(
                         context.group(), members.stream().map(Seat::peer).toList()))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(Settings.of(
-                        self.host(),
-                        context.hazards().listeningPort(self.port()),
-                        context.folder().root()))
-                .setParameters(new GatedRpc.Factory(context, gate, peers, trimPoint).asParameters())
+                .setProperties(Settings.of(context.folder().root()))
+                .setParameters(new Rpc.Factory(context, self, gate, peers, trimPoint).asParameters())
                 .setStateMachine(new Hooks(context, trimPoint))
                 .build();
         try {
@@ -72,9 +66,13 @@ final class Replica implements AutoCloseable {
 
     static Place last(RaftServer.Division division) {
         var entry = Place.of(division.getRaftLog().getLastEntryTermIndex());
-        var point = division.getStateMachine().getLatestSnapshot();
-        var trimmed = point == null ? Place.NOWHERE : Place.of(point.getTermIndex());
+        var trimmed = trimPoint(division);
         return entry.isBelow(trimmed) ? trimmed : entry;
+    }
+
+    static Place trimPoint(RaftServer.Division division) {
+        var point = division.getStateMachine().getLatestSnapshot();
+        return point == null ? Place.NOWHERE : Place.of(point.getTermIndex());
     }
 
     /** Ratis may close the log at any moment. */
@@ -94,8 +92,8 @@ final class Replica implements AutoCloseable {
         return division.getRaftLog();
     }
 
-    GatedRpc rpc() {
-        return GatedRpc.of(division);
+    Rpc rpc() {
+        return Rpc.of(division);
     }
 
     Seating seating() {
@@ -123,7 +121,7 @@ final class Replica implements AutoCloseable {
         long through = afterIndex;
         long bytes = 0;
         while (through < committed && (entries.isEmpty() || bytes < maxBytes)) {
-            var entry = entryAboveTrimPoint(through + 1);
+            var entry = entryAboveTrimPoint(log, through + 1);
             if (entry == null) {
                 return through == afterIndex
                         ? new ReplicatedLog.Trimmed()
@@ -140,18 +138,18 @@ final class Replica implements AutoCloseable {
     }
 
     /** The point may pass the entry at any moment, so it is checked after a failure too. */
-    private @Nullable LogEntryProto entryAboveTrimPoint(long index) throws RaftLogIOException {
+    static @Nullable LogEntryProto entryAboveTrimPoint(RaftLog log, long index) throws RaftLogIOException {
         try {
-            return index <= log().getSnapshotIndex() ? null : log().get(index);
+            return index <= log.getSnapshotIndex() ? null : log.get(index);
         } catch (RaftLogIOException e) {
-            if (index <= log().getSnapshotIndex()) {
+            if (index <= log.getSnapshotIndex()) {
                 return null;
             }
             throw e;
         }
     }
 
-    /** Returns once the entry is in this member's log, which may mean waiting for room, or once it is refused. */
+    /** Returns once the entry is in this member's log, or refused. */
     void propose(byte[] entry) throws IOException {
         var request = RaftClientRequest.newBuilder()
                 .setClientId(client)

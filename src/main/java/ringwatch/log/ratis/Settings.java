@@ -6,17 +6,15 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
-import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
 /** Where we depart from Ratis's defaults, and why. */
 final class Settings {
-    /** A leader sends a heartbeat after half of this, and a follower that has heard one within it backs no rival. */
+    /** A follower that has heard its leader within this time grants no pre-vote. */
     static final Duration ELECTION_MIN = Duration.ofMillis(200);
 
     static final Duration ELECTION_MAX = Duration.ofMillis(300);
@@ -26,15 +24,16 @@ final class Settings {
 
     static final int MAX_ENTRY_BYTES = 4 << 20;
 
-    /** One entry and Ratis's wrapping of it. Also the most that one message carries to a follower. */
+    /** One entry and Ratis's wrapping of it. */
     static final SizeInBytes MAX_RECORD = SizeInBytes.valueOf(MAX_ENTRY_BYTES + 4096);
 
     private Settings() {}
 
-    static RaftProperties of(String host, int port, Path folder) {
+    static RaftProperties of(Path folder) {
         var properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
-        network(properties, host, port);
+        RaftConfigKeys.Rpc.setType(properties, new Rpc.Type());
+        RaftServerConfigKeys.setStagingTimeout(properties, time(Duration.ofSeconds(10)));
         elections(properties);
         disk(properties);
         // Nobody retries a proposal through Ratis, so remembering its replies only costs memory.
@@ -42,23 +41,9 @@ final class Settings {
         return properties;
     }
 
-    private static void network(RaftProperties properties, String host, int port) {
-        RaftConfigKeys.Rpc.setType(properties, new GatedRpc.Type());
-        GrpcConfigKeys.Server.setHost(properties, host);
-        GrpcConfigKeys.Server.setPort(properties, port);
-
-        GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf("8MB"));
-        GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("4MB"));
-        Rpc.setRequestTimeout(properties, time(CALL_TIMEOUT));
-        Log.Appender.setBufferByteLimit(properties, MAX_RECORD);
-        // The default backs off to 5 s, which a member that returns would have to sit out.
-        Log.Appender.setRetryPolicy(properties, "1ms,10, 50ms,2000000000");
-        RaftServerConfigKeys.setStagingTimeout(properties, time(Duration.ofSeconds(10)));
-    }
-
     private static void elections(RaftProperties properties) {
-        Rpc.setTimeoutMin(properties, time(ELECTION_MIN));
-        Rpc.setTimeoutMax(properties, time(ELECTION_MAX));
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, time(ELECTION_MIN));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, time(ELECTION_MAX));
         // A follower that was itself held up this long does not blame the leader for the silence.
         RaftServerConfigKeys.setSleepDeviationThreshold(properties, time(Duration.ofMillis(100)));
         // A deposed leader may hold the only log that can win, and by default would not stand for 10 s.
@@ -77,6 +62,11 @@ final class Settings {
         Log.setSegmentCacheNumMax(properties, 8);
         Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("64MB"));
         Log.setPurgeGap(properties, 1);
+        Log.Appender.setBufferByteLimit(properties, MAX_RECORD);
+        // Half of the queue for the disk. Past this a proposal is refused, where a full queue would hold up the loop.
+        RaftServerConfigKeys.Write.setElementLimit(properties, Log.QUEUE_ELEMENT_LIMIT_DEFAULT / 2);
+        RaftServerConfigKeys.Write.setByteLimit(
+                properties, SizeInBytes.valueOf(Log.QUEUE_BYTE_LIMIT_DEFAULT.getSize() / 2));
     }
 
     private static TimeDuration time(Duration duration) {

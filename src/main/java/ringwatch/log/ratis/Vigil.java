@@ -8,7 +8,7 @@ import ringwatch.loop.Nanos;
  * judgement costs time and never an entry. Any thread may call.
  */
 final class Vigil {
-    /** After this long without a commit, the leader is asked for a sign of life. */
+    /** After this long without a sign of life, it is worth a look whether the leader's process has ended. */
     private static final long QUIET_NANOS = Nanos.millis(20);
 
     /** A stall this long has timed out most of what was under way, so an election has little left to spoil. */
@@ -36,12 +36,12 @@ final class Vigil {
         backedNanos = nowNanos - PLEDGE_NANOS;
     }
 
-    /** A mere heartbeat is no sign of life, since a leader that is deaf or has a stuck disk sends those too. */
-    synchronized void onAppend(long leaderTerm, long leaderCommit, long nowNanos) {
+    /** While entries wait, only a commit is a sign of life. A leader that is deaf or has a stuck disk still sends heartbeats. */
+    synchronized void onWord(long leaderTerm, long leaderCommit, boolean idle, long nowNanos) {
         if (leaderTerm > term) {
             backedNanos = nowNanos - PLEDGE_NANOS;
         }
-        if (leaderTerm > term || (leaderTerm == term && leaderCommit > commit)) {
+        if (leaderTerm > term || (leaderTerm == term && (idle || leaderCommit > commit))) {
             term = leaderTerm;
             commit = leaderCommit;
             onSignOfLife(nowNanos);

@@ -66,7 +66,8 @@ class BadDisksTest extends OnMembers {
             members.await("the disk is busy", syncs::hasQueuedThreads);
             var first = successor.append(next, agreed);
             var second = successor.append(next, new Place(next, agreed.index() + 1));
-            successor.heartbeat(next);
+            assertThat(successor.holdsThrough(next, new Place(next, agreed.index() + 2)))
+                    .isLessThanOrEqualTo(agreed.index());
             syncs.release();
 
             members.watch(() -> assertThat(List.of(first, second)).noneMatch(reply -> reply.getNow(false)));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -12,11 +11,10 @@ import org.junit.jupiter.api.Test;
 class BallotTest {
     @Test
     void aCandidateGetsTheVoteOrTheFailure() throws IOException {
-        assertThat(Ballot.await(() -> "yes", () -> true)).isEqualTo("yes");
+        assertThat(Ballot.await(CompletableFuture.completedFuture("yes"), () -> true))
+                .isEqualTo("yes");
 
-        Callable<String> refused = () -> {
-            throw new IOException("refused");
-        };
+        var refused = CompletableFuture.failedFuture(new IOException("refused"));
         assertThatIOException()
                 .isThrownBy(() -> Ballot.await(refused, () -> true))
                 .withMessageContaining("refused");
@@ -25,13 +23,10 @@ class BallotTest {
     @Test
     void aCandidateThatGivesWayStopsWaitingForAMemberThatIsDown() {
         var stands = new AtomicBoolean(true);
-        Callable<String> neverAnswered = () -> {
-            stands.set(false);
-            return new CompletableFuture<String>().get();
-        };
+        var neverAnswered = new CompletableFuture<String>();
 
         assertThatIOException()
-                .isThrownBy(() -> Ballot.await(neverAnswered, stands::get))
+                .isThrownBy(() -> Ballot.await(neverAnswered, () -> stands.getAndSet(false)))
                 .withMessage("The election is over");
     }
 }

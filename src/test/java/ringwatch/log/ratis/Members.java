@@ -104,6 +104,10 @@ final class Members implements AutoCloseable {
         }
     }
 
+    int port(int node) {
+        return config.members().get(node).logPort();
+    }
+
     RatisLog log(int node) {
         return running.get(node);
     }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.log.ratis.Members.FIVE;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,6 +44,48 @@ class RatisLogTest extends OnMembers {
         assertThat(members.texts(b)).containsExactly("first");
         members.heal();
         assertLogHolds(FIVE, "first", "saved");
+    }
+
+    @Test
+    void aCommitIsBelievedOnlyOfTheVeryEntryThatItNames() {
+        var agreed = end(c);
+        members.stop(List.of(a, b, d, e));
+        long lost = agreed.term() + 10;
+        try (var deposed = members.script(a, c);
+                var successor = members.script(b, c)) {
+            assertThat(deposed.append(lost, agreed).join()).isTrue();
+
+            successor.commit(new Place(lost + 1, agreed.index() + 1));
+            assertThat(end(c).index()).isEqualTo(agreed.index());
+
+            assertThat(successor.append(lost + 1, agreed).join()).isTrue();
+            successor.commit(new Place(lost + 1, agreed.index() + 1));
+            assertThat(end(c).index()).isEqualTo(agreed.index() + 1);
+        }
+    }
+
+    @Test
+    void aMemberThatIsCutOffAsItStandsOutOfTurnBeginsOnlyOneTerm() throws IOException {
+        var others = List.of(a, b, d, e);
+        members.drop(FIVE, FIVE);
+        var end = end(c);
+        members.stop(others);
+        var silent = new ArrayList<ServerSocket>();
+        try (var leader = members.script(Members.SPARE, c)) {
+            for (int node : others) {
+                silent.add(new ServerSocket(members.port(node), 1000, InetAddress.getLoopbackAddress()));
+            }
+            long term = end.term() + 10;
+            assertThat(leader.append(term, end).join()).isTrue();
+            members.await(
+                    "c stands", () -> leader.heartbeat(term) && leader.handOver(new Place(term, end.index() + 1)));
+
+            members.watch(() -> assertThat(members.log(c).state().term()).isEqualTo(term + 1));
+        } finally {
+            for (var socket : silent) {
+                socket.close();
+            }
+        }
     }
 
     @Test

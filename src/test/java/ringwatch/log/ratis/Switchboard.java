@@ -88,6 +88,14 @@ final class Switchboard implements AutoCloseable {
         return found.size();
     }
 
+    /** Ends every connection, with whatever answers it still owes. */
+    void hangUp() throws IOException {
+        for (var line : lines) {
+            line.caller.close();
+            line.member.close();
+        }
+    }
+
     @Override
     public void close() throws IOException {
         for (var listener : listeners) {

@@ -10,8 +10,8 @@ class VigilTest {
 
     @Test
     void onlyACommitThatIsNewsCountsAsASignOfLife() {
-        vigil.onAppend(1, 7, millis(10));
-        vigil.onAppend(1, 7, millis(100));
+        vigil.onWord(1, 7, false, millis(10));
+        vigil.onWord(1, 7, false, millis(100));
 
         assertThat(vigil.isQuiet(millis(29))).isFalse();
         assertThat(vigil.isQuiet(millis(30))).isTrue();
@@ -20,12 +20,22 @@ class VigilTest {
     }
 
     @Test
+    void aLeaderWithNothingToCommitLivesByItsHeartbeats() {
+        vigil.onWord(2, 7, true, millis(10));
+        vigil.onWord(2, 7, true, millis(50));
+        vigil.onWord(1, 7, true, millis(90));
+
+        assertThat(vigil.suspects(millis(149))).isFalse();
+        assertThat(vigil.suspects(millis(150))).isTrue();
+    }
+
+    @Test
     void aLeaderThatIsGoneIsSuspectedAtOnceAndTheNextIsNot() {
-        vigil.onAppend(1, 7, 0);
+        vigil.onWord(1, 7, false, 0);
         vigil.onGone(1);
         assertThat(vigil.shouldBid(millis(1))).isTrue();
 
-        vigil.onAppend(2, 7, millis(20));
+        vigil.onWord(2, 7, false, millis(20));
         vigil.onGone(1);
         assertThat(vigil.suspects(millis(21))).isFalse();
     }
@@ -50,7 +60,7 @@ class VigilTest {
 
     @Test
     void aMemberTakesNoEntryFromTheOldLeaderWhileItBacksAnother() {
-        vigil.onAppend(1, 7, 0);
+        vigil.onWord(1, 7, false, 0);
         vigil.back(2, millis(100));
 
         assertThat(vigil.shuns(1, millis(110))).isTrue();
@@ -60,9 +70,9 @@ class VigilTest {
 
     @Test
     void theWinnersEntriesAreTakenAlsoWhenItsHeartbeatComesFirst() {
-        vigil.onAppend(1, 7, 0);
+        vigil.onWord(1, 7, false, 0);
         vigil.back(2, millis(100));
-        vigil.onAppend(2, 7, millis(110));
+        vigil.onWord(2, 7, false, millis(110));
 
         assertThat(vigil.shuns(2, millis(111))).isFalse();
     }

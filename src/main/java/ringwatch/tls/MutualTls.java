@@ -1,4 +1,4 @@
-package ringwatch.machine;
+package ringwatch.tls;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -8,13 +8,13 @@ import javax.net.ssl.SSLException;
 import ringwatch.config.Credentials;
 
 /** Mutual TLS between nodes: each side shows a certificate from the cluster's authority, and trusts no other. */
-record MeshTls(SslContext accepting, SslContext connecting) {
-    static MeshTls of(Credentials credentials) {
+public record MutualTls(SslContext accepting, SslContext connecting) {
+    public static MutualTls of(Credentials credentials) {
         var certificate = credentials.certificate().toFile();
         var key = credentials.key().toFile();
         var authority = credentials.authority().toFile();
         try {
-            return new MeshTls(
+            return new MutualTls(
                     SslContextBuilder.forServer(certificate, key)
                             .trustManager(authority)
                             .clientAuth(ClientAuth.REQUIRE)
