@@ -27,7 +27,7 @@ public final class Names {
     public static String id(String field, String text) {
         if (!isPrintable(text, MAX_ID_CHARS)) {
             throw new BadInput(field, text, AN_ID);
-        } else if (NonValues.isNone(text) || NonValues.isRounded(text)) {
+        } else if (NonValues.isMark(text) || NonValues.isRounded(text)) {
             throw unnamed(field, text);
         }
         return text;

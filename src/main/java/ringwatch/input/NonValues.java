@@ -1,63 +1,43 @@
 package ringwatch.input;
 
+import java.util.List;
+
 /** Recognises text that stands where a name should, and names nothing. Whoever shared it would be linked by mistake. */
 public final class NonValues {
-    private static final String[] MARKS = {
-        "\\N",
-        "N/A",
-        "#N/A",
-        "N.A.",
-        "N.A",
-        "<NA>",
-        "NAN",
-        "NULL",
-        "(NULL)",
-        "<NULL>",
-        "[NULL]",
-        "NIL",
-        "<NIL>",
-        "NONE",
-        "(NONE)",
-        "(BLANK)",
-        "(EMPTY)",
-        "MISSING",
-        "UNKNOWN",
-        "UNDEFINED",
-        "NOTPROVIDED",
-        "NOT_PROVIDED",
-        "NOTAVAILABLE",
-        "NOT_AVAILABLE",
-        "NOTAPPLICABLE",
-        "NOT_APPLICABLE",
-        "#VALUE!",
-        "#REF!",
-        "#NAME?",
-        "#NULL!",
-        "#NUM!",
-        "#DIV/0!",
-        "-",
-        "--",
-        "---",
-        "\u2013",
-        "\u2014",
-        "?"
-    };
+    private static final List<String> MARKS = words("""
+            \\N N/A #N/A N.A. N.A <NA> NULL (NULL) <NULL> [NULL] <NIL> (NONE) (BLANK) (EMPTY) NOTPROVIDED NOT_PROVIDED
+            NOTAVAILABLE NOT_AVAILABLE NOTAPPLICABLE NOT_APPLICABLE #VALUE! #REF! #NAME? #NULL! #NUM! #DIV/0! - -- --- ?
+            \u2013 \u2014""");
+    private static final List<String> PLAIN_WORDS = words("NONE NIL NAN UNKNOWN UNDEFINED");
     private static final int MAX_MARK_CHARS = 20;
 
     private NonValues() {}
 
-    /** A mark for "no value", in any letter case and with any spaces. */
+    /** A mark or a word for "no value", in any letter case and with any spaces. */
     public static boolean isNone(String text) {
+        return isMark(text) || isAmong(PLAIN_WORDS, text);
+    }
+
+    /** Leaves out plain words, which someone may choose as the id of a transfer. Such an id links nothing. */
+    static boolean isMark(String text) {
+        return isAmong(MARKS, text);
+    }
+
+    private static boolean isAmong(List<String> words, String text) {
         if (text.isEmpty() || text.length() > MAX_MARK_CHARS || isDigit(text.charAt(text.length() - 1))) {
             return false;
         }
         var word = text.replace(" ", "");
-        for (var mark : MARKS) {
-            if (mark.equalsIgnoreCase(word)) {
+        for (int i = 0; i < words.size(); i++) {
+            if (words.get(i).equalsIgnoreCase(word)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private static List<String> words(String text) {
+        return List.of(text.split("\\s+", -1));
     }
 
     /** Where a value is often missing, R's bare {@code NA} means that too. Elsewhere it is Namibia, or a short id. */

@@ -24,7 +24,9 @@ import ringwatch.config.ClusterFolder;
 import ringwatch.config.Credentials;
 import ringwatch.files.Folders;
 import ringwatch.graph.Damaged;
+import ringwatch.graph.disk.FolderDisk;
 import ringwatch.graph.disk.GraphFolder;
+import ringwatch.graph.disk.RocksFactStore;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.log.RestoredLog;
 import ringwatch.log.ratis.Founding;
@@ -32,6 +34,8 @@ import ringwatch.log.ratis.RatisLog;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Member;
 import ringwatch.node.Node;
+import ringwatch.upgrade.Respelling;
+import ringwatch.upgrade.Upgrade;
 import ringwatch.write.Checkpoint;
 
 /**
@@ -90,8 +94,16 @@ public final class NodeProcess {
             ReplicatedLog log = config.restoredFrom() == null ? ratis : new RestoredLog(ratis);
             var graph = data.resolve(GraphFolder.NAME);
             while (true) {
-                var damage =
-                        serve(onFailure -> new RealMachine(graph, transport, log, () -> !warming.isAlive(), onFailure));
+                var end = serve(onFailure -> {
+                    if (folder.mayHaveOldNames()) {
+                        respell(new GraphFolder(graph));
+                    }
+                    return new RealMachine(graph, transport, log, () -> !warming.isAlive(), onFailure);
+                });
+                if (!(end instanceof Damaged damage)) {
+                    System.gc(); // Gives back the memory of the last start's edges.
+                    continue;
+                }
                 LOG.warn("Dropping this node's copies, to fetch them from the other nodes: {}", damage.getMessage());
                 // Without its checkpoint the rest is never read, so a crash in between is safe.
                 Files.deleteIfExists(new GraphFolder(graph).edges().resolve(Checkpoint.FILE));
@@ -100,12 +112,13 @@ public final class NodeProcess {
         }
     }
 
-    private Damaged serve(Function<Consumer<Throwable>, RealMachine> newMachine) {
-        var damage = new CompletableFuture<Damaged>();
+    /** Returns why this start has ended: damage, or an upgrade's wish to start again. */
+    private Throwable serve(Function<Consumer<Throwable>, RealMachine> newMachine) {
+        var end = new CompletableFuture<Throwable>();
         Consumer<Throwable> onFailure = failure -> {
-            if (failure instanceof Damaged damaged) {
-                damage.complete(damaged);
-            } else if (!damage.isDone()) {
+            if (failure instanceof Damaged || failure instanceof Upgrade.RestartWanted) {
+                end.complete(failure);
+            } else if (!end.isDone()) {
                 halt(failure);
             }
         };
@@ -119,13 +132,24 @@ public final class NodeProcess {
                 node.introduce(added);
                 node.start();
                 windDown = () -> stop(node, api);
-                keepChronicle(node, damage);
-                return damage.join();
+                keepChronicle(node, end);
+                return end.join();
             }
         } catch (Damaged damaged) {
             return damaged;
         } finally {
             windDown = () -> {};
+        }
+    }
+
+    /** Comes before the machine, which takes the stores for itself. */
+    private void respell(GraphFolder graph) {
+        var disk = new FolderDisk(graph.edges());
+        if (Respelling.prepare(disk)) {
+            try (var facts =
+                    RocksFactStore.open(graph.facts(), Runtime.getRuntime().maxMemory() / 4)) {
+                Respelling.run(config, self.id(), disk, facts);
+            }
         }
     }
 

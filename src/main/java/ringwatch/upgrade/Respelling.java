@@ -83,6 +83,7 @@ public final class Respelling {
             rewriteFacts(page);
             page.forEach(merged::add);
         });
+        facts.flush();
         merged.keepWhatAnySpellingHad();
         facts.flush();
         var edges = RunEdgeStore.open(disk, keys, checkpoint.manifest());
@@ -101,11 +102,10 @@ public final class Respelling {
             var now = new Saved(old.position(), OldNames.respell(old.event()));
             addFacts(old, gone::add);
             addFacts(now, fresh::add);
-            if (now.event() instanceof Event.Payment payment) {
-                // One that has outlived the retention stays erased.
+            if (now.event() instanceof Event.Payment payment
+                    && now.position() > ledger.erasable().records()) {
                 Transfers.factsOf(keys.shard(payment.transfer().id()), now.position(), payment).stream()
                         .filter(fact -> fact.table() == Table.TRANSFERS && whole.get(fact.shard()))
-                        .filter(fact -> facts.get(fact.shard(), fact.table(), fact.key()) != null)
                         .forEach(fresh::add);
             }
         }

@@ -78,7 +78,7 @@ class NamesTest {
     }
 
     private void assertNamesNothing(String text, String cause) {
-        for (var field : List.of("id", "payer", "payee")) {
+        for (var field : List.of("payer", "payee")) {
             assertThatThrownBy(() -> parser.transfer(row(field, text))).hasMessageContainingAll(field, cause);
         }
         for (var field : List.of("customer", "value")) {
@@ -88,6 +88,13 @@ class NamesTest {
             assertThatThrownBy(() -> parser.flag(row("subject", subject, "flag", "exempt")))
                     .hasMessageContainingAll("subject", cause);
         }
+    }
+
+    @Test
+    void aTransfersIdMayBeAPlainWordButNoMarkAndNotRounded() {
+        assertThat(parser.transfer(row("id", "unknown")).id()).hasToString("unknown");
+        assertThatThrownBy(() -> parser.transfer(row("id", "\\N"))).hasMessageContaining("a mark for none");
+        assertThatThrownBy(() -> parser.transfer(row("id", "1.2E+17"))).hasMessageContaining("rounded");
     }
 
     @Test
