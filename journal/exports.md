@@ -55,3 +55,23 @@ catching up went from 38,000-46,000 decisions a second to 36,000-39,000 for Post
 
 A page goes to PostgreSQL as one JSON parameter of `json_to_recordset`. `COPY` should be faster, but needs our own escaping
 of text inside arrays. It was not tried, as this was fast enough.
+
+## Copies of Kafka's topics
+
+The exporter counted live brokers, so with one of three down at its first run the topics got one copy for good. Counting
+fenced brokers too cures that case, but not a broker that has never started. Always asking for three is safe, but would stop
+every single broker that worked before. What tells the two apart is `transaction.state.log.replication.factor`: it defaults to
+three, and a smaller cluster must lower it to run any transaction. It cannot serve alone, since Kafka's sample settings lower it
+and get copied to larger clusters. So the larger of the two counts, and where Kafka does not tell, three. A topic that has one
+copy already is refused, not reassigned: moving a user's partitions takes a right, and disk space, that an exporter should not assume.
+
+## Transfers beside decisions
+
+Adding payer, payee and amount to `/v1/decisions` would cost every reader of that feed a look-up for each row, and put account
+numbers into Kafka topics that did not have them. A second route with the same cursors costs only those who ask, one question a
+shard for each page. The same cursors also make the upgrade simple: old tables go on from their bookmark, and a temporary feed
+walks from the start to that point and fills in the old rows, in the same transactions. Resolutions do not go to Kafka, since a
+fifth topic would stop exporters that have rights to exactly four.
+
+The bookmark keeps the last resolution's position, not the feed's cursor. That cursor runs ahead to the cluster's last position,
+and a cluster restored from a backup could give lower positions to new resolutions.
