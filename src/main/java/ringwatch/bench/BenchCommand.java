@@ -106,6 +106,9 @@ public final class BenchCommand implements Callable<Integer> {
             series.println("rate," + Second.CSV_HEADER);
             var records = new Records(client, dir.folder().config().currency());
             checkLoaded(records);
+            if (warmUp == 0) {
+                ClientWarmUp.run(records, workload.meridian(), settings);
+            }
             if (search) {
                 RateSearch.highest(rate, next -> passesWhileRight(run(records, banks, next, series)));
             } else {
