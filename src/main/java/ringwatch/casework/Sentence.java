@@ -27,11 +27,10 @@ public final class Sentence {
                                 count(legs.size() - 1, "other account"),
                                 span(legs));
             case HIGH_RISK_FLOW ->
-                "%s left an account and %s reached a high-risk country (%s) through %s in %s."
+                "%s left an account and %s reached a high-risk country through %s in %s."
                         .formatted(
                                 money(legs.getFirst(), currency),
                                 paid,
-                                String.join(", ", exhibit.countries()),
                                 count(legs.size() - 1, "other account"),
                                 span(legs));
             case MULE ->

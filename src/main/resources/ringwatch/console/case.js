@@ -49,6 +49,7 @@ export async function casePage(visit) {
         ? control("take", "", `${file.owner} is working on this case. Taking it leaves them without it.`)
         : control("take", "primary");
   const controls = file.status === "open" ? [take, control("confirm"), control("false_alarm")] : [control("reopen")];
+  const countries = alert.countries.length ? ` · high-risk country: ${alert.countries.join(", ")}` : "";
   const about = `${file.owner ? `Taken by ${file.owner}` : "Not taken"} · alert age ${age(alert.made_at)}`;
   return [
     el(
@@ -57,7 +58,7 @@ export async function casePage(visit) {
       el("div", "row", chip(alert.kind), chip(file.status), el("span", "soft said", about)),
       el("div", "row", ...controls, exportButton(file.id, "JSON"), exportButton(file.id, "CSV")),
     ),
-    el("div", {}, el("h1", {}, alert.summary), el("div", "soft id", `Case ${file.id}`)),
+    el("div", {}, el("h1", {}, alert.summary), el("div", "soft id", `Case ${file.id}${countries}`)),
     ...notices(file),
     el(
       "div",

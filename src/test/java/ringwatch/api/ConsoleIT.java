@@ -274,7 +274,7 @@ class ConsoleIT {
                         transfer("h2", "HB", "HC", "10").replace("}", ",\"payee_country\":\"DE\"}"))
                 .lines();
         openCase(caseOf("h2"));
-        browser.sees("reached a high-risk country (KP)");
+        browser.sees("high-risk country: KP");
         browser.seesInGraph("HC\nhigh-risk: KP");
 
         browser.enter("[type=search]", "never seen");
