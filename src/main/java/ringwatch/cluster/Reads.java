@@ -34,6 +34,11 @@ public interface Reads {
         return false;
     }
 
+    /** Goes on after a pause, on the same loop, and sends nothing meanwhile. */
+    default void after(long delayNanos, Consumer<Reads> rest) {
+        slowly(rest);
+    }
+
     /** Goes on in the lane for long work, after what waits there. A long job calls it between slices. No answer may be outstanding. */
     void slowly(Consumer<Reads> rest);
 

@@ -105,6 +105,11 @@ public final class Router {
             }
 
             @Override
+            public void after(long delayNanos, Consumer<Reads> rest) {
+                loop.after(delayNanos, () -> job.step(rest, this, mishaps));
+            }
+
+            @Override
             public void slowly(Consumer<Reads> rest) {
                 shards.slow().run(job, rest);
             }
