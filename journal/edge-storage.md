@@ -65,3 +65,19 @@ step, so one slow thread limits an import to somewhat under a million entries a 
 
 The seeded comparison with a plain list caught a planted off-by-one in the re-indexing at once. It did not catch one in
 stepping over zones, because random amounts seldom fill a zone with misses. A test now puts a match at every place in a zone.
+
+## Rot after the first read
+
+Runs were mapped, and each 64 KiB block was verified when it was first read. The kernel may drop a page and read it again, so rot on the disk
+could reach a verdict until the next scrub, up to six hours later.
+
+| Way | Why not, or why |
+| --- | --- |
+| Verify at every read | A slice touches four blocks or more, and each takes about 3 µs to verify. Small blocks would have meant a new format |
+| `mlock` | It needs a privilege, and a write to the file still shows through |
+| Count page faults around a read | Another thread's fault, or the kernel's reading ahead, brings the page in unseen |
+| **Copy each run into the process's own memory, and verify it once there** | The disk cannot change it |
+
+The copy also ended the thread that touched every page, took a branch out of each load, and lets the edges lie in huge pages. Its price is that
+a restart reads the edges from disk, and that this memory cannot be taken back by the kernel. So it has a limit, a little above the point at which
+the node refuses transfers. A run past that limit is mapped as before, and every block of it is copied and verified each time it is needed.

@@ -1,0 +1,54 @@
+# What a transfer needs, and what it takes
+
+## The problem
+
+At `1812168` no rate passed at full size. Five nodes on one machine burnt 7 cores before the first transfer, and 0.5 ms for each. A
+skeleton that only sends the same messages, with three trips through a log, answered 30,000 a second on 37 small machines in 47 ms,
+where we took 155 and timed out a third. Before rebuilding anything we worked out what each stage must cost, to see where the gap lay.
+
+## The prices
+
+| | On one large machine | On the small virtual machines |
+| --- | --- | --- |
+| A packet, sent and received | about 10 µs | about 100 µs, since tunnels run on the machine's own cores |
+| Waking a sleeping thread | 5 to 10 µs, and then cold caches | 20 µs or more |
+| A miss in the last cache | 0.1 µs | 0.1 µs, and as much again for a TLB miss under nested paging |
+| A hop | 0.05 ms | 1.5 to 3 ms |
+| A read of RocksDB | 5 to 25 µs | the same, or 0.2 ms from disk |
+
+These are rough, and come from earlier profiles. They were good enough to rank the stages.
+
+## For each transfer
+
+The needs are estimates. What it took is from profiles of `1812168`: five nodes at scale 0.02, and 32 + 5 at full size.
+
+| Stage | Bytes | Cache misses | Needs, µs | Took on five nodes | Took on 32 |
+| --- | --- | --- | ---: | ---: | ---: |
+| HTTP/2, TLS, JSON, the reply | 250 in, 170 out | few | 10 | 80 | 180 |
+| Into the log and out to every node | 100 to each | none: it streams | 0.2 on each node | 25 | 260 |
+| Six edges, and three copies of id, transfer and row | 6 × 24, 3 × 200 | 12 | 15 | 80, and 70 of compaction | 260, and 100 |
+| Ring search: 19 probes of 4 runs | 1,500 | about 200 | 40 on five nodes, 100 at full size | 230 with the next | 780 with the next |
+| Mule and flow checks | none, mostly | 3 | 1, and 30 for one in 14 | | |
+| Questions between nodes | 13 a check, then | | 5 | 25 | 280 |
+| **All** | | | **about 75, or 140 at full size** | **500** | **1,900** |
+
+## For each second, at any rate
+
+An entry every 3 to 4 ms makes about 300 a second.
+
+| | Needs | Took |
+| --- | --- | --- |
+| The log: 4 appends, 4 acknowledgements and 5 syncs an entry | 2,400 packets, 1,500 syncs and 4,500 wake-ups: 0.2 of a core | 2.5 cores |
+| Each of five nodes: three or four threads wake once an entry | 6,000 wake-ups: 0.1 of a core | about 4.5 cores |
+| Each of 32 nodes: a packet to ten peers every 3 ms, and as many back | 3,300 packets out: 0.35 to 0.7 of a core, in the tunnels | 7,600 packets, 1 core in the tunnels |
+
+So the fixed costs were ten to twenty times their need and the added ones about seven. Nearly all of the excess lay in hand-offs,
+objects and RocksDB, and little in the search itself. In time, 15 hops and the batching of three trips need about 40 ms of the 130
+on the small machines, and each round of a search 6 to 10. That leaves room for eight rounds, if nothing queues.
+
+## How to see the costs
+
+`ringwatch bench --costs` scrapes every node before and after a run, and prints what each counter rose by for each transfer: each
+thread's time, switches and waits for a core, packets, bytes, hedges, allocation and timeouts by cause. `bench/costs` does that at
+two rates on five local nodes, and fits the fixed and the added cost. A fit at two rates overstates the fixed part, since batches
+that fill up are cheaper than they look at the low rate.
