@@ -92,6 +92,11 @@ final class NodeRoutes {
             Json.numbers(json, "whole_shards", status.wholeShards());
             Json.numbers(json, "durable_shards", status.durableShards());
             json.writeNumberProperty("free_disk_bytes", status.freeDiskBytes());
+            Json.objects(json, "hard_checks", status.hardChecks(), hard -> row -> {
+                row.writeStringProperty("sender", hard.sender());
+                row.writeNumberProperty("count", hard.count());
+                row.writeBooleanProperty("over_quota", hard.overQuota());
+            });
         };
     }
 

@@ -1,5 +1,6 @@
 package ringwatch.cli;
 
+import java.util.stream.Collectors;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +63,12 @@ final class StatusCommand extends Printing implements Runnable {
     private static String state(NodeReport node) {
         return (node.ready() ? "ready" : (node.pid() == null ? "down: " : "not ready: ") + node.problem())
                 + (node.fetching() > 0 ? "; " + node.fetching() + " shards to fetch" : "")
-                + (node.leaving() ? "; leaving" : "");
+                + (node.leaving() ? "; leaving" : "")
+                + node.hardChecks().stream().map(StatusCommand::describe).collect(Collectors.joining());
+    }
+
+    private static String describe(NodeReport.HardChecks hard) {
+        return "; " + hard.count() + " hard checks of " + (hard.sender().isEmpty() ? "the hub" : hard.sender())
+                + (hard.overQuota() ? ", which is refused" : "");
     }
 }

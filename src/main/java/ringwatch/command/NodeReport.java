@@ -1,5 +1,6 @@
 package ringwatch.command;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import org.jspecify.annotations.Nullable;
 
@@ -26,4 +27,9 @@ public record NodeReport(
         boolean leaving,
         @JsonProperty("disk_hours_left") @Nullable Double diskHoursLeft,
         @JsonProperty("memory_hours_left") @Nullable Double memoryHoursLeft,
-        @Nullable String problem) {}
+        @JsonProperty("hard_checks") List<HardChecks> hardChecks,
+        @Nullable String problem) {
+    /** The unfinished hard checks of one sender. */
+    public record HardChecks(
+            String sender, int count, @JsonProperty("over_quota") boolean overQuota) {}
+}

@@ -158,6 +158,13 @@ public final class Survey {
                 answer.path("leaving").asBoolean(false),
                 hours(answer.path("disk_hours_left")),
                 hours(answer.path("memory_hours_left")),
+                answer.path("hard_checks")
+                        .valueStream()
+                        .map(hard -> new NodeReport.HardChecks(
+                                hard.path("sender").asString(),
+                                hard.path("count").asInt(),
+                                hard.path("over_quota").asBoolean()))
+                        .toList(),
                 ready ? null : answer.path("problem").asString(""));
     }
 

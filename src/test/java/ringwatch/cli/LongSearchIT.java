@@ -44,6 +44,9 @@ class LongSearchIT {
                                     row("Y" + i, "Q" + i, 3 * BRANCHES + i),
                                     row("Q" + i, "U", 4 * BRANCHES + i))));
 
+            // It closes no ring, but without it one proof would end all the searches.
+            importHistory(scratch.resolve("early"), Stream.of(row("X0", "Y1", 0)));
+
             // However fast the machine, enough of these searches at once will be late.
             int atOnce = 1;
             do {
