@@ -8,7 +8,7 @@ package ringwatch.cluster;
  */
 public record HardChecks(String sender, int count, boolean overQuota) {
     /** A node names at most this many senders. */
-    public static final int MOST_SENDERS = 16;
+    public static final int MOST_SENDERS = 64;
 
     /** Stands for all the senders that a node does not name. No token can have this name. */
     public static final String OTHERS = "*";

@@ -1,7 +1,7 @@
 package ringwatch.command;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,5 +31,7 @@ public record NodeReport(
         @Nullable String problem) {
     /** The unfinished hard checks of one sender. */
     public record HardChecks(
-            String sender, int count, @JsonProperty("over_quota") boolean overQuota) {}
+            String sender,
+            int count,
+            @JsonProperty("over_quota") boolean overQuota) {}
 }

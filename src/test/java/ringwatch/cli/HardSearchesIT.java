@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -67,7 +66,8 @@ class HardSearchesIT {
                 cluster.kill(node);
             }
             cluster.restart();
-            cluster.await("hard checks to begin again", () -> senders().findAny().isPresent());
+            cluster.await(
+                    "hard checks to begin again", () -> senders().findAny().isPresent());
             othersAreServed();
         }
     }
@@ -86,8 +86,11 @@ class HardSearchesIT {
                     .mapToObj(leg -> SteadyLoad.transfer(ring + leg, ring + leg, ring + (leg + 1) % 3))
                     .toList();
             assertThat(other.submitLines(legs).join().orThrow().lines()).allMatch(HardSearchesIT::isDecided);
-            cluster.await("its alert", () -> cluster.feed("alerts").stream()
-                    .anyMatch(alert -> alert.required("transfer").asString().equals("other:" + ring + 2)));
+            cluster.await(
+                    "its alert",
+                    () -> cluster.feed("alerts").stream()
+                            .anyMatch(alert ->
+                                    alert.required("transfer").asString().equals("other:" + ring + 2)));
             assertThat(Instant.now()).isBefore(due);
         }
         var flag = "{\"subject\":\"MULE%d\",\"flag\":\"mule\"}".formatted(sent++);

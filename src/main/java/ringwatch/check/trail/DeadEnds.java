@@ -19,15 +19,15 @@ import ringwatch.model.Saved;
  * Spares searches the payments of a hub that lead nowhere. A payroll hub pays hundreds of thousands of people of whom
  * few pass a salary on, and a search would ask about each of them every time.
  *
- * <p>When searches have listed much of one hub here, this node surveys it once in the background, stretch by stretch,
+ * <p>When searches have listed much of one hub here, this node scans it once in the background, stretch by stretch,
  * and then keeps the result true from the notices. The thinned list may hold too much but never too little, so it
- * serves any position. It lives in memory, and the next start is only told which hubs to survey.
+ * serves any position. It lives in memory, and the next start is only told which hubs to scan.
  */
 final class DeadEnds {
     /**
-     * @param busyEdges a slice with this many more behind it counts toward a survey
+     * @param busyEdges a slice with this many more behind it counts toward a scan
      * @param listedEdges how many must have been listed in such slices
-     * @param stretchEdges how many one survey takes
+     * @param stretchEdges how many one scan takes
      * @param maxEdges how many this node keeps track of in all, at about 50 bytes each. Later ones are not thinned
      * @param thinning a list that keeps more than one edge in this many is given up
      */
@@ -41,7 +41,7 @@ final class DeadEnds {
     private static final int MAX_COUNTED_HUBS = 1024;
     private static final int MAX_THINNED_HUBS = 16;
 
-    /** A survey that falls this many legs behind the notices, as while a node catches up, starts again. */
+    /** A scan that falls this many legs behind the notices, as while a node catches up, starts again. */
     private static final int MAX_MISSED_LEGS = 500_000;
 
     private record Underway(Thinning thinning, List<Leg> missed) {}
@@ -53,9 +53,9 @@ final class DeadEnds {
     // Shared with the threads that answer.
     private final Map<Long, Long> listed = new ConcurrentSkipListMap<>();
     private final Map<Long, ThinnedList> lists = new ConcurrentHashMap<>();
-    private volatile boolean surveyWanted;
+    private volatile boolean scanWanted;
 
-    // Guarded by this object's lock, which the writer's thread and the surveys share.
+    // Guarded by this object's lock, which the writer's thread and the scans share.
     private final List<Thinning> thinnings = new ArrayList<>();
     private @Nullable Underway underway;
     private @Nullable Notice latest;
@@ -78,7 +78,7 @@ final class DeadEnds {
         if (busy && slice.remaining() > 0 && slice.cutTime() > list.throughMicros()) {
             long size = slice.edges().length / Edges.Slice.STRIDE;
             if (listed.merge(band.account(), size, Long::sum) >= limits.listedEdges) {
-                surveyWanted = true;
+                scanWanted = true;
             } else if (listed.size() > MAX_COUNTED_HUBS) {
                 listed.clear();
             }
@@ -93,7 +93,7 @@ final class DeadEnds {
         }
         if (underway != null && underway.missed.size() > MAX_MISSED_LEGS) {
             underway = null;
-            startSurvey(latest);
+            startScan(latest);
         }
         goOn();
     }
@@ -103,18 +103,18 @@ final class DeadEnds {
         return lists.keySet().stream().mapToLong(hub -> hub).sorted().toArray();
     }
 
-    /** Surveys hubs that an earlier start thinned, without waiting for searches to suffer from them. */
-    synchronized void survey(long[] hubs) {
+    /** Scans hubs that an earlier start thinned, without waiting for searches to suffer from them. */
+    synchronized void scan(long[] hubs) {
         for (long hub : hubs) {
             if (edges.degree(hub, Direction.OUT) > 0) {
                 listed.put(hub, (long) limits.listedEdges);
-                surveyWanted = true;
+                scanWanted = true;
             }
         }
         goOn();
     }
 
-    /** Once the graph has turned over, the room that old surveys take is needed for new ones. */
+    /** Once the graph has turned over, the room that old scans take is needed for new ones. */
     synchronized void onForgot(Cutoff cutoff) {
         if (cutoff.edges() > lastClearedAt) {
             lastClearedAt = cutoff.since();
@@ -135,14 +135,14 @@ final class DeadEnds {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // A survey that was thrown away may equal the one that took its place.
-    private synchronized void onSurveyed(Underway finished, Survey survey) {
+    @SuppressWarnings("ReferenceEquality") // A scan that was thrown away may equal the one that took its place.
+    private synchronized void onScanned(Underway finished, HubScan scan) {
         if (finished != underway) {
             return;
-        } else if (survey.reachedTheEnd()) {
+        } else if (scan.reachedTheEnd()) {
             listed.remove(finished.thinning.hub);
         } else {
-            finished.thinning.extend(survey, finished.missed);
+            finished.thinning.extend(scan, finished.missed);
         }
         underway = null;
         goOn();
@@ -150,48 +150,48 @@ final class DeadEnds {
 
     private void goOn() {
         List.copyOf(thinnings).forEach(this::publish);
-        if (underway == null && surveyWanted && latest != null) {
-            startSurvey(latest);
+        if (underway == null && scanWanted && latest != null) {
+            startScan(latest);
         }
     }
 
     private void publish(Thinning thinning) {
         var list = thinning.list();
-        boolean surveying = underway != null && underway.thinning.hub == thinning.hub;
-        if ((long) list.size() * limits.thinning < thinning.surveyed()) {
+        boolean scanning = underway != null && underway.thinning.hub == thinning.hub;
+        if ((long) list.size() * limits.thinning < thinning.scanned()) {
             lists.put(thinning.hub, list);
-        } else if (!surveying || thinning.surveyed() > 0) {
+        } else if (!scanning || thinning.scanned() > 0) {
             thinnings.remove(thinning);
             lists.remove(thinning.hub);
             listed.put(thinning.hub, (long) -PATIENCE * limits.listedEdges);
-            underway = surveying ? null : underway;
+            underway = scanning ? null : underway;
         }
     }
 
-    private void startSurvey(Notice notice) {
+    private void startScan(Notice notice) {
         var thinning = listed.entrySet().stream()
                 .filter(hub -> hub.getValue() >= limits.listedEdges)
                 .findFirst()
                 .map(hub -> thinningOf(hub.getKey()));
-        surveyWanted = thinning.isPresent();
+        scanWanted = thinning.isPresent();
         thinning.ifPresent(chosen -> {
             var started = new Underway(chosen, new ArrayList<>());
             long afterMicros = chosen.list().throughMicros();
             underway = started;
             notice.background()
-                    .accept(reads -> Survey.take(
+                    .accept(reads -> HubScan.take(
                             chosen.hub,
                             afterMicros,
                             limits.stretchEdges,
                             new Reader(keys, notice.through(), reads),
-                            survey -> onSurveyed(started, survey)));
+                            scan -> onScanned(started, scan)));
         });
     }
 
     /** Null if there is no room for more. */
     private @Nullable Thinning thinningOf(long hub) {
         var known = thinnings.stream().filter(thinning -> thinning.hub == hub).findFirst();
-        if (thinnings.stream().mapToLong(Thinning::surveyed).sum() >= limits.maxEdges
+        if (thinnings.stream().mapToLong(Thinning::scanned).sum() >= limits.maxEdges
                 || (known.isEmpty() && thinnings.size() == MAX_THINNED_HUBS)) {
             listed.remove(hub);
             return null;

@@ -43,6 +43,11 @@ public final class HardSearches {
     /** A prover that nothing needs is dropped, since it looks at every announced transfer. */
     private static final long IDLE_NANOS = Nanos.seconds(60);
 
+    /** A sender's searches, hard ones included, divide this many times {@code quickWork}. Those that are not hard divide the next. */
+    private static final int QUICK_FOR_ONE = 4;
+
+    private static final int QUICK_FOR_ALL = 16;
+
     private static final int MOST_COUNTED_SENDERS = 256;
 
     /** One sender gets at most half of a level's seats. */
@@ -50,8 +55,7 @@ public final class HardSearches {
 
     /**
      * @param freeWork how much any search may do beside the ordinary checks
-     * @param quickWork how much one may do there if its sender has at most four searches past {@code freeWork}. With more, they
-     *     divide four times this much
+     * @param quickWork how much one may do there while few are past {@code freeWork}
      * @param maxTrails how many one search may remember, at 120 bytes each. One that reaches it may hold twice as many
      */
     record Limits(long freeWork, long quickWork, List<Level> levels, long maxTrails) {
@@ -71,6 +75,7 @@ public final class HardSearches {
     private final Map<String, Share> shares = new LinkedHashMap<>();
     private final Map<String, Long> totals = new TreeMap<>();
     private @Nullable Notice latest;
+    private int quickClaims;
     private boolean reviewing;
     private boolean resting;
     private long busyUntilNanos;
@@ -115,6 +120,7 @@ public final class HardSearches {
                 nameIn(shares, sender, HardChecks.MOST_SENDERS), name -> new Share(name, limits.levels.size()));
         var claim = new Claim(share, reader, ends, afresh, nothing);
         share.claims.add(claim);
+        quickClaims++;
         if (!reviewing) {
             reviewing = true;
             loop.after(REVIEW_NANOS, this::review);
@@ -144,8 +150,9 @@ public final class HardSearches {
     }
 
     synchronized void close(Claim claim) {
-        claim.share.claims.remove(claim);
-        if (claim.isHard()) {
+        if (claim.share.claims.remove(claim) && !claim.isHard()) {
+            quickClaims--;
+        } else {
             claim.share.unseat(claim);
             stepping.request();
         }
@@ -176,9 +183,13 @@ public final class HardSearches {
     }
 
     private long mostWork(Claim claim) {
-        return claim.isHard()
-                ? limits.levels.get(claim.level).mostWork
-                : Math.max(limits.freeWork, 4 * limits.quickWork / Math.max(4, claim.share.claims.size()));
+        if (claim.isHard()) {
+            return limits.levels.get(claim.level).mostWork;
+        }
+        long shared = Math.min(
+                QUICK_FOR_ONE * limits.quickWork / claim.share.claims.size(),
+                QUICK_FOR_ALL * limits.quickWork / quickClaims);
+        return Math.max(limits.freeWork, Math.min(limits.quickWork, shared));
     }
 
     /** Returns whether it has a seat, and so keeps its trails. */
@@ -204,14 +215,21 @@ public final class HardSearches {
 
     private void onProvedHard(Claim claim) {
         var share = claim.share;
-        claim.hardSinceNanos = share.lastHardNanos = loop.nowNanos();
+        quickClaims--;
+        claim.hardSinceNanos = loop.nowNanos();
         totals.merge(nameIn(totals, share.sender, MOST_COUNTED_SENDERS), 1L, Long::sum);
-        if (share.prover == null
-                && shares.values().stream()
-                                .filter(other -> other.prover != null)
-                                .count()
-                        < MOST_PROVERS) {
+    }
+
+    /** If all provers are taken, one whose sender has no hard search now must go. */
+    private void giveProver(Share share) {
+        var owners =
+                shares.values().stream().filter(other -> other.prover != null).toList();
+        var idle = owners.stream().filter(other -> !other.hasHardSearches()).findFirst();
+        if (owners.size() < MOST_PROVERS) {
             share.prover = new Prover(keys, limits.maxTrails);
+        } else if (idle.isPresent()) {
+            idle.get().prover = null;
+            giveProver(share);
         }
     }
 
@@ -330,7 +348,12 @@ public final class HardSearches {
             if (checks.count() > 0) {
                 reviewed.add(checks);
                 share.lastHardNanos = nowNanos;
+                if (share.prover == null) {
+                    giveProver(share);
+                }
                 stepping.request();
+            } else if (share.prover != null && !share.prover.hasProofs()) {
+                share.prover = null;
             }
         }
         status = List.copyOf(reviewed);

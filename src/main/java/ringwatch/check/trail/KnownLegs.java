@@ -12,19 +12,19 @@ import java.util.stream.IntStream;
  * Nothing but speed depends on them. For any thread.
  */
 final class KnownLegs {
-    private static final int SHELVES_PER_HEADING = 256;
-    static final int SHELVES = 2 * SHELVES_PER_HEADING;
+    private static final int TABLES_PER_HEADING = 256;
+    static final int TABLES = 2 * TABLES_PER_HEADING;
 
-    /** At 43 bytes a slot, all shelves together take at most 90 MB. */
-    private static final int MAX_SHELF_SLOTS = 4096;
+    /** At 43 bytes a slot, all tables together take at most 90 MB. */
+    private static final int MAX_TABLE_SLOTS = 4096;
 
     /** Hears of each leg that this node's own searches add, on their threads. */
     interface Listener {
         void onLearnt(Heading heading, Leg leg, int uses);
     }
 
-    private final AtomicReferenceArray<Shelf> shelves = new AtomicReferenceArray<>(SHELVES);
-    private final List<Marks> busy = List.of(new Marks(), new Marks());
+    private final AtomicReferenceArray<LegTable> tables = new AtomicReferenceArray<>(TABLES);
+    private final List<BusyFilter> busy = List.of(new BusyFilter(), new BusyFilter());
     private final Listener listener;
 
     KnownLegs() {
@@ -44,8 +44,8 @@ final class KnownLegs {
     void findNext(Trail trail, LongArrayList edges) {
         int last = isBusy(trail) ? Dominance.amountClass(Math.max(1, trail.maxAmount)) : 0;
         for (int amountClass = Dominance.amountClass(trail.minAmount); amountClass <= last; amountClass++) {
-            long hash = Shelf.hash(trail.account, amountClass);
-            shelf(trail.heading, hash).find(trail, hash, edges);
+            long hash = LegTable.hash(trail.account, amountClass);
+            table(trail.heading, hash).find(trail, hash, edges);
         }
     }
 
@@ -84,8 +84,8 @@ final class KnownLegs {
         }
         for (var leg : legs.subList(first, end)) {
             for (var heading : Heading.values()) {
-                long hash = Shelf.hash(leg, heading);
-                if (!shelf(heading, hash).use(leg, hash) && hardToFind) {
+                long hash = LegTable.hash(leg, heading);
+                if (!table(heading, hash).use(leg, hash) && hardToFind) {
                     learn(heading, leg, 1);
                 }
             }
@@ -94,8 +94,8 @@ final class KnownLegs {
 
     /** Returns whether it took the leg. */
     boolean add(Heading heading, Leg leg, int uses) {
-        long hash = Shelf.hash(leg, heading);
-        boolean taken = shelf(heading, hash).add(leg, hash, uses);
+        long hash = LegTable.hash(leg, heading);
+        boolean taken = table(heading, hash).add(leg, hash, uses);
         if (taken) {
             busy(heading).add(leg.from(heading));
         }
@@ -104,34 +104,34 @@ final class KnownLegs {
 
     /** Legs that have left the graph would keep their places for ever, since they were once much used. */
     void forgetThrough(long position) {
-        IntStream.range(0, SHELVES).forEach(number -> shelf(number).forgetThrough(position));
+        IntStream.range(0, TABLES).forEach(number -> table(number).forgetThrough(position));
     }
 
     /** Accounts stay marked after their legs have made room for others, so now and then the marks are made afresh. */
     void tidy(Consumer<Runnable> background) {
         for (var heading : Heading.values()) {
             if (busy(heading).clearIfCrowded()) {
-                int first = heading.ordinal() * SHELVES_PER_HEADING;
-                background.accept(() -> IntStream.range(first, first + SHELVES_PER_HEADING)
+                int first = heading.ordinal() * TABLES_PER_HEADING;
+                background.accept(() -> IntStream.range(first, first + TABLES_PER_HEADING)
                         .forEach(number ->
-                                shelf(number).forEach((leg, _) -> busy(heading).add(leg.from(heading)))));
+                                table(number).forEach((leg, _) -> busy(heading).add(leg.from(heading)))));
             }
         }
     }
 
     long size() {
-        return IntStream.range(0, SHELVES)
-                .mapToLong(number -> shelf(number).size())
+        return IntStream.range(0, TABLES)
+                .mapToLong(number -> table(number).size())
                 .sum();
     }
 
-    Shelf shelf(int number) {
-        var shelf = shelves.get(number);
-        if (shelf == null) {
-            shelves.compareAndSet(
-                    number, null, new Shelf(Heading.values()[number / SHELVES_PER_HEADING], MAX_SHELF_SLOTS));
+    LegTable table(int number) {
+        var table = tables.get(number);
+        if (table == null) {
+            tables.compareAndSet(
+                    number, null, new LegTable(Heading.values()[number / TABLES_PER_HEADING], MAX_TABLE_SLOTS));
         }
-        return shelves.get(number);
+        return tables.get(number);
     }
 
     private boolean learn(Heading heading, Leg leg, int uses) {
@@ -148,12 +148,12 @@ final class KnownLegs {
                 || (busy(Heading.FORWARD).has(account) && busy(Heading.BACKWARD).has(account));
     }
 
-    private Shelf shelf(Heading heading, long hash) {
-        return shelf(
-                heading.ordinal() * SHELVES_PER_HEADING + (int) Math.unsignedMultiplyHigh(hash, SHELVES_PER_HEADING));
+    private LegTable table(Heading heading, long hash) {
+        return table(
+                heading.ordinal() * TABLES_PER_HEADING + (int) Math.unsignedMultiplyHigh(hash, TABLES_PER_HEADING));
     }
 
-    private Marks busy(Heading heading) {
+    private BusyFilter busy(Heading heading) {
         return busy.get(heading.ordinal());
     }
 }

@@ -25,18 +25,18 @@ public final class LegExchange {
     private static final long REST_NANOS = Nanos.millis(5);
 
     @WireId(400)
-    record News(List<Lesson> lessons) {}
+    record News(List<CachedLeg> legs) {}
 
     @WireId(401)
     record PageWanted(int from) {}
 
     /** The first page that has anything, of those wanted. */
     @WireId(402)
-    record Page(int number, List<Lesson> lessons) {}
+    record Page(int number, List<CachedLeg> legs) {}
 
     private final Loop loop;
     private final Mesh mesh;
-    private final Lore lore;
+    private final LegCache cache;
     private final Supplier<List<Integer>> checkers;
     private final IntPredicate isUp;
     private int nextPage;
@@ -47,10 +47,10 @@ public final class LegExchange {
     public LegExchange(Loop loop, Mesh mesh, RingCheck check, Supplier<List<Integer>> checkers, IntPredicate isUp) {
         this.loop = loop;
         this.mesh = mesh;
-        this.lore = check.lore;
+        this.cache = check.cache;
         this.checkers = checkers;
         this.isUp = isUp;
-        mesh.listen(News.class, loop, (_, news) -> lore.add(news.lessons));
+        mesh.listen(News.class, loop, (_, news) -> cache.add(news.legs));
         mesh.listen(PageWanted.class, loop, (from, wanted) -> mesh.send(from, pageFrom(wanted.from)));
         mesh.listen(Page.class, loop, (_, page) -> onPage(page));
     }
@@ -67,8 +67,8 @@ public final class LegExchange {
     }
 
     private void tellNews() {
-        var news = new News(lore.takeNews(MAX_NEWS_AT_ONCE));
-        if (!news.lessons.isEmpty()) {
+        var news = new News(cache.takeNews(MAX_NEWS_AT_ONCE));
+        if (!news.legs.isEmpty()) {
             peers().forEach(peer -> mesh.send(peer, news));
         }
     }
@@ -76,21 +76,21 @@ public final class LegExchange {
     private void askForPage() {
         askedNanos = loop.nowNanos();
         var peers = peers().filter(isUp::test).toList();
-        if (nextPage < Lore.PAGES && !peers.isEmpty()) {
+        if (nextPage < LegCache.PAGES && !peers.isEmpty()) {
             mesh.send(peers.get(Math.floorMod(mesh.self() + source, peers.size())), new PageWanted(nextPage));
         }
     }
 
     private Page pageFrom(int first) {
         int number = first;
-        while (number < Lore.PAGES - 1 && lore.changesOf(number) == 0) {
+        while (number < LegCache.PAGES - 1 && cache.changesOf(number) == 0) {
             number++;
         }
-        return new Page(number, lore.page(number));
+        return new Page(number, cache.page(number));
     }
 
     private void onPage(Page page) {
-        lore.add(page.lessons);
+        cache.add(page.legs);
         if (page.number >= nextPage) {
             nextPage = page.number + 1;
             loop.after(REST_NANOS, this::askForPage);

@@ -15,11 +15,11 @@ import ringwatch.wire.Sealed;
  */
 public final class LoreFiles {
     private static final int FILES = 32;
-    private static final int PAGES_PER_FILE = Lore.PAGES / FILES;
+    private static final int PAGES_PER_FILE = LegCache.PAGES / FILES;
     private static final long TURN_NANOS = Nanos.seconds(5);
 
     /** A cluster restored from a backup has the keys of the old one, and gives its later positions to other transfers. */
-    record Content(String cluster, List<Lesson> lessons) {}
+    record Content(String cluster, List<CachedLeg> legs) {}
 
     private static final Sealed<Content> LEGS = new Sealed<>(Content.class, 1);
     private static final Sealed<long[]> HUBS = new Sealed<>(long[].class, 1);
@@ -28,7 +28,7 @@ public final class LoreFiles {
     private final Loop loop;
     private final Disk disk;
     private final String cluster;
-    private final Lore lore;
+    private final LegCache cache;
     private final DeadEnds deadEnds;
     private final long[] savedChanges = new long[FILES];
     private long[] savedHubs = {};
@@ -38,13 +38,13 @@ public final class LoreFiles {
         this.loop = loop;
         this.disk = disk;
         this.cluster = cluster;
-        this.lore = check.lore;
+        this.cache = check.cache;
         this.deadEnds = check.deadEnds;
     }
 
     public void start() {
         IntStream.range(0, FILES).forEach(file -> loop.execute(() -> load(file)));
-        loop.execute(() -> disk.read(HUBS_FILE).flatMap(HUBS::open).ifPresent(deadEnds::survey));
+        loop.execute(() -> disk.read(HUBS_FILE).flatMap(HUBS::open).ifPresent(deadEnds::scan));
         loop.every(TURN_NANOS, () -> {
             saveHubs();
             save(turn);
@@ -56,18 +56,18 @@ public final class LoreFiles {
         disk.read(nameOf(file)).ifPresent(bytes -> {
             LEGS.open(bytes)
                     .filter(content -> content.cluster.equals(cluster))
-                    .ifPresent(content -> lore.add(content.lessons));
+                    .ifPresent(content -> cache.add(content.legs));
             // It may hold legs that have been forgotten since, and must not keep them.
             savedChanges[file] = -1;
         });
     }
 
     private void save(int file) {
-        long changes = pagesOf(file).mapToLong(lore::changesOf).sum();
+        long changes = pagesOf(file).mapToLong(cache::changesOf).sum();
         if (changes != savedChanges[file]) {
             savedChanges[file] = changes;
-            var lessons = pagesOf(file).mapToObj(lore::page).flatMap(List::stream);
-            disk.replace(nameOf(file), LEGS.seal(new Content(cluster, lessons.toList())));
+            var legs = pagesOf(file).mapToObj(cache::page).flatMap(List::stream);
+            disk.replace(nameOf(file), LEGS.seal(new Content(cluster, legs.toList())));
         }
     }
 

@@ -22,7 +22,7 @@ import ringwatch.model.Subject;
 
 /** Tells whether a transfer is a leg of a ring. */
 public final class RingCheck implements Check {
-    final Lore lore = new Lore();
+    final LegCache cache = new LegCache();
     final DeadEnds deadEnds;
 
     private final Keys keys;
@@ -51,13 +51,13 @@ public final class RingCheck implements Check {
     public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         deadEnds.onAnnounced(through, events, background);
         hard.onAnnounced(through, events, background);
-        lore.tidy(work -> background.accept(_ -> work.run()));
+        cache.tidy(work -> background.accept(_ -> work.run()));
     }
 
     @Override
     public void onForgot(Cutoff cutoff, Consumer<Consumer<Reads>> background) {
         deadEnds.onForgot(cutoff);
-        background.accept(_ -> lore.forgetThrough(cutoff.edges()));
+        background.accept(_ -> cache.forgetThrough(cutoff.edges()));
     }
 
     @Override
@@ -88,7 +88,7 @@ public final class RingCheck implements Check {
 
     /** Known legs join keys. */
     private KnownLegs knownLegs(Graph graph, Rules rules) {
-        return graph instanceof NamedGraph ? new KnownLegs() : lore.legs(rules.ringSkipsExempt());
+        return graph instanceof NamedGraph ? new KnownLegs() : cache.legs(rules.ringSkipsExempt());
     }
 
     /** Shards lead no trail through an exempt account, but two trails may meet at one. Then the search starts again. */

@@ -16,7 +16,7 @@ final class Thinning {
 
     final long hub;
 
-    /** The surveyed payments by payee, as in a slice. */
+    /** The scanned payments by payee, as in a slice. */
     private final Long2ObjectOpenHashMap<long[]> payments = new Long2ObjectOpenHashMap<>();
 
     /** By ref, for those that a leg follows: the time before which none does. */
@@ -27,14 +27,14 @@ final class Thinning {
 
     private ThinnedList list = ThinnedList.EMPTY;
     private long throughMicros = list.throughMicros();
-    private long surveyed;
+    private long scanned;
 
     Thinning(long hub) {
         this.hub = hub;
     }
 
-    long surveyed() {
-        return surveyed;
+    long scanned() {
+        return scanned;
     }
 
     ThinnedList list() {
@@ -50,9 +50,9 @@ final class Thinning {
         follow(leg, -1);
     }
 
-    /** Takes in a survey, and the legs that were announced between its position and now. */
-    void extend(Survey survey, List<Leg> missed) {
-        long[] edges = survey.slice().edges();
+    /** Takes in a scan, and the legs that were announced between its position and now. */
+    void extend(HubScan scan, List<Leg> missed) {
+        long[] edges = scan.slice().edges();
         for (int at = 0; at < edges.length; at += STRIDE) {
             long[] others = payments.getOrDefault(edges[at], NONE);
             if (others.length == MAX_AT_ONE_PAYEE * STRIDE) {
@@ -61,12 +61,12 @@ final class Thinning {
                 long[] more = Arrays.copyOf(others, others.length + STRIDE);
                 System.arraycopy(edges, at, more, others.length, STRIDE);
                 payments.put(edges[at], more);
-                onFollowed(edges, at, survey.followedFrom()[at / STRIDE]);
+                onFollowed(edges, at, scan.followedFrom()[at / STRIDE]);
             }
         }
-        surveyed += edges.length / STRIDE;
+        scanned += edges.length / STRIDE;
         long before = throughMicros;
-        throughMicros = survey.slice().cutTime();
+        throughMicros = scan.slice().cutTime();
         missed.forEach(leg -> follow(leg, before));
     }
 
@@ -87,7 +87,7 @@ final class Thinning {
     }
 
     private void onFollowed(long[] edges, int at, long timeMicros) {
-        if (timeMicros < followedFrom.getOrDefault(edges[at + 3], Survey.NEVER)) {
+        if (timeMicros < followedFrom.getOrDefault(edges[at + 3], HubScan.NEVER)) {
             followedFrom.put(edges[at + 3], timeMicros);
             keep(edges, at, timeMicros);
         }

@@ -162,7 +162,8 @@ final class AgreementTest {
                     subjects.stream().filter(one -> one.transfer().isLeg()).toList()) {
                 var leg = Leg.of(bank.graph.keys(), subject.position(), subject.transfer());
                 for (var heading : Heading.values()) {
-                    bank.rings.lore.add(List.of(new Lesson(false, heading, leg, 1), new Lesson(true, heading, leg, 1)));
+                    bank.rings.cache.add(
+                            List.of(new CachedLeg(false, heading, leg, 1), new CachedLeg(true, heading, leg, 1)));
                 }
             }
         }

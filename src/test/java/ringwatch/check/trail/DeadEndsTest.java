@@ -23,7 +23,7 @@ final class DeadEndsTest {
 
     @Test
     void salariesThatLeadNowhereAreAskedAboutOnlyOnce() {
-        var bank = payrollAfterItsSurvey();
+        var bank = payrollAfterItsScan();
         long before = bank.work();
 
         assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isEmpty();
@@ -31,10 +31,10 @@ final class DeadEndsTest {
     }
 
     @Test
-    void nextStartSurveysTheHubBeforeAnySearchComes() {
+    void nextStartScansTheHubBeforeAnySearchComes() {
         var loop = new ManualLoop();
         var disk = new MemoryDisk();
-        new LoreFiles(loop, disk, "cluster", payrollAfterItsSurvey().rings).start();
+        new LoreFiles(loop, disk, "cluster", payrollAfterItsScan().rings).start();
         loop.runFor(Nanos.seconds(10));
         var bank = payroll();
         bank.graph.announce();
@@ -49,16 +49,16 @@ final class DeadEndsTest {
     }
 
     @Test
-    void salaryThatIsPassedOnAfterTheSurveyClosesARing() {
-        var bank = payrollAfterItsSurvey();
+    void salaryThatIsPassedOnAfterTheScanClosesARing() {
+        var bank = payrollAfterItsScan();
         bank.pay("EMPLOYEE7", "CUSTOMER0", 1000, 500);
 
         assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isPresent();
     }
 
     @Test
-    void salaryThatArrivesAfterTheSurveyOfItsTimeClosesARing() {
-        var bank = payrollAfterItsSurvey();
+    void salaryThatArrivesAfterTheScanOfItsTimeClosesARing() {
+        var bank = payrollAfterItsScan();
         bank.pay("LATECOMER", "CUSTOMER0", 1000, 500);
         bank.pay("PAYROLL", "LATECOMER", 1000, 7);
 
@@ -67,7 +67,7 @@ final class DeadEndsTest {
 
     @Test
     void salariesThatArePassedOnTooLateAreLeftOutUntilAnEarlierLegArrives() {
-        var bank = payrollAfterItsSurvey();
+        var bank = payrollAfterItsScan();
         for (int i = 0; i < 2000; i++) {
             bank.pay("EMPLOYEE" + i, "CUSTOMER0", 1000, NOW + 1);
         }
@@ -83,7 +83,7 @@ final class DeadEndsTest {
     /** The shop's side holds the follower itself by then, and has only earlier legs left to list. */
     @Test
     void salaryWhoseFollowerTheOtherSideHasListedClosesARing() {
-        var bank = payrollAfterItsSurvey();
+        var bank = payrollAfterItsScan();
         for (int i = 0; i < 300; i++) {
             bank.pay("EMPLOYEE" + i, "LANDLORD", 1000, 500);
         }
@@ -97,7 +97,7 @@ final class DeadEndsTest {
 
     @Test
     void thinnedListIsListedToItsEndOverManySlices() {
-        var bank = payrollAfterItsSurvey();
+        var bank = payrollAfterItsScan();
         for (int i = 0; i < 300; i++) {
             bank.pay("EMPLOYEE" + i, i < 299 ? "LANDLORD" : "CUSTOMER0", 1000, 500);
         }
@@ -106,8 +106,8 @@ final class DeadEndsTest {
     }
 
     @Test
-    void aHubIsSurveyedAnewOnceTheGraphHasTurnedOver() {
-        var bank = payrollAfterItsSurvey();
+    void aHubIsScannedAnewOnceTheGraphHasTurnedOver() {
+        var bank = payrollAfterItsScan();
         long position = bank.pay("A", "B", 1, 1).position();
         bank.save(new Event.Forgot(new Cutoff(position + 1, 1, 0, 0, 0, 0, 0)));
         long before = bank.work();
@@ -116,18 +116,18 @@ final class DeadEndsTest {
         assertThat(bank.work() - before).isGreaterThan(1000);
     }
 
-    /** Surveys of a few edges each, which finish some notices after they start, while legs arrive in any order of time. */
+    /** Scans of a few edges each, which finish some notices after they start, while legs arrive in any order of time. */
     @Test
-    void agreesWithTheOracleWhileSurveysAreUnderway() {
+    void agreesWithTheOracleWhileScansAreUnderway() {
         long rings = IntStream.range(0, 300)
                 .parallel()
-                .mapToLong(DeadEndsTest::ringsAmongSurveys)
+                .mapToLong(DeadEndsTest::ringsAmongScans)
                 .sum();
 
         assertThat(rings).isGreaterThan(1000);
     }
 
-    private static long ringsAmongSurveys(int seed) {
+    private static long ringsAmongScans(int seed) {
         var random = new SplittableRandom(seed);
         var limits = new DeadEnds.Limits(1, 2, random.nextInt(1, 6), 1000, 1);
         var bank = new Bank(new Keys(seed, 4), random.nextInt(1, 6), 1, Bank.LIMITS, limits);
@@ -164,7 +164,7 @@ final class DeadEndsTest {
         return bank;
     }
 
-    private static Bank payrollAfterItsSurvey() {
+    private static Bank payrollAfterItsScan() {
         var bank = payroll();
         for (int notice = 0; notice < 12; notice++) {
             var subject = bank.pay("SHOP", "PAYROLL", 1000, NOW);

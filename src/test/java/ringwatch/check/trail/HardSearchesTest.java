@@ -87,6 +87,28 @@ final class HardSearchesTest {
     }
 
     @Test
+    void sendersThatNoLongerNeedTheirProofsMakeRoomForOneThatDoes() {
+        groups(100, 20_000);
+        for (int sender = 0; sender < 8; sender++) {
+            bank.sendAs("bank" + sender);
+            var name = "S" + sender;
+            for (int i = 0; i < 3000; i++) {
+                bank.pay(name + "V", name + "PAYEE" + i, 100, i);
+                bank.pay(name + "PAYER" + i, name + "U", 100, 6000 + i);
+            }
+            begin(Stream.generate(() -> closing(name, 3000)).limit(50).toList());
+            runUntilEnded(50 * (sender + 1));
+        }
+        long work = bank.work();
+
+        bank.sendAs("last");
+        begin(Stream.generate(() -> crossing(100)).limit(500).toList());
+        runUntilEnded(900);
+
+        assertThat(bank.work() - work).isLessThan(500 * 5000);
+    }
+
+    @Test
     void anotherSendersHardSearchOvertakesAFloodOfThem() {
         bank.sendAs("flood");
         crowds("F", 3000, false);
@@ -148,7 +170,7 @@ final class HardSearchesTest {
 
         assertThat(bank.hard.status())
                 .hasSizeLessThanOrEqualTo(HardChecks.MOST_SENDERS)
-                .anyMatch(hard -> hard.sender().equals(HardChecks.OTHERS) && hard.count() > 100);
+                .anyMatch(hard -> hard.sender().equals(HardChecks.OTHERS) && hard.count() > 50);
     }
 
     /** Each side comes to the one leg between the crowds last of all. With the wrong amount it closes no ring, but spoils any proof. */

@@ -10,7 +10,7 @@ import ringwatch.graph.Ref;
  * class are <em>alike</em>, and stand together just after one home slot. It grows to a fixed size. From then on a leg that has
  * closed a ring takes the place of the least used one near it. For any thread.
  */
-final class Shelf {
+final class LegTable {
     /** A leg stands at most this far from its home. */
     private static final int REACH = 96;
 
@@ -40,7 +40,7 @@ final class Shelf {
     private long changes;
     private long forgottenThrough;
 
-    Shelf(Heading heading, int maxSlots) {
+    LegTable(Heading heading, int maxSlots) {
         this.heading = heading;
         this.maxSlots = maxSlots;
     }
@@ -151,7 +151,7 @@ final class Shelf {
     }
 
     private void rebuild(int slots) {
-        var rebuilt = new Shelf(heading, slots);
+        var rebuilt = new LegTable(heading, slots);
         rebuilt.tags = new short[slots];
         rebuilt.cells = new long[slots * STRIDE];
         rebuilt.uses = new byte[slots];

@@ -17,7 +17,7 @@ import ringwatch.model.Member;
 import ringwatch.model.Subject;
 
 /** What one node learns spares the others, and its own next start, the work. */
-final class LoreTest {
+final class LegCacheTest {
     private static final int CROWD = 3000;
     private static final long ALL_FILES_NANOS = Nanos.seconds(180);
 
@@ -45,7 +45,7 @@ final class LoreTest {
         var late = new Node().exchangeAs(1);
         loop.runFor(Nanos.seconds(10));
 
-        assertThat(late.lessons()).hasSize(old.lessons().size()).containsAll(old.lessons());
+        assertThat(late.legs()).hasSize(old.legs().size()).containsAll(old.legs());
     }
 
     @Test
@@ -61,9 +61,9 @@ final class LoreTest {
         var third = new Node().keepFiles();
         loop.runFor(0);
 
-        assertThat(second.lessons()).hasSameElementsAs(first.lessons());
+        assertThat(second.legs()).hasSameElementsAs(first.legs());
         assertThat(second.workToFindTheRing()).isLessThan(hard / 4);
-        assertThat(third.lessons()).isNotEmpty().hasSizeLessThan(first.lessons().size());
+        assertThat(third.legs()).isNotEmpty().hasSizeLessThan(first.legs().size());
     }
 
     @Test
@@ -75,20 +75,20 @@ final class LoreTest {
         loop.runFor(0);
 
         assertThat(disk.list()).isNotEmpty();
-        assertThat(restored.lessons()).isEmpty();
+        assertThat(restored.legs()).isEmpty();
     }
 
     @Test
     void forgottenLegsLeaveTheFiles() {
         var first = new Node().keepFiles().learnMany();
         loop.runFor(ALL_FILES_NANOS);
-        first.bank.rings.lore.forgetThrough(1000);
+        first.bank.rings.cache.forgetThrough(1000);
         loop.runFor(ALL_FILES_NANOS);
 
         var second = new Node().keepFiles();
         loop.runFor(0);
 
-        assertThat(second.lessons())
+        assertThat(second.legs())
                 .isNotEmpty()
                 .allMatch(one -> Ref.position(one.leg().ref()) > 1000);
     }
@@ -117,16 +117,16 @@ final class LoreTest {
         }
 
         Node learnMany() {
-            bank.rings.lore.add(IntStream.range(1, 2000)
-                    .mapToObj(n -> new Lesson(
+            bank.rings.cache.add(IntStream.range(1, 2000)
+                    .mapToObj(n -> new CachedLeg(
                             n % 3 == 0, Heading.values()[n % 2], new Leg(n, -n, 100L * n, n, Ref.of(n, 0)), n % 5))
                     .toList());
             return this;
         }
 
-        List<Lesson> lessons() {
-            return IntStream.range(0, Lore.PAGES)
-                    .mapToObj(bank.rings.lore::page)
+        List<CachedLeg> legs() {
+            return IntStream.range(0, LegCache.PAGES)
+                    .mapToObj(bank.rings.cache::page)
                     .flatMap(List::stream)
                     .toList();
         }

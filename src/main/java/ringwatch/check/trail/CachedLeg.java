@@ -6,4 +6,4 @@ package ringwatch.check.trail;
  * @param aroundExempt it was learnt under {@code ring_skips_exempt}
  * @param uses how many rings it has closed, as far as one node has counted
  */
-record Lesson(boolean aroundExempt, Heading heading, Leg leg, int uses) {}
+record CachedLeg(boolean aroundExempt, Heading heading, Leg leg, int uses) {}

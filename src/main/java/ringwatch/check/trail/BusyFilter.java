@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * A rough set of keys in one megabyte, which is far quicker to ask than a map. It may say yes wrongly. Any thread writes
  * to it without a lock, so it may also lose a mark.
  */
-final class Marks {
+final class BusyFilter {
     private static final int WORDS = 1 << 17;
 
     /** With this many, it says yes wrongly about one time in eight. */

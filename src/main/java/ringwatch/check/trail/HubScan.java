@@ -13,18 +13,18 @@ import ringwatch.model.Transfer;
  *
  * @param followedFrom by the number of the edge in the slice. No leg follows it before this time
  */
-record Survey(Edges.Slice slice, long[] followedFrom) {
+record HubScan(Edges.Slice slice, long[] followedFrom) {
     static final long NEVER = Long.MAX_VALUE;
 
     private static final long END = Transfer.MAX_TIME_MICROS;
 
-    static void take(long hub, long afterMicros, int edges, Reader reader, Consumer<Survey> then) {
+    static void take(long hub, long afterMicros, int edges, Reader reader, Consumer<HubScan> then) {
         var stretch = Heading.FORWARD.band(hub, 1, Transfer.MAX_AMOUNT_MINOR, afterMicros, END);
         reader.list(List.of(new Wanted(stretch, edges)), false, slices -> {
             var slice = slices.getFirst();
-            // A hub's last payments are left alone, so that those still to come fall after what is surveyed.
+            // A hub's last payments are left alone, so that those still to come fall after what is scanned.
             int size = slice.remaining() == 0 ? 0 : slice.edges().length / STRIDE;
-            new Survey(slice, new long[size]).probeFrom(0, size, reader, then);
+            new HubScan(slice, new long[size]).probeFrom(0, size, reader, then);
         });
     }
 
@@ -40,7 +40,7 @@ record Survey(Edges.Slice slice, long[] followedFrom) {
         return slice.remaining() > 0 ? slice.cutTime() : NEVER;
     }
 
-    private void probeFrom(int first, int size, Reader reader, Consumer<Survey> then) {
+    private void probeFrom(int first, int size, Reader reader, Consumer<HubScan> then) {
         if (first == size) {
             then.accept(this);
             return;

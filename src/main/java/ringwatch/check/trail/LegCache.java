@@ -10,13 +10,13 @@ import java.util.function.Consumer;
  * All the {@link KnownLegs} of a node, in pages for copying and storing. Legs learnt under the default rules would mostly
  * lead through exempt hubs, so {@code ring_skips_exempt} has its own. For any thread.
  */
-final class Lore {
-    static final int PAGES = 2 * KnownLegs.SHELVES;
+final class LegCache {
+    static final int PAGES = 2 * KnownLegs.TABLES;
 
     /** What this node learns beyond this, before it has told the others, it keeps to itself. */
     private static final int MAX_NEWS = 1 << 15;
 
-    private final Queue<Lesson> news = new LinkedBlockingQueue<>(MAX_NEWS);
+    private final Queue<CachedLeg> news = new LinkedBlockingQueue<>(MAX_NEWS);
     private final List<KnownLegs> byRules = List.of(newLegs(false), newLegs(true));
 
     KnownLegs legs(boolean aroundExempt) {
@@ -24,29 +24,29 @@ final class Lore {
     }
 
     /** Takes what another node, or an earlier start of this one, has learnt. */
-    void add(List<Lesson> lessons) {
-        lessons.forEach(lesson -> legs(lesson.aroundExempt()).add(lesson.heading(), lesson.leg(), lesson.uses()));
+    void add(List<CachedLeg> legs) {
+        legs.forEach(cached -> legs(cached.aroundExempt()).add(cached.heading(), cached.leg(), cached.uses()));
     }
 
-    /** The oldest of what this node's own searches have learnt, each lesson once. For one thread. */
-    List<Lesson> takeNews(int most) {
-        var taken = new ArrayList<Lesson>();
+    /** The oldest of what this node's own searches have learnt, each leg once. For one thread. */
+    List<CachedLeg> takeNews(int most) {
+        var taken = new ArrayList<CachedLeg>();
         while (taken.size() < most && !news.isEmpty()) {
             taken.add(news.remove());
         }
         return taken;
     }
 
-    List<Lesson> page(int number) {
-        var shelf = shelf(number);
-        var lessons = new ArrayList<Lesson>();
-        shelf.forEach((leg, uses) -> lessons.add(new Lesson(number >= KnownLegs.SHELVES, shelf.heading, leg, uses)));
-        return lessons;
+    List<CachedLeg> page(int number) {
+        var table = table(number);
+        var legs = new ArrayList<CachedLeg>();
+        table.forEach((leg, uses) -> legs.add(new CachedLeg(number >= KnownLegs.TABLES, table.heading, leg, uses)));
+        return legs;
     }
 
     /** Rises whenever a page gains or loses a leg. */
     long changesOf(int page) {
-        return shelf(page).changes();
+        return table(page).changes();
     }
 
     void forgetThrough(long position) {
@@ -57,11 +57,11 @@ final class Lore {
         byRules.forEach(legs -> legs.tidy(background));
     }
 
-    private Shelf shelf(int page) {
-        return legs(page >= KnownLegs.SHELVES).shelf(page % KnownLegs.SHELVES);
+    private LegTable table(int page) {
+        return legs(page >= KnownLegs.TABLES).table(page % KnownLegs.TABLES);
     }
 
     private KnownLegs newLegs(boolean aroundExempt) {
-        return new KnownLegs((heading, leg, uses) -> news.offer(new Lesson(aroundExempt, heading, leg, uses)));
+        return new KnownLegs((heading, leg, uses) -> news.offer(new CachedLeg(aroundExempt, heading, leg, uses)));
     }
 }

@@ -11,10 +11,10 @@ import org.junit.jupiter.api.Test;
 import ringwatch.graph.Ref;
 import ringwatch.model.Rules;
 
-class ShelfTest {
+class LegTableTest {
     private static final int SLOTS = 256;
 
-    private final Shelf shelf = new Shelf(Heading.FORWARD, SLOTS);
+    private final LegTable table = new LegTable(Heading.FORWARD, SLOTS);
 
     @Test
     void legsThatHaveLeftTheGraphMakeRoomAndDoNotComeBack() {
@@ -23,7 +23,7 @@ class ShelfTest {
             position++;
         }
 
-        shelf.forgetThrough(position - 2L);
+        table.forgetThrough(position - 2L);
 
         assertThat(held()).containsExactly(leg(1, position - 1));
         assertThat(add(leg(1, position), 0)).isTrue();
@@ -31,10 +31,10 @@ class ShelfTest {
     }
 
     @Test
-    void fullShelfKeepsItsMostUsedLegsAndStillTakesProvenOnes() {
+    void fullTableKeepsItsMostUsedLegsAndStillTakesProvenOnes() {
         var favourites = IntStream.range(0, 20).mapToObj(n -> leg(n, n + 1)).toList();
         favourites.forEach(leg -> add(leg, 1));
-        favourites.forEach(leg -> shelf.use(leg, Shelf.hash(leg, Heading.FORWARD)));
+        favourites.forEach(leg -> table.use(leg, LegTable.hash(leg, Heading.FORWARD)));
 
         for (int n = 100; n < 100 * SLOTS; n++) {
             assertThat(add(leg(n, n), 1)).isTrue();
@@ -45,10 +45,10 @@ class ShelfTest {
     }
 
     @Test
-    void oneAccountCannotFillTheShelfWithAlikeLegs() {
+    void oneAccountCannotFillTheTableWithAlikeLegs() {
         IntStream.range(1, SLOTS).forEach(position -> add(leg(1, position), 1));
 
-        assertThat(held()).hasSize(Shelf.MAX_ALIKE);
+        assertThat(held()).hasSize(LegTable.MAX_ALIKE);
     }
 
     @Test
@@ -59,18 +59,18 @@ class ShelfTest {
         var scope = new Scope(0, 300, 1, 7, 1000, 5, Rules.NO_WINDOW, LongSets.emptySet());
         var edges = new LongArrayList();
 
-        shelf.find(Trail.root(Heading.FORWARD, scope), Shelf.hash(leg(7, 7), Heading.FORWARD), edges);
+        table.find(Trail.root(Heading.FORWARD, scope), LegTable.hash(leg(7, 7), Heading.FORWARD), edges);
 
         assertThat(edges.toLongArray()).containsExactly(-7, 1000, 7, Ref.of(7, 0));
     }
 
     private boolean add(Leg leg, int uses) {
-        return shelf.add(leg, Shelf.hash(leg, Heading.FORWARD), uses);
+        return table.add(leg, LegTable.hash(leg, Heading.FORWARD), uses);
     }
 
     private List<Leg> held() {
         var legs = new ArrayList<Leg>();
-        shelf.forEach((leg, _) -> legs.add(leg));
+        table.forEach((leg, _) -> legs.add(leg));
         return legs;
     }
 
