@@ -1,57 +1,69 @@
 package ringwatch.machine;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import ringwatch.loop.Nanos;
 
-/** The connection that carries this node's frames to one other. It is made when needed, and again when it breaks. */
+/**
+ * A connection that carries this node's frames to one other. It is made when needed, and again when it breaks. An idle link
+ * sends at once, and is then busy: it sends on the ticks, until one finds nothing to send.
+ */
 final class PeerLink {
     private static final long RECONNECT_NANOS = Nanos.millis(20);
 
-    /** A packet costs ten times what a frame in it does, so a busy link sends no more than one in this time. */
-    private static final long GAP_NANOS = Nanos.micros(1500);
-
-    /** A link that has been quiet sends this many more without waiting. */
-    private static final int BURST = 1;
-
     private final Bootstrap bootstrap;
-    private final EventLoop loop;
+    private final Ticker ticker;
     private final byte[] hello;
+    private final SentCounts counts;
     private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean writing = new AtomicBoolean();
+    private final AtomicBoolean busy = new AtomicBoolean();
+    private final AtomicBoolean flushing = new AtomicBoolean();
 
-    private volatile long nextPacketNanos = System.nanoTime();
-
-    // Owned by the event loop.
+    // Owned by the ticker's thread.
+    private final List<byte[]> packet = new ArrayList<>();
     private @Nullable Channel channel;
     private long attemptNanos = System.nanoTime() - RECONNECT_NANOS;
 
-    PeerLink(Bootstrap bootstrap, EventLoop loop, byte[] hello) {
-        this.bootstrap = bootstrap.group(loop);
-        this.loop = loop;
+    PeerLink(Bootstrap bootstrap, Ticker ticker, byte[] hello, SentCounts counts) {
+        this.bootstrap = bootstrap.group(ticker.loop());
+        this.ticker = ticker;
         this.hello = hello;
+        this.counts = counts;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Any frame may be lost.
-    void send(byte[] frame) {
+    /** From any thread. On a busy link it wakes no thread. */
+    void sendInNextPacket(byte[] frame) {
         frames.add(frame);
-        if (!writing.getAndSet(true) && !loop.isShuttingDown()) {
-            loop.schedule(this::write, nextPacketNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        if (!busy.get() && busy.compareAndSet(false, true)) {
+            onLoop(() -> {
+                flush();
+                ticker.add(this);
+            });
+        }
+    }
+
+    /** From any thread. */
+    void sendAtOnce(byte[] frame) {
+        frames.add(frame);
+        if (!flushing.getAndSet(true)) {
+            onLoop(() -> {
+                flushing.set(false);
+                flush();
+            });
         }
     }
 
     /** From any thread: sends on a connection that the other node made, from now on. */
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the old connection to close.
     void adopt(Channel theirs) {
-        loop.execute(() -> {
+        onLoop(() -> {
             if (theirs.isOpen() && !theirs.equals(channel)) {
                 if (channel != null) {
                     channel.close();
@@ -61,22 +73,42 @@ final class PeerLink {
         });
     }
 
-    private void write() {
-        long now = System.nanoTime();
-        nextPacketNanos = now + Math.max(nextPacketNanos - now, -BURST * GAP_NANOS) + GAP_NANOS;
-        writing.set(false);
+    /** Returns whether it is still busy. */
+    boolean onTick() {
+        if (flush()) {
+            return true;
+        }
+        busy.set(false);
+        // A frame that came just before has counted on the next tick.
+        return !frames.isEmpty() && busy.compareAndSet(false, true);
+    }
+
+    private void onLoop(Runnable task) {
+        if (!ticker.loop().isShuttingDown()) {
+            ticker.loop().execute(task);
+        }
+    }
+
+    /** Returns whether any frame was waiting. */
+    private boolean flush() {
+        for (var frame = frames.poll(); frame != null; frame = frames.poll()) {
+            packet.add(frame);
+        }
+        if (packet.isEmpty()) {
+            return false;
+        }
         if ((channel == null || !channel.isOpen()) && System.nanoTime() - attemptNanos >= RECONNECT_NANOS) {
             connect();
         }
         var out = channel;
-        for (var frame = frames.poll(); frame != null; frame = frames.poll()) {
-            if (out != null && out.isOpen() && out.isWritable()) {
-                put(out, frame);
+        if (out != null && out.isOpen() && out.isWritable()) {
+            put(out, packet);
+            if (out.isActive()) {
+                out.flush();
             }
         }
-        if (out != null && out.isActive()) {
-            out.flush();
-        }
+        packet.clear();
+        return true;
     }
 
     /** Frames written while it connects wait in the channel, behind the hello. */
@@ -86,7 +118,7 @@ final class PeerLink {
         ChannelFuture connecting = bootstrap.connect();
         var made = connecting.channel();
         channel = made;
-        put(made, hello);
+        put(made, List.of(hello));
         connecting.addListener(result -> {
             if (result.isSuccess()) {
                 made.flush();
@@ -96,8 +128,18 @@ final class PeerLink {
         });
     }
 
+    /** As one buffer, with each frame behind its length. */
     @SuppressWarnings("FutureReturnValueIgnored") // Any frame may be lost.
-    private static void put(Channel out, byte[] frame) {
-        out.write(Unpooled.wrappedBuffer(frame));
+    private void put(Channel out, List<byte[]> some) {
+        int bytes = 0;
+        for (var frame : some) {
+            bytes += Integer.BYTES + frame.length;
+        }
+        var buffer = out.alloc().ioBuffer(bytes);
+        for (var frame : some) {
+            buffer.writeInt(frame.length).writeBytes(frame);
+        }
+        counts.onPacket(some.size(), bytes);
+        out.write(buffer);
     }
 }

@@ -1,6 +1,7 @@
 package ringwatch.machine;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,8 +9,8 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import ringwatch.cluster.Transport;
@@ -45,7 +46,7 @@ public final class RealMachine implements Machine, AutoCloseable {
     private static final long CHECKPOINT_SPREAD_MILLIS = 5_000;
 
     private final long incarnation = new SecureRandom().nextLong();
-    private final List<ThreadLoop> loops = new ArrayList<>();
+    private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
     private final Consumer<Throwable> onFailure;
     private final ReplicatedLog log;
 
@@ -141,6 +142,14 @@ public final class RealMachine implements Machine, AutoCloseable {
     @Override
     public boolean isWarm() {
         return isWarm.getAsBoolean();
+    }
+
+    @Override
+    public void showCosts(PrometheusRegistry registry) {
+        MachineMetrics.show(registry, loops);
+        if (transport instanceof TcpTransport tcp) {
+            MachineMetrics.show(registry, tcp.counts());
+        }
     }
 
     @Override

@@ -23,6 +23,9 @@ final class ThreadLoop implements Loop {
         }
     }
 
+    /** {@code busyNanos} counts up to {@code sinceNanos}, when it last woke. */
+    private record Usage(long wakeUps, long busyNanos, long sinceNanos, boolean awake) {}
+
     private final Thread thread;
     private final Consumer<Throwable> onFailure;
     private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
@@ -33,6 +36,9 @@ final class ThreadLoop implements Loop {
     // Owned by the thread.
     private final PriorityQueue<Timer> timers = new PriorityQueue<>();
     private long timersSet;
+
+    /** Written by the thread alone. */
+    private volatile Usage usage = new Usage(0, 0, System.nanoTime(), true);
 
     private ThreadLoop(String name, Consumer<Throwable> onFailure) {
         this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
@@ -74,6 +80,19 @@ final class ThreadLoop implements Loop {
     public long queueDelayNanos() {
         var oldest = tasks.peek();
         return oldest == null ? 0 : System.nanoTime() - oldest.queuedNanos;
+    }
+
+    String name() {
+        return thread.getName();
+    }
+
+    long wakeUps() {
+        return usage.wakeUps;
+    }
+
+    long busyNanos() {
+        var last = usage;
+        return last.busyNanos + (last.awake ? System.nanoTime() - last.sinceNanos : 0);
     }
 
     /** No further task starts. */
@@ -119,12 +138,14 @@ final class ThreadLoop implements Loop {
         asleep.set(true);
         // A task that came before the flag was up has not woken anyone.
         if (tasks.isEmpty() && !stopped) {
+            usage = new Usage(wakeUps(), busyNanos(), 0, false);
             var timer = timers.peek();
             if (timer == null) {
                 LockSupport.park(this);
             } else {
                 LockSupport.parkNanos(this, timer.dueNanos - System.nanoTime());
             }
+            usage = new Usage(wakeUps() + 1, busyNanos(), System.nanoTime(), true);
         }
         asleep.set(false);
     }

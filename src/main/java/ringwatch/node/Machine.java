@@ -1,5 +1,6 @@
 package ringwatch.node;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import ringwatch.cluster.Transport;
 import ringwatch.graph.Disk;
@@ -28,6 +29,9 @@ public interface Machine {
 
     /** A number that no other start of any node gets. */
     long incarnation();
+
+    /** Adds what its threads and sockets cost to the node's metrics. */
+    default void showCosts(PrometheusRegistry registry) {}
 
     /** How many entries a leader here may have on their way into the log at once. */
     default int entriesUnderWay() {

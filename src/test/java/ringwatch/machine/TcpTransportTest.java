@@ -1,17 +1,23 @@
 package ringwatch.machine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import ringwatch.cli.FreePorts;
+import ringwatch.cluster.Transport.Way;
 import ringwatch.config.Blueprint;
 import ringwatch.model.Member;
 
@@ -63,6 +69,54 @@ class TcpTransportTest {
                     }
                 }
             }
+        }
+    }
+
+    /** The receiver here blocks, as a real one must not, to stand for a line that a huge frame keeps busy. */
+    @Test
+    void aLineThatIsStuckHoldsUpNoOther() throws InterruptedException {
+        var gate = new Semaphore(0);
+        var heard = new LinkedBlockingQueue<Way>();
+        try (var sender = new TcpTransport(CLUSTER, lower, Optional.empty());
+                var receiver = new TcpTransport(CLUSTER, higher, Optional.empty())) {
+            sender.meet(List.of(higher));
+            var stuck = new AtomicBoolean();
+            receiver.listen((_, frame) -> {
+                var way = Way.valueOf(new String(frame, UTF_8).strip());
+                heard.add(way);
+                if (stuck.get() && (way == Way.BACKGROUND || way == Way.LARGE)) {
+                    gate.acquireUninterruptibly();
+                }
+            });
+            for (boolean sticks : List.of(false, true)) {
+                stuck.set(sticks);
+                for (var way : List.of(Way.BACKGROUND, Way.LARGE, Way.NEXT_PACKET, Way.AT_ONCE)) {
+                    sender.send(higher.id(), (way + " ".repeat(1 << 20)).getBytes(UTF_8), way);
+                    assertThat(heard.take()).isEqualTo(way);
+                }
+            }
+            gate.release(2);
+        }
+    }
+
+    @Test
+    void aBusyLinkKeepsTheOrderAndSendsAtMostTwoPacketsATick() throws InterruptedException {
+        var heard = new LinkedBlockingQueue<Integer>();
+        try (var sender = new TcpTransport(CLUSTER, lower, Optional.empty());
+                var receiver = new TcpTransport(CLUSTER, higher, Optional.empty())) {
+            sender.meet(List.of(higher));
+            receiver.listen((_, frame) -> heard.add(ByteBuffer.wrap(frame).getInt()));
+            long start = System.nanoTime();
+            for (int i = 0; i < 2000; i++) {
+                sender.send(higher.id(), ByteBuffer.allocate(4).putInt(i).array());
+                LockSupport.parkNanos(50_000);
+            }
+            for (int i = 0; i < 2000; i++) {
+                assertThat(heard.take()).isEqualTo(i);
+            }
+            long ticks = 2 + (System.nanoTime() - start) / MILLISECONDS.toNanos(3);
+
+            assertThat(sender.counts().packets.sum()).isLessThanOrEqualTo(2 * ticks);
         }
     }
 
