@@ -2,6 +2,7 @@ package ringwatch.backtest;
 
 import java.util.concurrent.CompletableFuture;
 import ringwatch.cluster.Answers;
+import ringwatch.cluster.Copies;
 import ringwatch.cluster.Router;
 import ringwatch.graph.Edges;
 import ringwatch.graph.Facts;
@@ -25,11 +26,11 @@ public final class Backtester implements Backtests {
     private int openSteps;
 
     /** The router is the query loop's. */
-    public Backtester(Keys keys, Edges edges, Facts facts, Inquiries inquiries, Router router) {
+    public Backtester(Keys keys, Edges edges, Facts facts, Copies copies, Inquiries inquiries, Router router) {
         this.inquiries = inquiries;
         this.router = router;
         this.archive = new Archive(keys, facts);
-        this.workshop = new Workshop(router, notice -> new Workbench(keys, edges, facts, router, notice));
+        this.workshop = new Workshop(router, notice -> new Workbench(keys, edges, facts, copies, router, notice));
     }
 
     public void serve(Answers answers) {

@@ -11,6 +11,7 @@ import ringwatch.check.trail.FlowCheck;
 import ringwatch.check.trail.HardSearches;
 import ringwatch.check.trail.RingCheck;
 import ringwatch.cluster.Answers;
+import ringwatch.cluster.Copies;
 import ringwatch.cluster.Job;
 import ringwatch.cluster.Mishaps;
 import ringwatch.cluster.Question;
@@ -45,10 +46,10 @@ final class Workbench {
     private final Job background;
     private final Map<String, Kind<?, ?>> kinds = new HashMap<>();
 
-    Workbench(Keys keys, Edges edges, Facts facts, Router router, Notice notice) {
+    Workbench(Keys keys, Edges edges, Facts facts, Copies copies, Router router, Notice notice) {
         var hardSearches = new HardSearches(keys, router.loop());
         this.ring = new RingCheck(keys, edges, facts, hardSearches);
-        this.mule = new MuleCheck(keys, edges, facts);
+        this.mule = new MuleCheck(keys, edges, facts, copies::whole);
         this.flow = new FlowCheck(keys, edges, facts, hardSearches);
         this.router = router;
         this.notice = notice;
@@ -122,7 +123,9 @@ final class Workbench {
     private void repeatNotice() {
         if (!background.isCalledOff()) {
             // Background reads go to the stores alone, so any bench can answer them.
-            checks().forEach(check -> check.onAnnounced(notice.through(), List.of(), work -> run(background, 0, work)));
+            Consumer<Consumer<Reads>> reads = work -> run(background, 0, work);
+            checks().forEach(check -> check.onNotice(notice.through(), List.of(), reads));
+            checks().forEach(check -> check.onAnnounced(notice.through(), List.of(), reads));
             router.loop().after(REPEAT_NOTICE_NANOS, this::repeatNotice);
         }
     }

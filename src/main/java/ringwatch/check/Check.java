@@ -22,6 +22,12 @@ public interface Check {
     void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done);
 
     /**
+     * Like {@link #onAnnounced}, but on the front loop, before the notice's checks begin. It is for what searches keep in
+     * memory apart from the shards, so that a stalled writer holds up none of them.
+     */
+    default void onNotice(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {}
+
+    /**
      * For a check that keeps something in memory. Called on the writer's thread for each notice, before any question
      * that needs the notice is answered here. Must be quick. The first call after a start has no events, and says
      * where the node starts from; checks still owed may lie below that.

@@ -2,6 +2,7 @@ package ringwatch.node;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,8 +18,9 @@ import ringwatch.casework.Pulse;
 import ringwatch.casework.Readers;
 import ringwatch.check.Check;
 import ringwatch.check.Dispatcher;
-import ringwatch.check.mule.FilterFiles;
 import ringwatch.check.mule.MuleCheck;
+import ringwatch.check.mule.filter.FilterFiles;
+import ringwatch.check.mule.filter.Limits;
 import ringwatch.check.trail.FlowCheck;
 import ringwatch.check.trail.HardSearches;
 import ringwatch.check.trail.LegExchange;
@@ -120,11 +122,14 @@ final class Parts {
                 keys,
                 stores.edges(),
                 kept,
-                new FilterFiles(machine.disk(), config.id().toString()));
+                storage.copies::whole,
+                Limits.DEFAULT,
+                Optional.of(new FilterFiles(machine.disk(), config.id().toString())));
         var slowLoop = machine.loop("slow");
         hardSearches = new HardSearches(keys, slowLoop);
         var rings = new RingCheck(keys, stores.edges(), kept, hardSearches);
-        var allChecks = Stream.of(rings, mules, new FlowCheck(keys, stores.edges(), kept, hardSearches))
+        var allChecks = Stream.of(
+                        rings, mules, new FlowCheck(keys, stores.edges(), kept, hardSearches, mules::rowMayBeHighRisk))
                 .map(fitting)
                 .toList();
         checks = onlyKeepsLog ? List.of() : allChecks;
@@ -192,7 +197,7 @@ final class Parts {
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         queries = new Queries(keys, inquiries, lookup, accounts);
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
-        backtester = new Backtester(keys, stores.edges(), kept, inquiries, shards.query());
+        backtester = new Backtester(keys, stores.edges(), kept, storage.copies, inquiries, shards.query());
         backtester.serve(questions);
         traffic = new Traffic(metrics, front, outbox);
         gauges = new Gauges(metrics, id, ledger, presence, storage.room::outlook);

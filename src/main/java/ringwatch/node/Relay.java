@@ -2,13 +2,17 @@ package ringwatch.node;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import ringwatch.cluster.Follower;
+import ringwatch.cluster.Job;
+import ringwatch.cluster.Reads;
 import ringwatch.ledger.Change;
 import ringwatch.ledger.Envelope;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.LedgerState;
 import ringwatch.loop.Nanos;
+import ringwatch.model.Saved;
 import ringwatch.write.Scrubber;
 
 /**
@@ -79,6 +83,7 @@ final class Relay implements Follower.Listener {
     private void begin(BitSet wholeShards) {
         begun = true;
         var state = ledger.state();
+        tellChecks(state.announcedThrough(), List.of());
         parts.storage.queue.add(() -> parts.writer.begin(state, wholeShards));
         parts.outbox.barrier(() -> {
             caughtUp = true;
@@ -114,6 +119,7 @@ final class Relay implements Follower.Listener {
         switch (change) {
             case Change.Accepted accepted -> parts.outbox.onAccepted(accepted);
             case Change.Announced notice -> {
+                tellChecks(notice.through(), notice.events());
                 parts.dispatcher.onAnnounced(notice);
                 parts.ingest.onAnnounced(notice);
             }
@@ -127,6 +133,12 @@ final class Relay implements Follower.Listener {
             }
             case Change.Trimmed(long throughIndex) -> machine.log().trim(throughIndex);
         }
+    }
+
+    private void tellChecks(long through, List<Saved> events) {
+        long index = ledger.index();
+        Consumer<Consumer<Reads>> background = work -> parts.shards.slow().run(new Job(index), work);
+        parts.checks.forEach(check -> check.onNotice(through, events, background));
     }
 
     /** Transfers are waiting for this news, so it does not wait for a tick. */

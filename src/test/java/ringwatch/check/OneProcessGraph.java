@@ -84,12 +84,18 @@ public final class OneProcessGraph {
         announce();
         serve(check::serve);
         checks.add(check);
-        check.onAnnounced(position - replayed.size(), List.of(), background::slowly);
+        tell(check, position - replayed.size(), List.of());
         for (var saved : replayed) {
             background.runRound();
-            check.onAnnounced(saved.position(), List.of(saved), background::slowly);
+            tell(check, saved.position(), List.of(saved));
         }
         return check;
+    }
+
+    /** Gives a check a notice, as a node's front loop and then its writer do. */
+    public void tell(Check check, long through, List<Saved> events) {
+        check.onNotice(through, events, background::slowly);
+        check.onAnnounced(through, events, background::slowly);
     }
 
     /** Starts a node that only answers questions. */
@@ -97,6 +103,14 @@ public final class OneProcessGraph {
         var node = new OneProcessReads.Node();
         server.accept(node);
         nodes.add(node);
+    }
+
+    /** Starts a node that holds no shard: it follows the notices and asks, but answers nothing. It cannot be stopped. */
+    public <C extends Check> C startWithoutShards(C check) {
+        announce();
+        checks.add(check);
+        tell(check, position, List.of());
+        return check;
     }
 
     /** Takes a started check's node out of service. */
@@ -131,7 +145,7 @@ public final class OneProcessGraph {
             var events = List.copyOf(unannounced);
             unannounced.clear();
             Consumer<Consumer<Reads>> slowly = background::slowly;
-            checks.forEach(check -> check.onAnnounced(position, events, slowly));
+            checks.forEach(check -> tell(check, position, events));
             if (policy.cutoff().since() >= events.getFirst().position()) {
                 checks.forEach(check -> check.onForgot(policy.cutoff(), slowly));
             }

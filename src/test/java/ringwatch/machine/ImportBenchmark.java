@@ -93,7 +93,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
                 new GraphWriter.Stores(keys, RunEdgeStore.open(disk, keys, first.manifest()), facts, new Cutoffs());
         var loops = new Rebuilder.Loops(write, loop("upkeep"), null);
         ledger = new Ledger(first.ledger());
-        mules = new MuleCheck(keys, stores.edges(), facts);
+        mules = new MuleCheck(keys, stores.edges(), facts, () -> this);
         writer = new GraphWriter(NODE, stores, new Copies(), loops, this);
         checkpointer = new Checkpointer(first, stores, disk, loops, queue, writer, Duration.ofSeconds(20));
         queue.add(() -> writer.begin(first.ledger(), first.whole()));
@@ -114,6 +114,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
 
     @Override
     public void onAnnounced(long index, long through, List<Saved> events) {
+        mules.onNotice(through, events, _ -> {});
         mules.onAnnounced(through, events, _ -> {});
     }
 

@@ -64,6 +64,11 @@ record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil) im
     }
 
     @Override
+    public void onNotice(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        real.onNotice(through, events, background);
+    }
+
+    @Override
     public void onForgot(Cutoff cutoff, Consumer<Consumer<Reads>> background) {
         real.onForgot(cutoff, background);
     }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import ringwatch.check.mule.FilterFiles;
+import ringwatch.check.mule.filter.FilterFiles;
 import ringwatch.graph.MemoryDisk;
 import ringwatch.graph.MemoryFacts;
 

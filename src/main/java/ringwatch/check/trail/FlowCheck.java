@@ -3,6 +3,7 @@ package ringwatch.check.trail;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.check.Check;
 import ringwatch.cluster.Answers;
@@ -20,9 +21,16 @@ public final class FlowCheck implements Check {
     private final Keys keys;
     private final Shards shards;
     private final HardSearches hard;
+    private final Predicate<Subject> rowMayBeHighRisk;
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
     public FlowCheck(Keys keys, Edges edges, Facts facts, HardSearches hard) {
+        this(keys, edges, facts, hard, _ -> true);
+    }
+
+    /** The payee's row is read only if {@code rowMayBeHighRisk} says yes, which it may do wrongly. */
+    public FlowCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, Predicate<Subject> rowMayBeHighRisk) {
+        this.rowMayBeHighRisk = rowMayBeHighRisk;
         this.keys = keys;
         this.shards = new Shards(keys, edges, facts);
         this.hard = hard;
@@ -36,13 +44,15 @@ public final class FlowCheck implements Check {
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
         var transfer = subject.transfer();
-        var reader = new Reader(keys, subject, reads);
         if (!transfer.isLeg() || subject.policy().highRiskCountries().isEmpty()) {
             done.accept(Optional.empty());
         } else if (isHighRisk(subject, transfer.payeeCountry())
                 || isHighRisk(subject, Iban.country(transfer.payee()).orElse(null))) {
-            trace(subject, reader, done);
+            trace(subject, new Reader(keys, subject, reads), done);
+        } else if (!rowMayBeHighRisk.test(subject)) {
+            done.accept(Optional.empty());
         } else {
+            var reader = new Reader(keys, subject, reads);
             reader.describe(List.of(transfer.payee()), payee -> {
                 if (isHighRisk(subject, payee.getFirst().country())) {
                     trace(subject, reader, done);

@@ -1,11 +1,11 @@
 package ringwatch.graph.reference;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.graph.Countries;
 import ringwatch.graph.FactKey;
@@ -15,6 +15,7 @@ import ringwatch.graph.reference.Versions.Kind;
 import ringwatch.graph.reference.Versions.Owner;
 import ringwatch.graph.reference.Versions.Topic;
 import ringwatch.model.Event;
+import ringwatch.model.Flag;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
 import ringwatch.model.Saved;
@@ -24,11 +25,6 @@ import ringwatch.wire.Codec;
 public final class ReferenceData {
     /** The most names that one page looks at. */
     public static final int PAGE_NAMES = 512;
-
-    private static final int SAMPLE_ONE_IN = 128;
-
-    /** An identifier, and about how often it was given out. */
-    public record Width(Name identifier, long holders) {}
 
     private record Details(
             @Nullable Name customer,
@@ -62,9 +58,6 @@ public final class ReferenceData {
             case Event.Identifier(Name customer, Name identifier, boolean remove) -> {
                 maker.ofCustomer(customer, new Topic(Kind.IDENTIFIER, identifier), valueOf(remove));
                 maker.ofIdentifier(identifier, new Topic(Kind.HOLDER, customer), valueOf(remove));
-                if (isSampled(saved)) {
-                    maker.add(keys.shard(identifier), new Owner.Shard(), new Topic(Kind.SAMPLE, identifier), SET);
-                }
             }
             case Event.Flagged flagged -> maker.flag(flagged);
             case Event.HighRisk change -> {
@@ -75,13 +68,6 @@ public final class ReferenceData {
             }
             default -> {}
         }
-    }
-
-    /** Whether the event counts towards {@link #widest}. Stored facts depend on it. */
-    public static boolean isSampled(Saved saved) {
-        return saved.event() instanceof Event.Identifier given
-                && !given.remove()
-                && HashCommon.murmurHash3(saved.position()) % SAMPLE_ONE_IN == 0;
     }
 
     public AccountState account(Name account, Span span) {
@@ -130,22 +116,27 @@ public final class ReferenceData {
         return page(keys.shard(identifier), new Owner.Identifier(identifier), Kind.HOLDER, from, span, limit);
     }
 
-    public Names mulesOf(int shard, @Nullable Name from, Span span) {
-        return page(shard, new Owner.Shard(), Kind.MULE, from, span, PAGE_NAMES);
+    /** Every version of the shard's mule flags through a position, each account's newest first. */
+    public EventPage muleFlags(int shard, byte[] from, long position, int limit) {
+        return versions.page(shard, new Owner.Shard(), from, position, limit, (key, value) -> {
+            var topic = Versions.topicOf(key);
+            return topic.kind() == Kind.MULE ? new Event.Flagged(topic.name(), Flag.MULE, !isSet(value)) : null;
+        });
     }
 
-    /** A guess, from a sample, at the shard's identifiers that were given out at least so often. */
-    public List<Width> widest(int shard, int minHolders, long position) {
-        var samples = new LinkedHashMap<Name, Long>();
-        var first = new Topic(Kind.SAMPLE, new Name(FactKey.NONE));
-        versions.scan(shard, new Owner.Shard(), first, new Span(0, position), (topic, _, _) -> {
-            samples.merge(topic.name(), 1L, Long::sum);
-            return true;
-        });
-        return samples.entrySet().stream()
-                .map(counted -> new Width(counted.getKey(), counted.getValue() * SAMPLE_ONE_IN))
-                .filter(width -> width.holders >= minHolders)
-                .toList();
+    /** The same for the rows and exemptions of all its accounts. A page looks at {@code limit} facts, wanted or not. */
+    public EventPage rowsAndExemptions(int shard, byte[] from, long position, int limit, Predicate<Event> wanted) {
+        return versions.page(
+                shard,
+                new Owner.Account(0),
+                from,
+                position,
+                limit,
+                (key, value) -> StoredEvents.of(key, value)
+                        .map(Saved::event)
+                        .filter(event -> !(event instanceof Event.Flagged flagged && flagged.flag() == Flag.MULE)
+                                && wanted.test(event))
+                        .orElse(null));
     }
 
     public FlagState exemption(Name identifier, long position) {

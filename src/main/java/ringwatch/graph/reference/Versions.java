@@ -2,13 +2,17 @@ package ringwatch.graph.reference;
 
 import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import ringwatch.graph.FactKey;
 import ringwatch.graph.FactStore;
 import ringwatch.graph.Facts;
 import ringwatch.graph.Table;
+import ringwatch.model.Event;
 import ringwatch.model.Name;
+import ringwatch.model.Saved;
 import ringwatch.wire.Codec;
 
 /**
@@ -25,7 +29,7 @@ final class Versions {
 
         record Identifier(Name name) implements Owner {}
 
-        /** The shard itself, which lists its mules, and samples its identifiers. */
+        /** The shard itself, which lists its mules. */
         record Shard() implements Owner {}
     }
 
@@ -37,7 +41,7 @@ final class Versions {
         ACCOUNT,
         IDENTIFIER,
         HOLDER,
-        /** The identifier was given out, by one of the few events that are sampled. */
+        /** Only 0.1.0 wrote these, and nothing reads them. */
         SAMPLE
     }
 
@@ -73,6 +77,39 @@ final class Versions {
             facts.scan(shard, Table.REFERENCE, prefix, from, walk);
             from = walk.takeSeek();
         }
+    }
+
+    /** Looks at up to {@code limit} facts of all owners of one kind. {@code event} gives null for one that is left out. */
+    EventPage page(
+            int shard,
+            Owner kind,
+            byte[] from,
+            long position,
+            int limit,
+            BiFunction<byte[], byte[], @Nullable Event> event) {
+        var events = new ArrayList<Saved>();
+        byte[][] next = {FactKey.NONE};
+        int[] left = {limit};
+        byte[] prefix = {OWNER.encode(kind)[0]};
+        facts.scan(shard, Table.REFERENCE, prefix, from.length == 0 ? prefix : from, (key, value) -> {
+            if (left[0]-- == 0) {
+                next[0] = key;
+                return false;
+            }
+            long at = ~FactKey.number(key);
+            var found = at <= position ? event.apply(key, value) : null;
+            if (found != null) {
+                events.add(new Saved(at, found));
+            }
+            return true;
+        });
+        return new EventPage(events, next[0]);
+    }
+
+    static Topic topicOf(byte[] key) {
+        var in = new Input(key);
+        var _ = OWNER.read(in);
+        return TOPIC.read(in);
     }
 
     private static byte[] keyOf(Owner owner, Topic topic) {

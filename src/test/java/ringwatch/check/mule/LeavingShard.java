@@ -15,6 +15,7 @@ final class LeavingShard implements Edges {
     private final long key;
     private Read droppedUnder = Read.NONE;
     private boolean dropped;
+    private Object holdings = new Object();
 
     LeavingShard(Edges edges, long key) {
         this.edges = edges;
@@ -29,7 +30,13 @@ final class LeavingShard implements Edges {
         return dropped;
     }
 
+    /** Another object after each change, as a node's is. */
+    Object holdings() {
+        return holdings;
+    }
+
     void rebuild() {
+        holdings = new Object();
         droppedUnder = Read.NONE;
         dropped = false;
     }
@@ -49,13 +56,11 @@ final class LeavingShard implements Edges {
         return account == key && dropped ? 0 : edges.degree(account, direction);
     }
 
-    @Override
-    public long[] busiest(int shard, int minEdges) {
-        return edges.busiest(shard, minEdges);
-    }
-
     private boolean isGone(long account, Read read) {
-        dropped |= account == key && read == droppedUnder;
+        if (!dropped && account == key && read == droppedUnder) {
+            dropped = true;
+            holdings = new Object();
+        }
         return account == key && dropped;
     }
 }

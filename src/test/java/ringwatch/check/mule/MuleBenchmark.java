@@ -1,7 +1,7 @@
 package ringwatch.check.mule;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +10,10 @@ import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.HdrHistogram.Histogram;
+import ringwatch.check.CountedStores;
 import ringwatch.check.OneProcessGraph;
+import ringwatch.check.mule.filter.FilterFiles;
+import ringwatch.check.mule.filter.Limits;
 import ringwatch.generate.Meridian;
 import ringwatch.generate.Part;
 import ringwatch.graph.MemoryDisk;
@@ -27,7 +30,7 @@ import ringwatch.model.Transfer;
 import ringwatch.oracle.Oracle;
 
 /**
- * Runs the check on generated traffic in one thread, on real stores. A tick stands for 5 ms at 30,000 transfers
+ * Runs the check, and the first test of the check of flows, on generated traffic in one thread, on real stores. A tick stands for 5 ms at 30,000 transfers
  * a second: one notice, one round of questions and one of background reads.
  *
  * <p>Arguments: an empty folder, a seed, a scale, and {@code verify} to compare a sample of verdicts with brute force.
@@ -40,15 +43,16 @@ public final class MuleBenchmark {
     private static final int SAMPLE_ONE_IN = 101;
 
     /** From this scale on, the busy payee has 2 million payers and the wide identifier 100,000 holders. */
-    private static final double FULL_CROWD_SCALE = 0.01;
+    private static final double FULL_HUB_SCALE = 0.01;
 
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final Name BUSY = Name.of("BUSY");
 
     private record Verdict(long position, List<Reason> reasons) {}
 
     private final Meridian meridian;
     private final OneProcessGraph graph;
+    private final CountedStores stores;
     private final Oracle oracle;
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<Subject> fresh = new ArrayList<>();
@@ -62,10 +66,12 @@ public final class MuleBenchmark {
     private int tick;
     private int open;
     private int found;
+    private int rowsRead;
 
     private MuleBenchmark(Meridian meridian, OneProcessGraph graph, Oracle oracle) {
         this.meridian = meridian;
         this.graph = graph;
+        this.stores = new CountedStores(graph.edges(), graph.facts());
         this.oracle = oracle;
         this.sharers = scaled(100_000);
     }
@@ -82,7 +88,7 @@ public final class MuleBenchmark {
     }
 
     private void run() {
-        start(Limits.DEFAULT);
+        start();
         load();
         measure("right after import", _ -> {});
         graph.settle();
@@ -93,23 +99,14 @@ public final class MuleBenchmark {
                 disk.list().stream()
                         .mapToLong(name -> disk.load(name).byteSize())
                         .sum());
-        restartOnSameDisk(Limits.DEFAULT);
+        restart();
         measure("right after restart", _ -> {});
         everyday();
         hardCases();
-        System.out.println("With no files, so that the crowds must be found on the shards:");
-        restart(limits(Limits.DEFAULT.busyEdges(), Limits.DEFAULT.hubEdges()));
-        flag(Name.of("S1"), Flag.MULE, true);
-        measure("a sharer flagged", _ -> paySharer());
-        flag(Name.of("S1"), Flag.MULE, false);
-        var limits = Limits.DEFAULT;
-        System.out.println("With every mule's neighbours known by key alone:");
-        restart(limits(limits.busyEdges(), 0));
+        System.out.println("With no files:");
+        disk = new MemoryDisk();
+        restart();
         measure("steady", _ -> {});
-        System.out.println("With no kept answers:");
-        restart(limits(Integer.MAX_VALUE, limits.hubEdges()));
-        measure("steady", _ -> {});
-        measure("busy payee, 1 in 3,000", t -> pay(t % 100 == 0, BUSY));
         verify();
     }
 
@@ -187,7 +184,10 @@ public final class MuleBenchmark {
         var rounds = new Histogram(3);
         long questions = graph.reads().questions();
         long[] nanos = new long[3];
+        long factReads = 0;
+        long bytes = 0;
         found = 0;
+        rowsRead = 0;
         for (tick = 0; tick < TICKS || open > 0; tick++) {
             if (tick < TICKS) {
                 eachTick.accept(tick);
@@ -195,14 +195,19 @@ public final class MuleBenchmark {
                 ((ImportedFacts) graph.facts()).writeOut();
             }
             nanos[0] += time(graph::announce);
+            factReads -= stores.factReads;
+            bytes -= THREADS.getCurrentThreadAllocatedBytes();
             nanos[1] += time(() -> judgeFresh(rounds));
+            bytes += THREADS.getCurrentThreadAllocatedBytes();
+            factReads += stores.factReads;
             // Moving to the slow lane takes a turn here, but no round on a network.
             nanos[2] += time(graph.background()::runRound) + time(graph.background()::runRound);
         }
         double checks = rounds.getTotalCount();
         System.out.printf(
                 "%-24s found %4.1f%%, questions %6.2f, rounds %.2f / p99 %d / p99.9 %d / p99.99 %d / max %d,"
-                        + " over 8 %.3f%%, us: check %.1f, notice %.1f, background %.1f; filter %d%n",
+                        + " over 8 %.3f%%, us: check %.1f, notice %.1f, background %.1f; fact reads %.3f,"
+                        + " rows for flows %.3f, bytes %.0f; filter %d%n",
                 phase,
                 100 * found / checks,
                 (graph.reads().questions() - questions) / checks,
@@ -215,13 +220,17 @@ public final class MuleBenchmark {
                 nanos[1] / checks / 1e3,
                 nanos[0] / checks / 1e3,
                 nanos[2] / checks / 1e3,
-                check.filterSize());
+                factReads / checks,
+                rowsRead / checks,
+                bytes / checks,
+                check.filterBytes());
     }
 
     private void judgeFresh(Histogram rounds) {
         int began = tick;
         for (var subject : fresh) {
             open++;
+            rowsRead += check.rowMayBeHighRisk(subject) ? 1 : 0;
             check.judge(subject, graph.reads(), verdict -> {
                 open--;
                 found += verdict.isPresent() ? 1 : 0;
@@ -257,12 +266,7 @@ public final class MuleBenchmark {
         }
     }
 
-    private void restart(Limits limits) {
-        disk = new MemoryDisk();
-        restartOnSameDisk(limits);
-    }
-
-    private void restartOnSameDisk(Limits limits) {
+    private void restart() {
         graph.settle();
         graph.stop(check);
         graph.checkpoint();
@@ -271,7 +275,7 @@ public final class MuleBenchmark {
         LongConsumer report = nanos -> System.out.printf(
                 "%d questions, %d rounds and %d ms%n",
                 graph.background().questions() - questions, graph.background().rounds() - rounds, nanos / 1_000_000);
-        long nanos = time(() -> start(limits));
+        long nanos = time(this::start);
         while (!check.isWarm()) {
             nanos += time(graph.background()::runRound);
         }
@@ -281,9 +285,14 @@ public final class MuleBenchmark {
         report.accept(nanos + time(graph::settle));
     }
 
-    private void start(Limits limits) {
+    private void start() {
         check = graph.start(new MuleCheck(
-                graph.keys(), graph.edges(), graph.facts(), limits, Optional.of(new FilterFiles(disk, "benchmark"))));
+                graph.keys(),
+                stores,
+                stores,
+                () -> graph,
+                Limits.DEFAULT,
+                Optional.of(new FilterFiles(disk, "benchmark"))));
     }
 
     private void pay(boolean now, Name payee) {
@@ -313,25 +322,7 @@ public final class MuleBenchmark {
     }
 
     private int scaled(int full) {
-        return (int) (full * Math.min(1, meridian.scale() / FULL_CROWD_SCALE));
-    }
-
-    /** With a floor at the start, so that no earlier flag is in the filter. */
-    private static Limits limits(int busyEdges, int hubEdges) {
-        var usual = Limits.DEFAULT;
-        return new Limits(
-                busyEdges,
-                usual.keptEdges(),
-                hubEdges,
-                hubEdges == 0 ? 0 : usual.foreseenEdges(),
-                usual.crowdHolders(),
-                usual.pageEdges(),
-                usual.waveReads(),
-                0,
-                usual.staleSlack(),
-                usual.idleNotices(),
-                usual.misledQuestions(),
-                usual.chunkBits());
+        return (int) (full * Math.min(1, meridian.scale() / FULL_HUB_SCALE));
     }
 
     private static long time(Runnable work) {

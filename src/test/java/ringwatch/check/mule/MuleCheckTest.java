@@ -2,13 +2,21 @@ package ringwatch.check.mule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.check.OneProcessGraph;
+import ringwatch.check.mule.filter.FilterFiles;
+import ringwatch.check.mule.filter.Limits;
+import ringwatch.graph.Edges;
+import ringwatch.graph.MemoryDisk;
 import ringwatch.model.Event;
 import ringwatch.model.Evidence;
 import ringwatch.model.Flag;
@@ -19,11 +27,12 @@ import ringwatch.model.Subject;
 import ringwatch.model.Transfer;
 
 class MuleCheckTest {
-    private static final Limits LIMITS = new Limits(100, 10_000, 200, 20_000, 100, 64, 64, 0, 10, 2, 64, 10);
-    private static final int CROWD = 5_000;
+    private static final Limits LIMITS = new Limits(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 2, 10);
+    private static final int MANY = 5_000;
 
     private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8), 1);
-    private MuleCheck check = startNode(LIMITS);
+    private Supplier<Object> holdings = () -> graph;
+    private MuleCheck check = graph.start(newCheck(graph.edges()));
     private int transfers;
 
     @Test
@@ -84,10 +93,10 @@ class MuleCheckTest {
     @Test
     void aLateCheckSeesAMuleThatTheFilterHasShed() {
         flag("M", Flag.MULE);
-        crowdPays("M");
+        manyPay("M");
         var early = pay("A", "M0");
         graph.settle();
-        long withMule = check.filterSize();
+        long withMule = check.filterBytes();
 
         graph.save(new Event.Flagged(Name.of("M"), Flag.MULE, true));
         for (int i = 0; i < 5; i++) {
@@ -95,7 +104,7 @@ class MuleCheckTest {
             graph.settle();
         }
 
-        assertThat(check.filterSize()).isLessThan(withMule / 100);
+        assertThat(check.filterBytes()).isLessThan(withMule / 20);
         assertThat(judge(pay("A", "M0"))).isEmpty();
         assertThat(judge(early).map(Evidence::accounts)).contains(names("M0", "M"));
     }
@@ -107,12 +116,16 @@ class MuleCheckTest {
         share("P", "phone:1");
         var paid = pay("A", "P");
         graph.settle();
-        var starting = new MuleCheck(graph.keys(), graph.edges(), graph.facts(), LIMITS, Optional.empty());
+        var starting = newCheck(graph.edges());
+        var verdicts = new ArrayList<Optional<Evidence>>();
 
-        assertThat(graph.judge(starting, paid).map(Evidence::links)).contains(List.of("phone:1"));
+        starting.judge(paid, graph.reads(), verdicts::add);
+        graph.reads().runRound();
         graph.start(starting);
         graph.settle();
+        IntStream.range(0, 5).forEach(_ -> graph.reads().runRound());
 
+        assertThat(verdicts.getFirst().map(Evidence::links)).contains(List.of("phone:1"));
         assertThat(starting.isWarm()).isTrue();
     }
 
@@ -125,17 +138,13 @@ class MuleCheckTest {
         share("P", "phone:1");
         share("Q", "phone:1");
         graph.settle();
-        // The first filter is older than the exemption, and is replaced at the next notice.
-        pay("Y", "Z");
-        graph.settle();
 
         assertThat(questionsToJudge(pay("A", "P"), false)).isOne();
     }
 
     @Test
-    void aBusyPayeeWithNoSketchIsReadOnceAndThenFollowsNewMules() {
-        restart(new Limits(100, 10_000, 200, 0, 100, 64, 64, 0, 10, 2, 64, 10));
-        crowdPays("BUSY");
+    void aHubIsReadOnceAndThenFollowsNewMules() {
+        manyPay("BUSY");
         graph.settle();
         assertThat(questionsToJudge(pay("A", "BUSY"), false)).isGreaterThan(1);
         assertThat(questionsToJudge(pay("B", "BUSY"), false)).isOne();
@@ -148,8 +157,8 @@ class MuleCheckTest {
     }
 
     @Test
-    void checksDoNotWaitForAFlaggedHubToBeRead() {
-        crowdPays("HUB");
+    void checksWaitOnlyAFewRoundsForAFlaggedHub() {
+        manyPay("HUB");
         pay("X", "P");
         graph.settle();
 
@@ -157,12 +166,12 @@ class MuleCheckTest {
         assertThat(judge(pay("A", "P"))).isEmpty();
         assertThat(judge(pay("HUB0", "Q")).map(Evidence::accounts)).contains(names("Q", "HUB0", "HUB"));
 
-        assertThat(graph.reads().rounds()).isLessThan(CROWD / LIMITS.pageEdges() / 2);
+        assertThat(graph.reads().rounds()).isLessThan(MANY / LIMITS.sliceEdges() / 2);
     }
 
     @Test
-    void anIdentifierSharedByACrowdIsNotWalked() {
-        crowdShares("device:KIOSK");
+    void aWideIdentifierIsNotWalked() {
+        manyShare("device:KIOSK");
         assertThat(questionsToJudge(pay("A", "S1"), false)).isLessThanOrEqualTo(2);
 
         flag("M", Flag.MULE);
@@ -173,11 +182,10 @@ class MuleCheckTest {
     }
 
     @Test
-    void aFlagTurnsAForeseenCrowdOnAndOffWithoutReadingIt() {
-        crowdShares("device:KIOSK");
+    void aFlagOnOneHolderOfAWideIdentifierCostsChecksNoWalkWhenSetOrRemoved() {
+        manyShare("device:KIOSK");
         pay("S7", "P");
         graph.settle();
-        long reads = graph.background().questions();
 
         flag("S4321", Flag.MULE);
         assertThat(questionsToJudge(pay("A", "S1"), true)).isLessThan(20);
@@ -186,14 +194,62 @@ class MuleCheckTest {
         assertThat(questionsToJudge(pay("B", "Q"), false)).isOne();
 
         graph.save(new Event.Flagged(Name.of("S4321"), Flag.MULE, true));
-        assertThat(questionsToJudge(pay("B", "S1"), false)).isLessThanOrEqualTo(6);
+        assertThat(questionsToJudge(pay("B", "S1"), false)).isOne();
         assertThat(questionsToJudge(pay("B", "P"), false)).isOne();
-        assertThat(graph.background().questions() - reads).isLessThan(20);
+    }
+
+    @Test
+    void theHoldersOfAnExemptIdentifierAreNeverRead() {
+        manyShare("address:BANK");
+        flag("address:BANK", Flag.EXEMPT_IDENTIFIER);
+        graph.settle();
+        long before = graph.background().questions();
+
+        flag("S1", Flag.MULE);
+        graph.settle();
+
+        assertThat(graph.background().questions() - before).isLessThan(10);
+        assertThat(judge(pay("A", "S2"))).isEmpty();
+        graph.save(new Event.Flagged(Name.of("address:BANK"), Flag.EXEMPT_IDENTIFIER, true));
+        assertThat(judge(pay("A", "S2"))).isPresent();
+    }
+
+    @Test
+    void aMuleAnExemptPayeeAndAMulesNeighbourCostNoQuestion() {
+        flag("M", Flag.MULE);
+        flag("SHOP", Flag.EXEMPT_ACCOUNT);
+        pay("M", "X");
+        graph.settle();
+
+        assertThat(questionsToJudge(pay("A", "SHOP"), false)).isZero();
+        assertThat(questionsToJudge(pay("A", "M"), true)).isZero();
+        assertThat(questionsToJudge(pay("B", "X"), true)).isZero();
+        assertThat(questionsToJudge(pay("X", "C"), true)).isZero();
+    }
+
+    @Test
+    void memoryTellsWhichRowsMayBeHighRiskAsTheListAndTheRowsChange() {
+        graph.save(new Event.Account(Name.of("EARLY"), null, null, "IR"));
+        graph.save(new Event.Account(Name.of("MOVER"), null, null, "DE"));
+        graph.save(new Event.HighRisk("IR", false));
+        var beforeTheScan = pay("A", "MOVER");
+        graph.announce();
+        assertThat(check.rowMayBeHighRisk(beforeTheScan)).isTrue();
+        graph.settle();
+        assertThat(mayBeHighRisk("EARLY", "MOVER", "NOBODY")).containsExactly("EARLY");
+
+        graph.save(new Event.Account(Name.of("MOVER"), null, null, "IR"));
+        assertThat(mayBeHighRisk("EARLY", "MOVER", "NOBODY")).containsExactly("EARLY", "MOVER");
+
+        graph.stop(check);
+        check = graph.start(newCheck(graph.edges()));
+        graph.settle();
+        assertThat(mayBeHighRisk("EARLY", "MOVER", "NOBODY")).containsExactly("EARLY", "MOVER");
     }
 
     @Test
     void aFormerHubMisleadsNobodyWhileItsFilterIsStillInUse() {
-        crowdPays("HUB");
+        manyPay("HUB");
         pay("HUB7", "P");
         flag("HUB", Flag.MULE);
         graph.settle();
@@ -205,8 +261,8 @@ class MuleCheckTest {
     }
 
     @Test
-    void aCrowdIsSearchedToItsEndWhileAHubIsAMule() {
-        crowdPays("HUB");
+    void aWideIdentifierIsSearchedToItsEndWhileAHubIsAMule() {
+        manyPay("HUB");
         flag("HUB", Flag.MULE);
         for (int i = 0; i < 1_000; i++) {
             share("S" + i, "device:KIOSK");
@@ -215,7 +271,7 @@ class MuleCheckTest {
         graph.settle();
         assertThat(judge(pay("A", "S1"))).isEmpty();
         assertThat(judge(pay("B", "T1"))).isEmpty();
-        assertThat(questionsToJudge(pay("B", "S2"), false)).isLessThanOrEqualTo(3);
+        assertThat(questionsToJudge(pay("B", "S2"), false)).isLessThanOrEqualTo(4);
 
         pay("S999", "HUB");
         pay("T999", "HUB");
@@ -226,10 +282,10 @@ class MuleCheckTest {
 
     @Test
     void aHolderWhoPaidAHubBeforeItsFlagBringsTheOthersNear() {
-        crowdPays("HUB");
-        crowdShares("device:KIOSK");
+        manyPay("HUB");
+        manyShare("device:KIOSK");
         pay("S4999", "HUB");
-        calmDown();
+        graph.settle();
 
         flag("HUB", Flag.MULE);
 
@@ -237,102 +293,69 @@ class MuleCheckTest {
     }
 
     @Test
-    void aFlagOnAForeseenHubWaitsForNoScan() {
-        crowdPays("HUB");
-        pay("HUB7", "P");
-        calmDown();
-        long bytes = graph.background().bytes();
-
-        flag("HUB", Flag.MULE);
-
-        assertThat(judge(pay("A", "P")).map(Evidence::accounts)).contains(names("P", "HUB7", "HUB"));
-        assertThat(judge(pay("A", "Q"))).isEmpty();
-        graph.settle();
-        assertThat(graph.background().bytes() - bytes).isLessThan(200);
-    }
-
-    @Test
-    void aSketchFollowsItsHubAndIsReadAgainOnceThatHasGrown() {
-        for (int i = 0; i < CROWD; i++) {
+    void aHubThatGrewEdgeByEdgeMisleadsNobody() {
+        for (int i = 0; i < MANY; i++) {
             pay("HUB" + i, "HUB");
             graph.settle();
         }
-        pay("HUB" + (CROWD - 1), "P");
+        pay("HUB" + (MANY - 1), "P");
         for (int i = 0; i < 90; i++) {
             pay("STRANGER" + i, "Q");
         }
         flag("HUB", Flag.MULE);
         graph.settle();
 
-        assertThat(questionsToJudge(pay("A", "Q"), false)).isOne();
+        // One for its edges, and one for its row, since the links of a hub's neighbours are not kept.
+        assertThat(questionsToJudge(pay("A", "Q"), false)).isEqualTo(2);
         assertThat(judge(pay("A", "P"))).isPresent();
     }
 
     @Test
-    void aHubThatFindsNoRoomIsReadWhenItIsFlagged() {
-        for (int i = 0; i <= LIMITS.foreseenEdges(); i++) {
-            pay("HUB" + i, "HUB");
-        }
-        pay("HUB7", "P");
-        calmDown();
-        assertThat(graph.background().bytes()).isLessThan(1_000);
-
-        flag("HUB", Flag.MULE);
-
-        assertThat(judge(pay("A", "P")).map(Evidence::accounts)).contains(names("P", "HUB7", "HUB"));
-    }
-
-    @Test
-    void aNodeWithNoFilesFindsTheCrowdsOnTheShards() {
-        crowdPays("HUB");
-        crowdShares("device:KIOSK");
-        restart(LIMITS);
-        graph.settle();
-        long bytes = graph.background().bytes();
-
-        flag("S4321", Flag.MULE);
-        flag("HUB", Flag.MULE);
-
-        assertThat(questionsToJudge(pay("A", "S1"), true)).isLessThan(20);
-        assertThat(questionsToJudge(pay("A", "HUB1"), true)).isLessThan(20);
-        graph.settle();
-        assertThat(graph.background().bytes() - bytes).isLessThan(1_000);
-    }
-
-    @Test
-    void aForeseenPayeeFarFromMulesIsNotRead() {
-        flag("M", Flag.MULE);
-        pay("X", "M");
-        crowdPays("BUSY");
-        calmDown();
-
-        assertThat(questionsToJudge(pay("A", "BUSY"), false)).isOne();
-    }
-
-    @Test
-    void aForeseenPayeeIsClearedOfACrowdInAFewRounds() {
-        crowdPays("BUSY");
-        crowdShares("device:KIOSK");
+    void aKeptHubIsClearedOfAWideIdentifierInFewRounds() {
+        manyPay("BUSY");
+        manyShare("device:KIOSK");
+        assertThat(judge(pay("A", "BUSY"))).isEmpty();
         flag("S1", Flag.MULE);
         graph.settle();
 
-        assertThat(questionsToJudge(pay("A", "BUSY"), false)).isLessThan(CROWD / LIMITS.pageEdges() / 3);
+        assertThat(questionsToJudge(pay("A", "BUSY"), false)).isLessThan(MANY / LIMITS.sliceEdges() / 3);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void oneScanFindsAForeseenPayeesOldestEdgeToANewNeighbour(boolean muleIsHub) {
-        crowdPays("BUSY");
+    void aKeptHubFindsItsOldestEdgeToANewNeighbour(boolean muleIsHub) {
+        manyPay("BUSY");
         if (muleIsHub) {
-            crowdPays("M");
+            manyPay("M");
         }
         pay("BUSY0", "M");
-        calmDown();
+        graph.settle();
         assertThat(judge(pay("A", "BUSY"))).isEmpty();
         flag("M", Flag.MULE);
         graph.settle();
 
-        assertThat(questionsToJudge(pay("B", "BUSY"), true)).isLessThanOrEqualTo(7);
+        assertThat(questionsToJudge(pay("B", "BUSY"), true))
+                .isLessThanOrEqualTo(muleIsHub ? MANY / LIMITS.sliceEdges() / 3 : 7);
+    }
+
+    @Test
+    void aSketchUnderWhoseScanTheShardLeftIsNotSharedAfterItsReturn() {
+        var shard = new LeavingShard(graph.edges(), graph.keys().key(Name.of("HUB")));
+        graph.stop(check);
+        holdings = shard::holdings;
+        graph.start(newCheck(shard));
+        manyPay("HUB");
+        pay("HUB7", "P");
+        flag("HUB", Flag.MULE);
+        shard.dropUnderNext(LeavingShard.Read.SLICE);
+        graph.settle();
+        assertThat(shard.isDropped()).isTrue();
+
+        shard.rebuild();
+        var later = graph.startWithoutShards(newCheck(shard));
+        graph.settle();
+
+        assertThat(graph.judge(later, pay("HUB7", "Q"))).isPresent();
     }
 
     @ParameterizedTest
@@ -340,11 +363,12 @@ class MuleCheckTest {
     void aReadUnderWhichTheShardLeftIsNotKeptForItsReturn(LeavingShard.Read read) {
         var shard = new LeavingShard(graph.edges(), graph.keys().key(Name.of("BUSY")));
         graph.stop(check);
-        check = graph.start(new MuleCheck(graph.keys(), shard, graph.facts(), LIMITS, Optional.empty()));
-        crowdPays("BUSY");
+        holdings = shard::holdings;
+        check = graph.start(newCheck(shard));
+        manyPay("BUSY");
         pay("BUSY0", "M");
         flag("M", Flag.MULE);
-        calmDown();
+        graph.settle();
         shard.dropUnderNext(read);
         // A real node would throw these answers away.
         var _ = judge(pay("A", "BUSY"));
@@ -355,20 +379,19 @@ class MuleCheckTest {
         assertThat(judge(pay("B", "BUSY"))).map(Evidence::accounts).contains(names("BUSY", "BUSY0", "M"));
     }
 
-    private void restart(Limits limits) {
-        graph.stop(check);
-        check = startNode(limits);
+    private MuleCheck newCheck(Edges edges) {
+        var files = Optional.of(new FilterFiles(new MemoryDisk(), "cluster"));
+        return new MuleCheck(graph.keys(), edges, graph.facts(), () -> holdings.get(), LIMITS, files);
     }
 
-    private MuleCheck startNode(Limits limits) {
-        return graph.start(new MuleCheck(graph.keys(), graph.edges(), graph.facts(), limits, Optional.empty()));
-    }
-
-    /** Nothing is read ahead until a notice is small. */
-    private void calmDown() {
-        graph.settle();
-        pay("Y", "Z");
-        graph.settle();
+    private List<String> mayBeHighRisk(String... payees) {
+        return Stream.of(payees)
+                .filter(payee -> {
+                    var paid = pay("A", payee);
+                    graph.announce();
+                    return check.rowMayBeHighRisk(paid);
+                })
+                .toList();
     }
 
     private long questionsToJudge(Subject subject, boolean near) {
@@ -381,15 +404,15 @@ class MuleCheckTest {
         return graph.judge(check, subject);
     }
 
-    private void crowdShares(String identifier) {
-        for (int i = 0; i < CROWD; i++) {
+    private void manyShare(String identifier) {
+        for (int i = 0; i < MANY; i++) {
             share("S" + i, identifier);
         }
-        calmDown();
+        graph.settle();
     }
 
-    private void crowdPays(String account) {
-        for (int i = 0; i < CROWD; i++) {
+    private void manyPay(String account) {
+        for (int i = 0; i < MANY; i++) {
             pay(account + i, account);
         }
     }

@@ -10,11 +10,15 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import ringwatch.check.OneProcessGraph;
+import ringwatch.check.mule.filter.FilterFiles;
+import ringwatch.check.mule.filter.Limits;
 import ringwatch.graph.MemoryDisk;
+import ringwatch.graph.reference.ReferenceData;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
 import ringwatch.model.Evidence;
 import ringwatch.model.Flag;
+import ringwatch.model.Iban;
 import ringwatch.model.Keys;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
@@ -26,16 +30,21 @@ import ringwatch.oracle.Oracle;
 /** Compares the check with brute force on small worlds in which everything changes while checks are under way. */
 class MuleOracleTest {
     private static final int WORLDS = Integer.getInteger("worlds", 400);
+    private static final String GERMAN_IBAN = "DE89370400440532013000";
     private static final int EVENTS = 300;
 
     @Test
     void agreesWithBruteForceThroughChangesRestartsSlowReadsAndCollisions() {
         long checks = 0;
+        long rowsSpared = 0;
         var found = new EnumMap<Reason, Long>(Reason.class);
         for (long seed = 0; seed < WORLDS; seed++) {
-            checks += new World(seed, found).run();
+            var world = new World(seed, found);
+            checks += world.run();
+            rowsSpared += world.rowsSpared;
         }
         System.out.println(checks + " checks, found " + found);
+        assertThat(rowsSpared).isGreaterThan(checks / 10);
         assertThat(found.get(Reason.MULE)).isPositive();
         assertThat(found.get(Reason.NEAR_MULE)).isBetween(checks / 10, checks * 9 / 10);
     }
@@ -70,6 +79,7 @@ class MuleOracleTest {
         private final List<Subject> subjects = new ArrayList<>();
         private final List<Event> removals = new ArrayList<>();
         private long keptPositions = Long.MAX_VALUE;
+        private int rowsSpared;
         private int begun;
         private int ended;
 
@@ -84,14 +94,13 @@ class MuleOracleTest {
                     oneOf(1, 4, 1_000),
                     oneOf(1, 1_000),
                     oneOf(2, 8, 1_000),
-                    oneOf(0, 40, 100_000),
                     oneOf(1, 3, 1_000),
                     oneOf(1, 3, 100),
                     oneOf(2, 100),
                     oneOf(0, 30, 1_000),
                     oneOf(0, 200, 100_000),
-                    oneOf(0, 10),
-                    oneOf(2, 1_000),
+                    oneOf(300, 3_000, 1 << 20, 1 << 20),
+                    oneOf(0, 10, 1_000),
                     oneOf(5, 9, 20));
             graph = new OneProcessGraph(new Keys(seed, oneOf(1, 5), oneOf(4, 7, Long.SIZE)), seed);
         }
@@ -137,7 +146,7 @@ class MuleOracleTest {
 
         private void startNode(MemoryDisk disk, int replayed) {
             var files = Optional.of(new FilterFiles(disk, "cluster"));
-            var check = new MuleCheck(graph.keys(), graph.edges(), graph.facts(), limits, files);
+            var check = new MuleCheck(graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files);
             nodes.add(new Node(graph.restart(check, log.subList(log.size() - replayed, log.size())), disk));
         }
 
@@ -167,6 +176,22 @@ class MuleOracleTest {
                 var subject = chance(90) ? subjects.getLast() : subjects.get(random.nextInt(subjects.size()));
                 begun++;
                 anyNode().check.judge(subject, graph.reads(), verdict -> verify(subject, verdict));
+                verifyCountry(subject);
+            }
+        }
+
+        private void verifyCountry(Subject subject) {
+            var payee = subject.transfer().payee();
+            if (!anyNode().check.rowMayBeHighRisk(subject)) {
+                rowsSpared++;
+                var row = new ReferenceData(graph.keys(), graph.facts()).row(payee, subject.position());
+                if (row != null
+                        && row.country() != null
+                        && subject.policy().highRiskCountries().contains(row.country())) {
+                    assertThat(Iban.country(payee))
+                            .as("seed %d, %s", seed, subject)
+                            .contains(row.country());
+                }
             }
         }
 
@@ -192,8 +217,11 @@ class MuleOracleTest {
                         Name.of("T" + subjects.size()), account(), account(), 100, random.nextInt(5), false, null));
             } else if (!removals.isEmpty() && chance(15)) {
                 return removals.remove(random.nextInt(removals.size()));
+            } else if (chance(5)) {
+                return new Event.HighRisk(country(), chance(40));
             } else if (chance(45)) {
-                return new Event.Account(account(), chance(90) ? customer() : null, null, null);
+                return new Event.Account(
+                        account(), chance(90) ? customer() : null, null, chance(70) ? country() : null);
             } else if (chance(60)) {
                 var given = new Event.Identifier(customer(), identifier(), false);
                 removals.add(new Event.Identifier(given.customer(), given.identifier(), true));
@@ -207,7 +235,12 @@ class MuleOracleTest {
 
         /** Low numbers are the busy ones. */
         private Name account() {
-            return Name.of("A" + random.nextInt(1 + random.nextInt(accounts)));
+            int number = random.nextInt(1 + random.nextInt(accounts));
+            return Name.of(number == 1 ? GERMAN_IBAN : "A" + number);
+        }
+
+        private String country() {
+            return List.of("DE", "IR", "KP", "MM").get(random.nextInt(4));
         }
 
         private Name customer() {

@@ -1,0 +1,248 @@
+package ringwatch.check.mule.filter;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.graph.reference.Span;
+import ringwatch.model.Event;
+import ringwatch.model.Flag;
+import ringwatch.model.Keys;
+import ringwatch.model.Name;
+import ringwatch.model.Saved;
+
+/**
+ * The names that customers and identifiers link to some roots, level by level, each with the inner names that it was
+ * reached from. It has every link that held at a position that it covers, and may have others.
+ *
+ * <p>A name that enters is read once from its shard, as of a notice no older than its entry, and follows events from its
+ * entry on. So no event falls between the two.
+ */
+public final class LinkGraph {
+    /** An entry's number is 0 unless it calls for reads. A root's is a position, above which it has followed the events. */
+    private static final long READ = 1;
+
+    /** A link that is said again is noticed only among so many of its name's newest. */
+    private static final int REPEATS_LOOKED_AT = 8;
+
+    private static final List<Level> STEP_STARTS = List.of(Level.MULE, Level.NEIGHBOUR);
+
+    /** What all graphs of a node share. */
+    record Context(Keys keys, Limits limits, Notices notices, AccountTable table) {}
+
+    /** An entry's kind is its level, and its names are its own and then the inner one, if any. */
+    public final EntryLog log;
+
+    final long floor;
+
+    /** Cleared while another graph serves the checks. */
+    volatile boolean isAwaited = true;
+
+    volatile boolean isClosed;
+    volatile long lastUsedNotice;
+
+    private final Context context;
+    private final Keys keys;
+    private final Level first;
+    private final Level last;
+    private final Stage[] stages = new Stage[Level.LINKED.ordinal()];
+    private final IntConsumer planRoot;
+
+    /** {@code planRoot} may add more reads for an entry of the first level. */
+    LinkGraph(
+            Context context, Level first, Level last, long floor, EntryLog log, int[] doneBelow, IntConsumer planRoot) {
+        this.context = context;
+        this.keys = context.keys;
+        this.first = first;
+        this.last = last;
+        this.floor = floor;
+        this.log = log;
+        this.planRoot = planRoot;
+        lastUsedNotice = context.notices.count;
+        Arrays.setAll(
+                stages,
+                i -> new Stage(
+                        context.notices,
+                        context.limits,
+                        i < doneBelow.length ? doneBelow[i] : 0,
+                        this::plan,
+                        this::advance));
+        for (int entry = 0; entry < log.end(); entry = log.after(entry)) {
+            int level = log.kind(entry);
+            if (level < last.ordinal() && log.number(entry) != 0 && entry >= stages[level].doneBelow) {
+                stages[level].queue(entry);
+            }
+        }
+    }
+
+    /** Whether it has all of a level, and of the inner ones, as they stood at a position. */
+    public boolean covers(Level level, long position) {
+        return hasRead(level, position) && position >= floor && !isLeftOut(level);
+    }
+
+    /** Whether waiting for the last level would take more than a few rounds. */
+    public boolean isLagging() {
+        for (var stage : stages) {
+            if (stage.isLong) {
+                return true;
+            }
+        }
+        return isLeftOut(last);
+    }
+
+    public int newest(Level level, Name name) {
+        return log.newest(level.ordinal(), keys.key(name), name);
+    }
+
+    /** The name from which an entry's own was reached, or null for a root and for the far end of a transfer. */
+    public @Nullable Name inner(int entry) {
+        return log.nameCount(entry) > 1 ? log.name(entry, 1) : null;
+    }
+
+    boolean hasRead(Level level, long position) {
+        return position <= stages[level.ordinal() - 1].covered;
+    }
+
+    boolean has(Level level, long key, Name name) {
+        return log.newest(level.ordinal(), key, name) != EntryLog.NONE;
+    }
+
+    /** Has a name read, whether or not it was before. It follows the events above {@code since}. */
+    void read(Level level, Name name, long since) {
+        stages[level.ordinal()].queue(log.add(level.ordinal(), keys.key(name), Math.max(READ, since), name));
+    }
+
+    void enter(Level level, Name name, @Nullable Name inner) {
+        long key = keys.key(name);
+        int newest = log.newest(level.ordinal(), key, name);
+        if (isLeftOut(level) || (newest != EntryLog.NONE && (inner == null || isRepeat(newest, name, inner)))) {
+            return;
+        }
+        boolean isNew = newest == EntryLog.NONE && level != last;
+        int entry = inner == null
+                ? log.add(level.ordinal(), key, isNew ? READ : 0, name)
+                : log.add(level.ordinal(), key, isNew ? READ : 0, name, inner);
+        if (isNew) {
+            stages[level.ordinal()].queue(entry);
+        }
+        if (isNew && level.kind() == Level.Kind.CUSTOMER) {
+            enter(level.outer().outer(), name, null);
+        }
+    }
+
+    /** Returns whether the event may have made something here stale. */
+    boolean follow(Saved saved) {
+        boolean isStale = false;
+        for (int i = 0; i < STEP_STARTS.size() && log.end() > 0; i++) {
+            isStale |= follow(STEP_STARTS.get(i), saved);
+        }
+        return isStale;
+    }
+
+    /** Sends the reads that are due, and notes how far each level is complete. */
+    void advance() {
+        long covered = context.notices.through;
+        for (int i = first.ordinal(); i < last.ordinal() && context.notices.isCurrent && !isClosed; i++) {
+            stages[i].advance(covered, log.end(), isAwaited && !Level.of(i + 1).isOptional());
+            covered = stages[i].covered;
+        }
+    }
+
+    Stage rootStage() {
+        return stages[first.ordinal()];
+    }
+
+    int[] doneBelow() {
+        return Stream.of(stages).mapToInt(stage -> stage.doneBelow).toArray();
+    }
+
+    private boolean follow(Level accounts, Saved saved) {
+        var customers = accounts.outer();
+        var identifiers = customers.outer();
+        var holders = identifiers.outer();
+        return switch (saved.event()) {
+            case Event.Account row -> {
+                var customer = row.customer();
+                boolean isStale = spreads(accounts, row.account());
+                if (customer != null && isStale) {
+                    enter(customers, customer, row.account());
+                }
+                if (customer != null && spreads(holders, customer)) {
+                    enter(holders.outer(), row.account(), customer);
+                }
+                yield isStale;
+            }
+            case Event.Identifier(Name customer, Name identifier, boolean remove) -> {
+                if (!remove && spreads(customers, customer)) {
+                    enter(identifiers, identifier, customer);
+                }
+                boolean isHere = spreads(identifiers, identifier);
+                if (!remove && isHere && !context.table.isExemptIdentifier(identifier, saved.position())) {
+                    enter(holders, customer, identifier);
+                }
+                yield remove && isHere;
+            }
+            case Event.Flagged(Name identifier, Flag flag, boolean remove)
+            when flag == Flag.EXEMPT_IDENTIFIER && spreads(identifiers, identifier) -> {
+                // Its holders were passed over while it was exempt.
+                if (remove) {
+                    read(identifiers, identifier, 0);
+                }
+                yield !remove;
+            }
+            default -> false;
+        };
+    }
+
+    private boolean spreads(Level level, Name name) {
+        return level.compareTo(last) < 0 && has(level, keys.key(name), name);
+    }
+
+    private void plan(int entry) {
+        var level = Level.of(log.kind(entry));
+        list(level, log.name(entry, 0), null);
+        if (level == first) {
+            planRoot.accept(entry);
+        }
+    }
+
+    private void list(Level level, Name name, @Nullable Name from) {
+        if (isLeftOut(level.outer())) {
+            return;
+        }
+        var stage = stages[level.ordinal()];
+        stage.add(
+                keys.shard(name),
+                lane -> new Load.Related(level.kind(), name, from, span(stage), lane, true),
+                found -> {
+                    var flag = level.kind() == Level.Kind.ACCOUNT ? Flag.EXEMPT_ACCOUNT : Flag.EXEMPT_IDENTIFIER;
+                    context.table.add(flag, name, found.exempt());
+                    found.page().names().forEach(relative -> enter(level.outer(), relative, name));
+                    if (found.page().next() != null) {
+                        stage.slowDown();
+                        list(level, name, found.page().next());
+                    }
+                });
+    }
+
+    /** Positions that are covered already cannot need what is read now. */
+    private Span span(Stage stage) {
+        long through = context.notices.lastReference;
+        return new Span(Math.min(through, Math.max(floor, stage.covered + 1)), through);
+    }
+
+    private boolean isRepeat(int newest, Name name, Name inner) {
+        int entry = newest;
+        for (int i = 0; i < REPEATS_LOOKED_AT && entry != EntryLog.NONE; i++, entry = log.older(entry, name)) {
+            if (log.hasName(entry, 1, inner)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isLeftOut(Level level) {
+        return level.isOptional() && log.end() >= context.limits.maxBytes();
+    }
+}
