@@ -44,7 +44,7 @@ public final class Sequencer {
     private final int maxUnderWay;
     private final LongSupplier wallMicros;
     private final Announcer announcer;
-    private final Deadlines deadlines = new Deadlines();
+    private final Backstop backstop = new Backstop();
     private final Coalescer appending;
     private final ArrayDeque<byte[]> waiting = new ArrayDeque<>();
     private final LongArrayFIFOQueue underWayNanos = new LongArrayFIFOQueue();
@@ -77,9 +77,7 @@ public final class Sequencer {
 
     /** Every transfer that this leader took has its row. */
     boolean isDrained() {
-        return waiting.isEmpty()
-                && underWayNanos.isEmpty()
-                && ledger.owed().undecidedBatches().isEmpty();
+        return waiting.isEmpty() && underWayNanos.isEmpty() && !ledger.owed().hasUndecidedThrough(Long.MAX_VALUE);
     }
 
     void propose(Proposal proposal) {
@@ -106,7 +104,6 @@ public final class Sequencer {
             announcer.onReport(from, message.held());
         }
         if (leads()) {
-            message.budgets().forEach(budget -> deadlines.start(budget, loop.nowNanos()));
             message.proposals().forEach(this::enqueue);
             appending.request();
         }
@@ -131,6 +128,7 @@ public final class Sequencer {
         if (state.term() != term) {
             term = state.term();
             underWayNanos.clear();
+            backstop.restart(now);
         }
         while (!underWayNanos.isEmpty() && now - underWayNanos.firstLong() > LOST_NANOS) {
             underWayNanos.dequeueLong();
@@ -148,20 +146,17 @@ public final class Sequencer {
     }
 
     /**
-     * Expiries come first, and stand in every entry until the ledger shows them, so that no late verdict can get ahead
-     * even if an entry is lost. Notices are repeated likewise. A repeat alone is worth an entry only when none is under way.
+     * A notice and the backstop stand in every entry until the ledger shows them, since an entry may be lost. A repeat
+     * alone is worth an entry only when none is under way.
      */
     private List<byte[]> nextEntry(long now) {
-        var overdue = deadlines.overdue(ledger.owed().undecidedBatches(), now);
+        long overdueThrough = backstop.overdueThrough(now, ledger.lastPosition());
         var notice = announcer.notice(ledger.announcedThrough(), ledger.lastPosition());
         boolean hasNews = !waiting.isEmpty()
                 || notice.filter(next -> next.through() > noticedThrough).isPresent();
         var proposals = new ArrayList<byte[]>();
         if (!hasNews && !underWayNanos.isEmpty()) {
             return proposals;
-        }
-        if (!overdue.isEmpty()) {
-            proposals.add(Proposal.CODEC.encode(new Proposal.Expired(overdue)));
         }
         notice.ifPresent(next -> {
             noticedThrough = next.through();
@@ -172,6 +167,9 @@ public final class Sequencer {
             waitingBytes -= proposal.length;
             bytes += proposal.length;
             proposals.add(proposal);
+        }
+        if (ledger.owed().hasUndecidedThrough(overdueThrough)) {
+            proposals.add(Proposal.CODEC.encode(new Proposal.Overdue(overdueThrough)));
         }
         return proposals;
     }

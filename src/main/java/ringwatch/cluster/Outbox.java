@@ -3,7 +3,6 @@ package ringwatch.cluster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.ledger.BatchId;
@@ -17,7 +16,10 @@ import ringwatch.model.Invariant;
 import ringwatch.model.Saved;
 
 /**
- * Gets this node's batches into the log exactly once and in order, by sending them until it sees them there.
+ * Gets this node's batches into the log exactly once and in order.
+ *
+ * <p>It sends them all again only when they are known to be lost: the leader has changed, or the log shows a later one out
+ * of turn. Silence may only mean a stall, so then it repeats just the newest batch, as TCP's tail loss probe does.
  *
  * <p>An empty batch is a barrier: when it comes back, this node has seen all that was committed before it left. That
  * makes reads current, and tells a node that it is cut off. Owned by the front loop.
@@ -34,25 +36,39 @@ public final class Outbox {
     private static final long CHUNK_GRACE_NANOS = Nanos.millis(300);
 
     /** A longer trip was a stall, and says little about the next. */
-    private static final long LONGEST_TRIP_NANOS = Nanos.millis(50);
+    private static final long LONGEST_USUAL_TRIP_NANOS = Nanos.millis(50);
+
+    private static final long LONGEST_TRIP_NANOS = Nanos.seconds(1);
+
+    /** Hears of each batch of live transfers that this start of the node has saved, and so owns. */
+    public interface Owner {
+        void onSaved(long firstPosition, int transfers, long sentNanos, long deadlineNanos);
+    }
 
     private record Sent(
             BatchId id,
             byte[] bytes,
+            boolean isChunk,
             long deadlineNanos,
-            long firstSentNanos,
-            Resend resend,
+            long sentNanos,
             Consumer<List<Saved>> then) {}
 
     private final Loop loop;
     private final Uplink uplink;
     private final long sender;
+    private final Resend resend;
     private final List<Runnable> sources = new ArrayList<>();
     private final ArrayDeque<Sent> unsaved = new ArrayDeque<>();
     private final ArrayDeque<Sent> unsent = new ArrayDeque<>();
+    private Owner owner = (_, _, _, _) -> {};
     private List<Runnable> barriers = new ArrayList<>();
     private long sequence;
+
+    /** A batch through this one that comes out of turn left before all were sent again, and proves no new loss. */
+    private long resentThrough;
+
     private long unsavedBytes;
+    private long usualTripNanos;
     private long tripNanos;
     private volatile long confirmedNanos;
     private volatile boolean confirmed;
@@ -61,6 +77,7 @@ public final class Outbox {
         this.loop = loop;
         this.uplink = uplink;
         this.sender = sender;
+        this.resend = new Resend(loop.nowNanos(), uplink.leader());
         uplink.addSource(this::offer);
     }
 
@@ -69,22 +86,22 @@ public final class Outbox {
         sources.add(source);
     }
 
+    public void setOwner(Owner newOwner) {
+        owner = newOwner;
+    }
+
     public void wake() {
         uplink.wake();
     }
 
-    /** {@code then} gets the events as they were saved. The deadline is when live transfers among them time out. */
+    /** {@code then} gets the events as they were saved. A batch with a deadline has only live transfers, which time out then. */
     public void send(@Nullable Chunk chunk, List<Event> events, long deadlineNanos, Consumer<List<Saved>> then) {
         var id = new BatchId(sender, ++sequence);
-        long now = loop.nowNanos();
         var bytes = Proposal.CODEC.encode(new Proposal.Batch(id, chunk, events));
-        var sent = new Sent(
-                id,
-                bytes,
-                deadlineNanos,
-                now,
-                new Resend(now + (chunk == null ? 0 : CHUNK_GRACE_NANOS), uplink.leader()),
-                then);
+        var sent = new Sent(id, bytes, chunk != null, deadlineNanos, loop.nowNanos(), then);
+        if (unsaved.isEmpty()) {
+            resend.restart(sent.sentNanos, uplink.leader());
+        }
         unsaved.add(sent);
         unsent.add(sent);
         unsavedBytes += bytes.length;
@@ -97,27 +114,32 @@ public final class Outbox {
         uplink.wake();
     }
 
-    /** How long ago a batch first left, if it is this node's and has not come back yet. */
-    public OptionalLong ageNanos(BatchId id) {
-        return id.sender() != sender
-                ? OptionalLong.empty()
-                : unsaved.stream()
-                        .filter(sent -> sent.id.equals(id))
-                        .mapToLong(sent -> loop.nowNanos() - sent.firstSentNanos)
-                        .findFirst();
-    }
-
     public void onAccepted(Change.Accepted accepted) {
         if (accepted.id().sender() != sender) {
             return;
         }
         var sent = unsaved.remove();
         Invariant.check(sent.id.equals(accepted.id()), "batches come back in order", sent.id.sequence());
+        long now = loop.nowNanos();
         unsavedBytes -= sent.bytes.length;
-        confirmedNanos = sent.firstSentNanos;
+        confirmedNanos = sent.sentNanos;
         confirmed = true;
-        tripNanos += (Math.min(loop.nowNanos() - confirmedNanos, LONGEST_TRIP_NANOS) - tripNanos) / 4;
-        sent.then.accept(accepted.events());
+        resend.onProgress(now);
+        usualTripNanos += (Math.min(now - sent.sentNanos, LONGEST_USUAL_TRIP_NANOS) - usualTripNanos) / 4;
+        if (!sent.isChunk) {
+            tripNanos += (Math.min(now - sent.sentNanos, LONGEST_TRIP_NANOS) - tripNanos) / 4;
+        }
+        var events = accepted.events();
+        if (sent.deadlineNanos != NO_DEADLINE) {
+            owner.onSaved(events.getFirst().position(), events.size(), sent.sentNanos, sent.deadlineNanos);
+        }
+        sent.then.accept(events);
+    }
+
+    public void onOutOfTurn(BatchId id) {
+        if (id.sender() == sender && id.sequence() > resentThrough) {
+            sendAllAgain();
+        }
     }
 
     public void tick() {
@@ -126,12 +148,15 @@ public final class Outbox {
             if (!confirmed || now - confirmedNanos >= PROBE_NANOS) {
                 barrier(() -> {});
             }
-        } else if (unsaved.stream().anyMatch(sent -> sent.resend.isDue(now, uplink.leader()))) {
-            // The log takes no batch out of turn, so all behind a lost one go again too.
-            unsaved.forEach(sent -> sent.resend.onResent(now, uplink.leader()));
-            unsent.clear();
-            unsent.addAll(unsaved);
-            uplink.wake();
+        } else if (resend.isNew(uplink.leader())) {
+            sendAllAgain();
+        } else if (resend.isDue(now - (unsaved.getLast().isChunk ? CHUNK_GRACE_NANOS : 0), uplink.leader())) {
+            resend.onResent(now, uplink.leader());
+            resentThrough = Math.min(resentThrough, sequence - 1);
+            if (unsent.isEmpty()) {
+                unsent.add(unsaved.getLast());
+                uplink.wake();
+            }
         }
     }
 
@@ -140,13 +165,27 @@ public final class Outbox {
         return confirmed && loop.nowNanos() - confirmedNanos < IN_TOUCH_NANOS;
     }
 
-    /** How long a batch has lately taken to come back. */
+    /** How long a batch has lately taken to come back, stalls left out. */
     public long usualTripNanos() {
-        return tripNanos;
+        return usualTripNanos;
+    }
+
+    /** How long batches have lately taken to come back, or the oldest has been out if that is longer. Chunks do not count. */
+    public long tripNanos() {
+        var oldest = unsaved.peek();
+        return oldest == null || oldest.isChunk ? tripNanos : Math.max(tripNanos, loop.nowNanos() - oldest.sentNanos);
     }
 
     public long unsavedBytes() {
         return unsavedBytes;
+    }
+
+    private void sendAllAgain() {
+        resend.restart(loop.nowNanos(), uplink.leader());
+        resentThrough = sequence;
+        unsent.clear();
+        unsent.addAll(unsaved);
+        uplink.wake();
     }
 
     private void offer() {
@@ -156,12 +195,8 @@ public final class Outbox {
             barriers = new ArrayList<>();
             send(null, List.of(), NO_DEADLINE, _ -> waiting.forEach(Runnable::run));
         }
-        long now = loop.nowNanos();
         for (var sent = unsent.poll(); sent != null; sent = unsent.poll()) {
             uplink.offer(sent.bytes);
-            if (sent.deadlineNanos != NO_DEADLINE) {
-                uplink.offer(new Uplink.Budget(sent.id, Math.max(0, sent.deadlineNanos - now)));
-            }
         }
     }
 }

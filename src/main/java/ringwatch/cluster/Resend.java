@@ -21,7 +21,16 @@ public final class Resend {
     }
 
     public boolean isDue(long nowNanos, Leader leader) {
-        return !leader.equals(sentTo) || nowNanos - sentNanos >= waitNanos;
+        return isNew(leader) || nowNanos - sentNanos >= waitNanos;
+    }
+
+    public boolean isNew(Leader leader) {
+        return !leader.equals(sentTo);
+    }
+
+    /** The log has shown part of what was offered. */
+    public void onProgress(long nowNanos) {
+        restart(nowNanos, sentTo);
     }
 
     public void onResent(long nowNanos, Leader leader) {

@@ -3,7 +3,6 @@ package ringwatch.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import ringwatch.ledger.BatchId;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Coalescer;
 import ringwatch.loop.Loop;
@@ -15,36 +14,27 @@ import ringwatch.wire.WireId;
  * something offers it again until the log shows it. Owned by the front loop.
  */
 public final class Uplink {
-    /** A packet costs the leader about this much, so the gap between a node's messages grows with the cluster. */
-    private static final long GAP_NANOS_PER_NODE = Nanos.micros(60);
-
-    private static final long MIN_GAP_NANOS = Nanos.micros(500);
+    /** The one wait on the way to the leader. A node that has been quiet for this long sends at once. */
+    private static final long GAP_NANOS = Nanos.millis(2);
 
     /** A writer's report: for these shards it holds everything through a position, and these above {@code from} are void. */
     public record Held(long[] shards, long from, long through, long[] voids) {}
 
-    /** The time that a batch of live transfers had left when it was sent. */
-    public record Budget(BatchId batch, long leftNanos) {}
-
     /** The proposals are packed, and in order. */
     @WireId(200)
-    public record Message(
-            List<byte[]> proposals,
-            List<Budget> budgets,
-            @Nullable Held held) {}
+    public record Message(List<byte[]> proposals, @Nullable Held held) {}
 
     private final Mesh mesh;
     private final Leadership leadership;
     private final Coalescer sending;
     private final List<Runnable> sources = new ArrayList<>();
     private List<byte[]> proposals = new ArrayList<>();
-    private List<Budget> budgets = new ArrayList<>();
     private @Nullable Held held;
 
-    public Uplink(Loop loop, Mesh mesh, Leadership leadership, int nodes) {
+    public Uplink(Loop loop, Mesh mesh, Leadership leadership) {
         this.mesh = mesh;
         this.leadership = leadership;
-        this.sending = new Coalescer(loop, Math.max(MIN_GAP_NANOS, nodes * GAP_NANOS_PER_NODE), this::send);
+        this.sending = new Coalescer(loop, GAP_NANOS, this::send);
     }
 
     /** Adds something that is called just before each message leaves, to offer what it has gathered. */
@@ -67,10 +57,6 @@ public final class Uplink {
         proposals.add(proposal);
     }
 
-    public void offer(Budget budget) {
-        budgets.add(budget);
-    }
-
     public void offer(Held report) {
         held = report;
     }
@@ -79,10 +65,9 @@ public final class Uplink {
         sources.forEach(Runnable::run);
         int leader = leader().node();
         if (leader != ReplicatedLog.NOBODY && (!proposals.isEmpty() || held != null)) {
-            mesh.send(leader, new Message(proposals, budgets, held));
+            mesh.send(leader, new Message(proposals, held), Transport.Way.AT_ONCE);
         }
         proposals = new ArrayList<>();
-        budgets = new ArrayList<>();
         held = null;
     }
 }

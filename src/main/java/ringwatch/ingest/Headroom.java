@@ -3,7 +3,6 @@ package ringwatch.ingest;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import ringwatch.check.Arrears;
 import ringwatch.cluster.HardChecks;
 import ringwatch.cluster.Intermission;
 import ringwatch.cluster.NodeStatus;
@@ -20,7 +19,7 @@ public final class Headroom {
     private static final long OVERDUE_NANOS = Nanos.seconds(1);
 
     /** A stall's checks may be put off, so only older ones show that checks have backed up. */
-    private static final long BACKED_UP_NANOS = Arrears.DUE_NANOS + Nanos.millis(500);
+    private static final long BACKED_UP_NANOS = Nanos.millis(2500);
 
     private static final int MAX_OVERDUE_CHECKS = 256;
 

@@ -19,6 +19,7 @@ import ringwatch.sink.TransferLookup;
  */
 final class Replies {
     private static final long ASK_SHARD_AFTER_NANOS = Nanos.millis(135);
+    private static final long ASK_ANYWAY_AFTER_NANOS = Nanos.seconds(1);
     private static final long ASK_AGAIN_NANOS = Nanos.millis(5);
     private static final long GIVE_UP_NANOS = Nanos.seconds(3);
 
@@ -74,10 +75,15 @@ final class Replies {
         for (var ticket : open) {
             if (now - ticket.arrivedNanos < ASK_SHARD_AFTER_NANOS) {
                 break;
-            } else if (ticket.position > ledger.announcedThrough() && !ticket.answered) {
+            } else if (ticket.position > ledger.announcedThrough() && !ticket.answered && isWorthAsking(ticket, now)) {
                 askShard(ticket);
             }
         }
+    }
+
+    /** Until the ledger has its timeout, the shard could only say that it is saved, and we would have to ask again. */
+    private boolean isWorthAsking(Ticket ticket, long now) {
+        return !ledger.owed().isUndecided(ticket.position) || now - ticket.arrivedNanos >= ASK_ANYWAY_AFTER_NANOS;
     }
 
     private void giveUp(Ticket ticket) {

@@ -11,6 +11,9 @@ public sealed interface Change {
     /** A batch counted. It has no events if it was empty, or a chunk that was saved before. */
     record Accepted(BatchId id, SavedEvents events) implements Change {}
 
+    /** A batch came before one that its sender had sent earlier, which is therefore lost. Neither is saved. */
+    record OutOfTurn(BatchId id) implements Change {}
+
     /** A notice covered more: these events, leaving out the void ones, among them these transfers to judge. */
     record Announced(long through, long[] voids, List<Saved> events, List<Subject> subjects) implements Change {}
 

@@ -7,14 +7,22 @@ import ringwatch.wire.Codec;
 
 /** One entry of the log as the leader writes it. The proposals stay packed, so the leader does no work for each event. */
 public record Envelope(int format, long wallMicros, List<byte[]> proposals) {
-    private static final int FORMAT = 4;
+    /** The format that 0.1.0 wrote. Its bytes are alike, but a change of term in it means more: see {@link Ledger}. */
+    public static final int FORMAT_0_1_0 = 4;
+
+    private static final int FORMAT = 5;
     private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
 
     /** An entry, unpacked and ready for the ledger. */
-    public record Opened(long index, long term, long wallMicros, List<Proposal> proposals, int bytes) {}
+    public record Opened(int format, long index, long term, long wallMicros, List<Proposal> proposals, int bytes) {
+        public Opened(long index, long term, long wallMicros, List<Proposal> proposals, int bytes) {
+            this(FORMAT, index, term, wallMicros, proposals, bytes);
+        }
+    }
 
     public Envelope {
-        Invariant.check(format == FORMAT, "the log's format is one that this release reads", format);
+        Invariant.check(
+                format == FORMAT || format == FORMAT_0_1_0, "the log's format is one that this release reads", format);
     }
 
     public static byte[] seal(long wallMicros, List<byte[]> proposals) {
@@ -24,6 +32,7 @@ public record Envelope(int format, long wallMicros, List<byte[]> proposals) {
     public static Opened open(ReplicatedLog.Entry entry) {
         var envelope = CODEC.decode(entry.bytes());
         var proposals = envelope.proposals.stream().map(Proposal.CODEC::decode).toList();
-        return new Opened(entry.index(), entry.term(), envelope.wallMicros, proposals, entry.bytes().length);
+        return new Opened(
+                envelope.format, entry.index(), entry.term(), envelope.wallMicros, proposals, entry.bytes().length);
     }
 }

@@ -84,17 +84,20 @@ public final class Ledger {
         index = entry.index();
         var changes = new ArrayList<Change>();
         age(entry, changes);
-        if (entry.term() > term) {
-            // The countdowns ended with the last leader, and no other clock can say that a verdict is in time.
-            term = entry.term();
-            expire(List.copyOf(owed.undecidedBatches()), entry.wallMicros(), changes);
+        if (entry.term() > term && entry.format() == Envelope.FORMAT_0_1_0) {
+            // That release showed a timeout for all that a change of leader found undecided.
+            owed.onOverdue(lastPosition, announcedThrough, entry.wallMicros(), changes);
         }
+        term = Math.max(term, entry.term());
         for (var proposal : entry.proposals()) {
             switch (proposal) {
                 case Proposal.Batch batch -> save(batch, entry.wallMicros(), changes);
                 case Proposal.Notice notice -> announce(notice, changes);
                 case Proposal.Verdicts(int _, var verdicts) ->
-                    verdicts.forEach(verdict -> owed.onVerdict(verdict, announcedThrough, entry.wallMicros(), changes));
+                    judge(new Proposal.Judged(verdicts, List.of(), List.of()), entry.wallMicros(), changes);
+                case Proposal.Judged judged -> judge(judged, entry.wallMicros(), changes);
+                case Proposal.Overdue(long through) ->
+                    owed.onOverdue(through, announcedThrough, entry.wallMicros(), changes);
                 case Proposal.Expired(var batches) -> expire(batches, entry.wallMicros(), changes);
                 case Proposal.Place(var next) -> place(next, changes);
                 case Proposal.Trim(long throughIndex) -> {
@@ -189,6 +192,9 @@ public final class Ledger {
 
     private void save(Proposal.Batch batch, long wallMicros, List<Change> changes) {
         if (!repeats.take(batch.id())) {
+            if (repeats.isAhead(batch.id())) {
+                changes.add(new Change.OutOfTurn(batch.id()));
+            }
             return;
         }
         boolean isNew = batch.chunk() == null || repeats.take(batch.chunk());
@@ -255,6 +261,19 @@ public final class Ledger {
         });
         changes.add(new Change.Announced(announcedThrough, voids, events, subjects));
         changes.addAll(timeouts);
+    }
+
+    private void judge(Proposal.Judged judged, long wallMicros, List<Change> changes) {
+        for (var verdict : judged.vouched()) {
+            owed.onVerdict(verdict, announcedThrough, wallMicros, changes);
+        }
+        for (var verdict : judged.unvouched()) {
+            owed.onTimedOut(verdict.position(), announcedThrough, wallMicros, changes);
+            owed.onVerdict(verdict, announcedThrough, wallMicros, changes);
+        }
+        for (long position : judged.timedOut()) {
+            owed.onTimedOut(position, announcedThrough, wallMicros, changes);
+        }
     }
 
     private void expire(List<BatchId> batches, long wallMicros, List<Change> changes) {

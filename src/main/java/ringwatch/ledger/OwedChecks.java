@@ -2,11 +2,8 @@ package ringwatch.ledger;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -29,7 +26,7 @@ public final class OwedChecks {
     private final Long2ObjectLinkedOpenHashMap<Debt> owed = new Long2ObjectLinkedOpenHashMap<>();
 
     /** The batches that have transfers with no row. */
-    private final Map<BatchId, Undecided> undecided = new LinkedHashMap<>();
+    private final LinkedHashMap<BatchId, Undecided> undecided = new LinkedHashMap<>();
 
     private long liveTransfers;
     private long rows;
@@ -70,8 +67,21 @@ public final class OwedChecks {
         return highestTimeout > announcedThrough;
     }
 
-    public Collection<BatchId> undecidedBatches() {
-        return Collections.unmodifiableSet(undecided.keySet());
+    /** Whether it is owed, and has no row yet. */
+    public boolean isUndecided(long position) {
+        var debt = owed.get(position);
+        return debt != null && debt.timeout() == null;
+    }
+
+    /** Whether a transfer through this position could still time out. */
+    public boolean hasUndecidedThrough(long position) {
+        return !undecided.isEmpty()
+                && undecided.firstEntry().getValue().positions.getLong(0) <= position;
+    }
+
+    /** The position must be owed. */
+    public Subject subject(long position) {
+        return Objects.requireNonNull(owed.get(position)).subject();
     }
 
     public int size() {
@@ -138,18 +148,28 @@ public final class OwedChecks {
         }
     }
 
-    void onExpired(BatchId id, long announcedThrough, long wallMicros, List<Change> changes) {
-        var batch = undecided.remove(id);
-        for (int i = 0; batch != null && i < batch.positions.size(); i++) {
-            long position = batch.positions.getLong(i);
-            var debt = owed.get(position);
-            if (debt != null) {
-                var row = row(debt.subject(), TIMEOUT, wallMicros);
-                put(new Debt(debt.subject(), id, row));
-                if (position <= announcedThrough) {
-                    changes.add(new Change.Decided(++rows, row));
-                }
+    void onTimedOut(long position, long announcedThrough, long wallMicros, List<Change> changes) {
+        var debt = owed.get(position);
+        if (debt != null && debt.canTimeOut()) {
+            var row = row(debt.subject(), TIMEOUT, wallMicros);
+            put(new Debt(debt.subject(), debt.batch(), row));
+            onRow(debt);
+            if (position <= announcedThrough) {
+                changes.add(new Change.Decided(++rows, row));
             }
+        }
+    }
+
+    void onExpired(BatchId id, long announcedThrough, long wallMicros, List<Change> changes) {
+        var batch = undecided.get(id);
+        if (batch != null) {
+            batch.positions.forEach(position -> onTimedOut(position, announcedThrough, wallMicros, changes));
+        }
+    }
+
+    void onOverdue(long through, long announcedThrough, long wallMicros, List<Change> changes) {
+        while (hasUndecidedThrough(through)) {
+            onExpired(undecided.firstEntry().getKey(), announcedThrough, wallMicros, changes);
         }
     }
 
@@ -167,10 +187,16 @@ public final class OwedChecks {
 
     private @Nullable Debt settle(long position) {
         var debt = owed.remove(position);
-        if (debt != null && debt.canTimeOut() && --Objects.requireNonNull(undecided.get(debt.batch())).count == 0) {
-            undecided.remove(debt.batch());
+        if (debt != null && debt.canTimeOut()) {
+            onRow(debt);
         }
         return debt;
+    }
+
+    private void onRow(Debt debt) {
+        if (--Objects.requireNonNull(undecided.get(debt.batch())).count == 0) {
+            undecided.remove(debt.batch());
+        }
     }
 
     private static Row row(Subject subject, List<Reason> reasons, long wallMicros) {

@@ -20,10 +20,10 @@ public sealed interface Proposal {
     /** The committed notice: for every shard, some copy holds everything through a position. It lists the void positions above {@code from}. */
     record Notice(long from, long through, long[] voids) implements Proposal {}
 
-    /** Checks that a node has finished. The first for a position wins. */
+    /** Written only by 0.1.0, whose leader kept the deadlines: each verdict is in time unless an expiry came first. */
     record Verdicts(int checker, List<Verdict> verdicts) implements Proposal {}
 
-    /** Batches whose time is up: what is still undecided in them is decided as a timeout. */
+    /** Written only by 0.1.0: what is still undecided in these batches times out. */
     record Expired(List<BatchId> batches) implements Proposal {}
 
     /** The next placement. It counts only if its version follows the current one. */
@@ -31,4 +31,16 @@ public sealed interface Proposal {
 
     /** Three disks hold every shard through this index, so the log may forget up to it. */
     record Trim(long throughIndex) implements Proposal {}
+
+    /**
+     * How checks ended. For each position the first in the log gives the row, and the first verdict the alerts.
+     *
+     * @param vouched verdicts that the owner of the transfer had before its deadline
+     * @param unvouched any other verdicts: they raise their alerts, and the row is a timeout
+     * @param timedOut positions whose owner had no verdict by the deadline
+     */
+    record Judged(List<Verdict> vouched, List<Verdict> unvouched, List<Long> timedOut) implements Proposal {}
+
+    /** The leader's backstop for owners that are gone: what is still undecided through this position times out. */
+    record Overdue(long through) implements Proposal {}
 }

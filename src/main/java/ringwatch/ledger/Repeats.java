@@ -34,6 +34,10 @@ final class Repeats {
         return isNext;
     }
 
+    boolean isAhead(BatchId id) {
+        return id.sequence() > lastSequence.getOrDefault(id.sender(), 0L) + 1;
+    }
+
     /** Asked before a chunk is sent, so those that are under way can still pass the bound a little. */
     boolean hasRoomFor(Chunk chunk) {
         long growth = growth(chunk);

@@ -4,7 +4,6 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import ringwatch.cluster.Outbox;
 import ringwatch.ingest.Intake;
 import ringwatch.ingest.Outcome;
 import ringwatch.ingest.Receipt;
@@ -28,7 +27,6 @@ public final class Traffic {
     }
 
     private final Loop loop;
-    private final Outbox outbox;
     private final Stages stages;
     private final Tally<Decision> decisions;
     private final Tally<Reason> reasons;
@@ -36,10 +34,9 @@ public final class Traffic {
     private final Counter refusals;
     private final Counter alerts;
 
-    public Traffic(PrometheusRegistry registry, Loop loop, Outbox outbox) {
+    public Traffic(PrometheusRegistry registry, Loop loop, Stages stages) {
         this.loop = loop;
-        this.outbox = outbox;
-        stages = new Stages(registry);
+        this.stages = stages;
         decisions = new Tally<>(
                 registry, "ringwatch_decisions_total", "Rows of the whole cluster", "decision", Decision.values());
         reasons = new Tally<>(
@@ -58,20 +55,14 @@ public final class Traffic {
         alerts = counter(registry, "ringwatch_alerts_total", "Alerts of the whole cluster", "kind");
     }
 
-    /** Before the outbox hears of the changes. Not for a replay, which would count the past again. */
+    /** Not for a replay, which would count the past again. */
     public void onChanges(List<Change> changes) {
-        long now = loop.nowNanos();
-        changes.forEach(change -> onChange(change, now));
+        changes.forEach(this::onChange);
     }
 
-    private void onChange(Change change, long nowNanos) {
+    private void onChange(Change change) {
         switch (change) {
-            case Change.Accepted(var id, var events)
-            when !events.isEmpty() && events.getFirst().event() instanceof Event.Live ->
-                outbox.ageNanos(id)
-                        .ifPresent(age -> stages.onSaved(events.getFirst().position(), age, nowNanos));
-            case Change.Announced notice -> stages.onAnnounced(notice, nowNanos);
-            case Change.Decided decided -> onDecided(decided.row(), nowNanos);
+            case Change.Decided decided -> onDecided(decided.row());
             case Change.Alerted(var alert) ->
                 alerts.labelValues(alert.evidence().kind().label()).inc();
             default -> {}
@@ -99,8 +90,7 @@ public final class Traffic {
         };
     }
 
-    private void onDecided(Row row, long nowNanos) {
-        stages.onDecided(row.position(), nowNanos);
+    private void onDecided(Row row) {
         if (row.reasons().isEmpty()) {
             decisions.add(Decision.APPROVE);
         } else {

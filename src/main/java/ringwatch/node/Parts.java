@@ -18,6 +18,10 @@ import ringwatch.casework.Pulse;
 import ringwatch.casework.Readers;
 import ringwatch.check.Check;
 import ringwatch.check.Dispatcher;
+import ringwatch.check.Helpers;
+import ringwatch.check.Recorder;
+import ringwatch.check.Takeover;
+import ringwatch.check.Worker;
 import ringwatch.check.mule.MuleCheck;
 import ringwatch.check.mule.filter.FilterFiles;
 import ringwatch.check.mule.filter.Limits;
@@ -35,7 +39,6 @@ import ringwatch.cluster.NodeStatus;
 import ringwatch.cluster.Outbox;
 import ringwatch.cluster.Presence;
 import ringwatch.cluster.Questions;
-import ringwatch.cluster.Relief;
 import ringwatch.cluster.Shards;
 import ringwatch.cluster.Uplink;
 import ringwatch.config.ClusterConfig;
@@ -47,6 +50,7 @@ import ringwatch.loop.Loop;
 import ringwatch.metrics.Failures;
 import ringwatch.metrics.Gauges;
 import ringwatch.metrics.HardCheckMetrics;
+import ringwatch.metrics.Stages;
 import ringwatch.metrics.Traffic;
 import ringwatch.retention.Holds;
 import ringwatch.retention.Kept;
@@ -56,6 +60,7 @@ import ringwatch.sink.Inquiries;
 import ringwatch.sink.Queries;
 import ringwatch.sink.RowSink;
 import ringwatch.sink.TransferLookup;
+import ringwatch.upgrade.Upgrade;
 import ringwatch.write.Checkpointer;
 import ringwatch.write.GraphWriter;
 import ringwatch.write.Rebuilder;
@@ -71,7 +76,6 @@ final class Parts {
     final Mesh mesh;
     final Leadership leadership;
     final Presence presence;
-    final Relief relief;
     final Shards shards;
     final Outbox outbox;
     final Keyring keyring;
@@ -82,11 +86,15 @@ final class Parts {
     final LoreFiles loreFiles;
     final GraphWriter writer;
     final Checkpointer checkpointer;
+    final Upgrade upgrade;
     final Sequencer sequencer;
     final HandOver handOver;
     final Watchdog watchdog;
     final Steward steward;
     final Dispatcher dispatcher;
+    final Worker worker;
+    final Recorder recorder;
+    final Takeover takeover;
     final Ingest ingest;
     final Queries queries;
     final Casework casework;
@@ -110,7 +118,6 @@ final class Parts {
         ledger = new Ledger(storage.restoredFrom.ledger());
         mesh = new Mesh(id, machine.transport());
         presence = new Presence(front, mesh, ledger, leadership);
-        relief = new Relief(id, presence, front.nowNanos());
 
         var stores = storage.stores;
         var keys = stores.keys();
@@ -146,11 +153,18 @@ final class Parts {
         loreFiles =
                 new LoreFiles(storage.upkeepLoop, machine.disk(), config.id().toString(), rings);
 
-        var uplink = new Uplink(front, mesh, leadership, config.members().size());
+        var uplink = new Uplink(front, mesh, leadership);
         outbox = new Outbox(front, uplink, machine.incarnation());
         keyring = new Keyring(ledger, outbox, config.adminTokenHash());
         reporter = new Reporter(front, ledger, uplink);
-        dispatcher = new Dispatcher(front, id, ledger, uplink, presence, relief, shards.quick(), checks);
+        var stages = new Stages(metrics);
+        worker = new Worker(front, mesh, ledger, uplink, presence, shards.quick(), checks, storage.queue::lagNanos);
+        recorder = new Recorder(front, ledger, uplink, outbox);
+        var helpers = new Helpers(id, () -> ledger.placement().holders(), presence::isUp);
+        dispatcher = new Dispatcher(front, id, worker, helpers, recorder, stages);
+        outbox.setOwner(dispatcher);
+        worker.setListener(dispatcher);
+        takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
         sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros, machine.entriesUnderWay());
         var intermission = new Intermission(front, mesh, ledger);
         follower = new Follower(
@@ -179,6 +193,13 @@ final class Parts {
                 machine.checkpointEvery());
         checkpointer.alsoSave(mules::save);
 
+        upgrade = new Upgrade(
+                new Upgrade.Node(front, ledger, presence, storage.queue, writer, checkpointer),
+                machine::loop,
+                mesh,
+                stores,
+                machine.disk());
+
         var lookup = new TransferLookup(keys, ledger, shards.front());
         ingest = new Ingest(
                 front,
@@ -199,7 +220,7 @@ final class Parts {
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
         backtester = new Backtester(keys, stores.edges(), kept, storage.copies, inquiries, shards.query());
         backtester.serve(questions);
-        traffic = new Traffic(metrics, front, outbox);
+        traffic = new Traffic(metrics, front, stages);
         gauges = new Gauges(metrics, id, ledger, presence, storage.room::outlook);
         HardCheckMetrics.show(metrics, hardSearches::status, hardSearches::totals);
         Failures.show(metrics, shards.mishaps());
@@ -260,7 +281,7 @@ final class Parts {
                 writtenIndex,
                 writerLagNanos,
                 strainNanos,
-                relief.ask(strainNanos, front.nowNanos()),
+                0,
                 hardSearches.status(),
                 durable.index(),
                 storage.copies.whole().stream().toArray(),

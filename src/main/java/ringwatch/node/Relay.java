@@ -89,7 +89,7 @@ final class Relay implements Follower.Listener {
             caughtUp = true;
             // How far earlier starts erased is not stored, but it was no further than any node may now.
             parts.storage.stores.cutoffs().onErased(ledger.state().erasable().since());
-            parts.storage.queue.add(parts.writer::open);
+            parts.upgrade.openWriter();
             machine.log().seat(ledger.placement().seatedMembers());
             parts.readiness.warmTheLog();
         });
@@ -107,7 +107,6 @@ final class Relay implements Follower.Listener {
         parts.sequencer.onApplied(entry);
         parts.handOver.onApplied();
         parts.steward.onApplied(entry);
-        parts.dispatcher.onApplied(entry);
         if (caughtUp) {
             parts.traffic.onChanges(changes);
         }
@@ -118,12 +117,17 @@ final class Relay implements Follower.Listener {
     private void pass(Change change) {
         switch (change) {
             case Change.Accepted accepted -> parts.outbox.onAccepted(accepted);
+            case Change.OutOfTurn(var id) -> parts.outbox.onOutOfTurn(id);
             case Change.Announced notice -> {
                 tellChecks(notice.through(), notice.events());
+                parts.worker.onAnnounced();
                 parts.dispatcher.onAnnounced(notice);
                 parts.ingest.onAnnounced(notice);
             }
-            case Change.Decided decided -> parts.ingest.onDecided(decided.row());
+            case Change.Decided decided -> {
+                parts.dispatcher.onDecided(decided.row());
+                parts.ingest.onDecided(decided.row());
+            }
             case Change.Alerted _ -> {}
             case Change.Placed placed -> {
                 machine.transport().meet(placed.placement().members());
@@ -150,6 +154,7 @@ final class Relay implements Follower.Listener {
         if (begun) {
             parts.outbox.tick();
             parts.reporter.tick();
+            parts.recorder.tick();
         }
     }
 
@@ -169,7 +174,11 @@ final class Relay implements Follower.Listener {
             parts.outbox.tick();
             parts.reporter.tick();
             parts.dispatcher.tick();
-            parts.checkpointer.tick(ledger);
+            parts.recorder.tick();
+            parts.takeover.tick(parts.front.nowNanos());
+            if (!parts.upgrade.isSearching()) {
+                parts.checkpointer.tick(ledger);
+            }
         }
     }
 }

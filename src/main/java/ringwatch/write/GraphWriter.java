@@ -111,7 +111,7 @@ public final class GraphWriter {
                     writeFacts();
                     holdings.assign(placement.shardsOf(self), lastPosition, this::publish);
                 }
-                case Change.Trimmed _ -> {}
+                case Change.Trimmed _, Change.OutOfTurn _ -> {}
             }
         }
         finish(index);

@@ -99,13 +99,31 @@ class LedgerTest {
     }
 
     @Test
-    void aVerdictUnderALaterLeaderCannotApprove() {
+    void aVerdictThatNobodyVouchesForCannotApprove() {
+        apply(batch(1, "T1"), new Proposal.Notice(0, 1, new long[0]));
+        apply(new Proposal.Judged(List.of(), List.of(new Verdict(1, List.of())), List.of()), verdict());
+
+        assertThat(rows().map(Row::decision)).containsExactly(Decision.REVIEW);
+    }
+
+    @Test
+    void aVouchedVerdictCountsUnderALaterLeader() {
         apply(batch(1, "T1"), new Proposal.Notice(0, 1, new long[0]));
         restart();
         term++;
         apply(verdict());
 
-        assertThat(rows().map(Row::decision)).containsExactly(Decision.REVIEW);
+        assertThat(rows().map(Row::decision)).containsExactly(Decision.APPROVE);
+    }
+
+    @Test
+    void theBackstopTimesOutOnlyWhatIsUndecidedThroughItsPosition() {
+        apply(batch(1, "T1", "T2"), batch(2, "T3"), new Proposal.Notice(0, 3, new long[0]), verdict());
+        apply(new Proposal.Overdue(2), new Proposal.Overdue(2));
+
+        assertThat(rows().map(Row::decision)).containsExactly(Decision.APPROVE, Decision.REVIEW);
+        assertThat(ledger.owed().hasUndecidedThrough(2)).isFalse();
+        assertThat(ledger.owed().hasUndecidedThrough(3)).isTrue();
     }
 
     @Test
@@ -139,12 +157,12 @@ class LedgerTest {
                 new Proposal.Batch(new BatchId(1, 3), new Chunk("file", 4), events.subList(1, 2)),
                 new Proposal.Batch(new BatchId(1, 4), new Chunk("file", 5), events.subList(2, 4)),
                 new Proposal.Notice(1, 3, new long[] {2}),
-                verdict(RING),
-                expiry(),
+                new Proposal.Verdicts(4, List.of(new Verdict(1, List.of(RING)))),
+                new Proposal.Expired(List.of(new BatchId(7, 1))),
                 new Proposal.Place(placement),
                 new Proposal.Trim(9));
-        var entry =
-                Envelope.seal(5, proposals.stream().map(Proposal.CODEC::encode).toList());
+        var packed = proposals.stream().map(Proposal.CODEC::encode).toList();
+        var entry = Codec.of(Envelope.class).encode(new Envelope(Envelope.FORMAT_0_1_0, 5, packed));
 
         assertThat(HexFormat.of().formatHex(Digests.sha256().digest(entry)))
                 .isEqualTo("06ffa55be69857d06330108a049cb97d8d23f53eebb2157404127938eab88441");
@@ -187,11 +205,11 @@ class LedgerTest {
     }
 
     private static Proposal verdict(Evidence... findings) {
-        return new Proposal.Verdicts(4, List.of(new Verdict(1, List.of(findings))));
+        return new Proposal.Judged(List.of(new Verdict(1, List.of(findings))), List.of(), List.of());
     }
 
     private static Proposal expiry() {
-        return new Proposal.Expired(List.of(new BatchId(7, 1)));
+        return new Proposal.Judged(List.of(), List.of(), List.of(1L, 2L));
     }
 
     private Stream<Transfer> saved() {

@@ -33,7 +33,8 @@ class RestoredLedgerTest {
 
         var restored = new Ledger(old.state().restoredInto(config, new Grant("hash", "admin", Grant.Role.ADMIN)));
         restored.apply(entry(2, 1, new Proposal.Notice(0, 1, new long[0])));
-        var changes = restored.apply(entry(3, 2, new Proposal.Verdicts(4, List.of(new Verdict(1, List.of())))));
+        var changes = restored.apply(entry(
+                3, 2, new Proposal.Judged(List.of(), List.of(new Verdict(1, List.of())), List.of())));
 
         assertThat(changes).containsExactly(new Change.Decided(1, new Row(transfer.id(), 1, List.of(), 0, 0)));
     }

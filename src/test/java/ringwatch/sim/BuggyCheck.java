@@ -17,7 +17,8 @@ import ringwatch.model.Subject;
 import ringwatch.wire.WireId;
 
 /** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} spends the time that it takes. */
-record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil) implements Check {
+record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil, Consumer<Seen> observer)
+        implements Check {
     enum Place {
         AT_THE_START,
         AFTER_AN_ANSWER,
@@ -43,7 +44,9 @@ record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil) im
     }
 
     @Override
-    public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+    public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> then) {
+        var done = then.andThen(_ -> observer.accept(
+                new Seen.CheckEnded(subject.position(), real.getClass().getSimpleName())));
         toil.run();
         var bug = planted.get();
         if (bug == null || !bug.transfer.equals(subject.transfer().id())) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.ingest.Intake;
 import ringwatch.ingest.Outcome;
 import ringwatch.ingest.Receipt;
 import ringwatch.loop.Nanos;
@@ -72,7 +73,13 @@ final class Clients {
         var bank = "bank" + scheduler.between(1, 2);
         begin(transfers.stream().<Event>map(Event.Live::new).toList(), null);
         host.call(
-                node -> node.intake().submit(bank, transfers, host.machine().monotonicNanos() - heldUpNanos),
+                node -> {
+                    // A large request's lines have their time from when each is let in, which no client can see.
+                    boolean isPaced = transfers.size() > Intake.MAX_UNPACED;
+                    checkers.accept(
+                            new Seen.Taken(transfers, isPaced ? Health.NEVER - 1 : scheduler.now() - heldUpNanos));
+                    return node.intake().submit(bank, transfers, host.machine().monotonicNanos() - heldUpNanos);
+                },
                 answer -> {
                     var lines = answer.orElseGet(() -> Collections.nCopies(transfers.size(), new Outcome.Unknown()));
                     Checker.require(

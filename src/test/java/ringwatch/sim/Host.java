@@ -45,6 +45,9 @@ final class Host {
     /** What it costs to begin one of a transfer's three checks. */
     long checkNanos;
 
+    /** Told when a check ends here. */
+    Consumer<Seen> observer = _ -> {};
+
     /** Whether it has ever had a bug. Otherwise no check or read may end in an exception. */
     boolean mayFail;
 
@@ -91,7 +94,8 @@ final class Host {
                         config,
                         id,
                         machine,
-                        check -> new BuggyCheck(check, () -> bug, () -> machine.spend(checkNanos)));
+                        check -> new BuggyCheck(
+                                check, () -> bug, () -> machine.spend(checkNanos), seen -> observer.accept(seen)));
                 node.introduce(shape.added());
                 node.start();
                 service = node;

@@ -18,6 +18,12 @@ sealed interface Seen {
     /** A request has left a client. It is one try: sending again makes another. */
     record Sent(List<Event> events, @Nullable Chunk chunk) implements Seen {}
 
+    /** A node has a request of transfers, which it read at this simulated time. */
+    record Taken(List<Transfer> transfers, long readNanos) implements Seen {}
+
+    /** One of a transfer's checks has ended on some node. */
+    record CheckEnded(long position, String check) implements Seen {}
+
     /** One transfer's line in the answer to a request of {@code requestSize}. */
     record Answered(int node, long sentNanos, int requestSize, Transfer transfer, Outcome outcome) implements Seen {}
 

@@ -61,6 +61,7 @@ final class SimulatedCluster {
         hosts = IntStream.range(0, shape.nodes())
                 .mapToObj(id -> new Host(id, scheduler, shape, config, network, log))
                 .toList();
+        hosts.forEach(host -> host.observer = this::onSeen);
         health = new Health(scheduler, hosts, network, log, witness);
         faults = new Faults(scheduler, hosts, network, log, health);
         world = new World(scheduler, backup == null ? "" : "new-");
@@ -71,6 +72,7 @@ final class SimulatedCluster {
                 new RefusedIsNotSaved(witness),
                 new PositionsKeepOrder(witness),
                 new OneRightRow(witness),
+                new LateIsTimeout(scheduler, witness),
                 new OneSoundAlert(witness),
                 new NoticesComeFirst(scheduler, witness),
                 new AlertsAreInTime(scheduler, witness, health, hosts),

@@ -19,6 +19,7 @@ final class SimulatedLoop implements Loop {
     private final Runnable turn = this::takeTurn;
     private long busyUntilNanos;
     private boolean hasTurn;
+    private boolean isInTask;
 
     SimulatedLoop(String name, Scheduler scheduler, SimulatedMachine machine) {
         this.name = name;
@@ -38,9 +39,10 @@ final class SimulatedLoop implements Loop {
         scheduler.after(delayNanos, () -> deliver(task));
     }
 
+    /** A task sees the time that it has spent so far, so that it can time its own work. */
     @Override
     public long nowNanos() {
-        return machine.monotonicNanos();
+        return machine.monotonicNanos() + (isInTask ? Math.max(0, busyUntilNanos - scheduler.now()) : 0);
     }
 
     @Override
@@ -81,7 +83,9 @@ final class SimulatedLoop implements Loop {
                 && busyUntilNanos <= scheduler.now()
                 && machine.processor().endOf(scheduler.now(), 0) == scheduler.now()) {
             hasTurn = true;
+            isInTask = true;
             machine.run(this, tasks.remove().work);
+            isInTask = false;
         }
         hasTurn = false;
         if (machine.isRunning()) {

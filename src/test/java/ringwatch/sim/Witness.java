@@ -108,6 +108,7 @@ final class Witness {
                         announcedAsVoid.add(position);
                     }
                 }
+                case Change.OutOfTurn _ -> {}
                 case Change.Decided decided -> rows.add(decided.row());
                 case Change.Alerted(var alert) -> {
                     alerts.add(alert);
