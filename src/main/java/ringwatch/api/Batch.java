@@ -2,6 +2,7 @@ package ringwatch.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,13 @@ final class Batch<T> {
     /** Those of the good rows, in order. */
     List<T> values() {
         return values;
+    }
+
+    /** Makes faults of some of the values after all. */
+    void refuse(Map<T, String> faults) {
+        var value = values.iterator();
+        lines.replaceAll(line -> line.fault() == null ? new Line(line.id(), faults.get(value.next())) : line);
+        values.removeIf(faults::containsKey);
     }
 
     /** One result for each row, given one for each of {@link #values()}. */

@@ -65,15 +65,15 @@ final class TransferRoutes {
     }
 
     private CompletionStage<Reply> submit(Call call) {
-        var prefix = call.idPrefix();
-        Function<Fields, Transfer> parse = row -> parser.transfer(row, prefix);
+        var resends = new OldResends(parser, call.idPrefix());
+        Function<Fields, Transfer> parse = resends::parse;
         if (call.body().type() == BodyType.XML) {
             var batch = Batch.of(parse);
             var inXml = readXml(call.body().take(), batch);
-            return decide(call, batch, wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes));
+            return resends.sift(call, service, batch, () -> decide(call, batch, wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes)));
         }
         var batch = Batch.read(call.body().type(), call.body().take(), parse);
-        return decide(call, batch, outcomes -> inJson(batch, outcomes));
+        return resends.sift(call, service, batch, () -> decide(call, batch, outcomes -> inJson(batch, outcomes)));
     }
 
     private CompletionStage<Reply> decide(Call call, Batch<Transfer> batch, Function<List<Outcome>, Reply> reply) {

@@ -2,6 +2,7 @@ package ringwatch.input;
 
 import java.time.ZoneId;
 import java.util.Currency;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import ringwatch.model.Event;
@@ -37,9 +38,24 @@ public final class EventParser {
 
     /** Puts {@code idPrefix}, such as a bank's {@code NAME:}, before the id. It does not count toward the id's length. */
     public Transfer transfer(Fields row, String idPrefix) {
-        var id = Names.id("id", required(row, "id", Names.AN_ID));
-        var payer = accountName(row, "payer");
-        var payee = accountName(row, "payee");
+        return transfer(row, idPrefix, true);
+    }
+
+    /** With any printable ids and any two letters as a country, as release 0.1.0 took them. Empty if it is bad even so. */
+    public Optional<Transfer> transferWithAnyNames(Fields row, String idPrefix) {
+        try {
+            return Optional.of(transfer(row, idPrefix, false));
+        } catch (BadInput _) {
+            return Optional.empty();
+        }
+    }
+
+    private Transfer transfer(Fields row, String idPrefix, boolean strict) {
+        BinaryOperator<String> asId = strict ? Names::id : Names::anyId;
+        BinaryOperator<String> asAccount = strict ? Names::account : Names::anyAccount;
+        var id = asId.apply("id", required(row, "id", Names.AN_ID));
+        var payer = Name.of(asAccount.apply("payer", required(row, "payer", Names.AN_ID)));
+        var payee = Name.of(asAccount.apply("payee", required(row, "payee", Names.AN_ID)));
         var amount = required(row, "amount", Amounts.AN_AMOUNT);
         var code = optional(row, "currency", (_, text) -> text.strip());
         if (code != null && !code.equalsIgnoreCase(currency.getCurrencyCode())) {
@@ -55,7 +71,7 @@ public final class EventParser {
                 amountMinor,
                 time == null ? 0 : Math.min(Times.parse(time, zone) + offsetMicros, Transfer.MAX_TIME_MICROS),
                 time == null,
-                optional(row, "payee_country", Names::country),
+                optional(row, "payee_country", strict ? Names::country : CountryCodes::twoLetters),
                 // Release 0.1.0 stored a time without its offset.
                 time != null && ignoresTimeInResend(row) ? Long.MAX_VALUE : offsetMicros);
     }

@@ -25,10 +25,15 @@ public final class Names {
 
     /** The id of a transfer or customer, which is kept exactly. */
     public static String id(String field, String text) {
+        if (NonValues.isMark(anyId(field, text)) || NonValues.isRounded(text)) {
+            throw unnamed(field, text);
+        }
+        return text;
+    }
+
+    static String anyId(String field, String text) {
         if (!isPrintable(text, MAX_ID_CHARS)) {
             throw new BadInput(field, text, AN_ID);
-        } else if (NonValues.isMark(text) || NonValues.isRounded(text)) {
-            throw unnamed(field, text);
         }
         return text;
     }
