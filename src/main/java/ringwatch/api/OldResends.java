@@ -46,12 +46,14 @@ final class OldResends {
     }
 
     /** Goes on once the batch has no such transfer left that is not known to be a resend. */
-    CompletionStage<Reply> sift(Call call, Service service, Batch<Transfer> batch, Supplier<CompletionStage<Reply>> next) {
+    CompletionStage<Reply> sift(
+            Call call, Service service, Batch<Transfer> batch, Supplier<CompletionStage<Reply>> next) {
         if (faults.isEmpty()) {
             return next.get();
         }
         var reads = new IdentityHashMap<Transfer, CompletableFuture<Read<Results.Stored>>>();
-        faults.keySet().forEach(transfer -> reads.put(transfer, service.results().transfer(transfer.id())));
+        faults.keySet()
+                .forEach(transfer -> reads.put(transfer, service.results().transfer(transfer.id())));
         var all = CompletableFuture.allOf(reads.values().toArray(CompletableFuture[]::new));
         return call.after(all, _ -> {
                     reads.forEach((transfer, read) -> {

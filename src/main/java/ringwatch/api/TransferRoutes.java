@@ -70,7 +70,11 @@ final class TransferRoutes {
         if (call.body().type() == BodyType.XML) {
             var batch = Batch.of(parse);
             var inXml = readXml(call.body().take(), batch);
-            return resends.sift(call, service, batch, () -> decide(call, batch, wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes)));
+            return resends.sift(
+                    call,
+                    service,
+                    batch,
+                    () -> decide(call, batch, wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes)));
         }
         var batch = Batch.read(call.body().type(), call.body().take(), parse);
         return resends.sift(call, service, batch, () -> decide(call, batch, outcomes -> inJson(batch, outcomes)));
