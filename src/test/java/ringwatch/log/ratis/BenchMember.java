@@ -62,6 +62,7 @@ final class BenchMember {
     private void obey() {
         var cpu = Duration.ZERO;
         long since = System.nanoTime();
+        var before = Costs.now();
         for (String line; (line = IO.readln()) != null; ) {
             var load = line.split(" ", 2);
             periodNanos = 1_000_000_000L / Integer.parseInt(load[0]);
@@ -70,8 +71,9 @@ final class BenchMember {
             long now = System.nanoTime();
             var delays = delayMicros.getIntervalHistogram();
             var state = log.state();
+ var costs = Costs.now();
             IO.println(
-                    "> %s term %d counts %b: %d entries, p50 %.1f p99 %.1f p99.9 %.1f ms, longest gap %d ms, cpu %d%%"
+                    "> %s term %d counts %b: %d entries, p50 %.1f p99 %.1f p99.9 %.1f ms, longest gap %d ms, cpu %d%%, %s"
                             .formatted(
                                     state.leader() == node ? "leader" : "follower",
                                     state.term(),
@@ -81,7 +83,9 @@ final class BenchMember {
                                     delays.getValueAtPercentile(99) / 1e3,
                                     delays.getValueAtPercentile(99.9) / 1e3,
                                     longestGapNanos.getAndSet(0) / 1_000_000,
-                                    100 * used.minus(cpu).toNanos() / (now - since)));
+                                    100 * used.minus(cpu).toNanos() / (now - since),
+ costs.forEachEntry(before, delays.getTotalCount())));
+ before = costs;
             cpu = used;
             since = now;
         }

@@ -15,7 +15,7 @@ import ringwatch.model.Invariant;
 
 /**
  * Measures the log alone, on five processes that get this one's JVM options. Run it on the test class path with an empty
- * folder, a first port, and {@code load}, {@code faults} or {@code elections}. A delay runs from when an entry was due
+ * folder, a first port, and {@code load}, {@code costs}, {@code faults} or {@code elections}. A delay runs from when an entry was due
  * until that member read it.
  */
 final class LogBench {
@@ -40,6 +40,7 @@ final class LogBench {
             bench.awaitReady("a new cluster");
             switch (arguments[2]) {
                 case "load" -> bench.load();
+                case "costs" -> bench.costs();
                 case "faults" -> bench.faults();
                 case "elections" -> bench.run("from cold", "300 3000", 40);
                 default -> throw new IllegalArgumentException(arguments[2]);
@@ -54,6 +55,13 @@ final class LogBench {
         for (var each : List.of("1000 3000", "50 1000", "1000 50000")) {
             run("steady", each, 10);
         }
+    }
+
+    /** As many entries as a busy cluster makes: with few transfers in each, and with those of 30,000 a second. */
+    private void costs() throws Exception {
+        run("warming up", "1000 3000", 20);
+        run("steady", "300 1000", 10);
+        run("steady", "300 30000", 15);
     }
 
     private void faults() throws Exception {
