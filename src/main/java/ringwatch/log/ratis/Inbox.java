@@ -1,5 +1,7 @@
 package ringwatch.log.ratis;
 
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
+import org.apache.ratis.protocol.ClientId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -52,6 +54,9 @@ final class Inbox {
     /** Whether the present election was begun without a pre-vote. */
     private volatile boolean outOfTurn;
 
+    /** Owned by the loop. */
+    private boolean mayStand = true;
+
     Inbox(Context context, Gate gate, TrimPoint trimPoint, RaftServer server) {
         this.context = context;
         this.gate = gate;
@@ -101,6 +106,7 @@ final class Inbox {
                     .thenApply(reply -> answer(reply, Math.min(agreed, log.getFlushIndex()), lastIndex));
         }
         onCommit(commit);
+        standOnlyIfSeated();
         return answer.whenComplete((_, failure) -> {
             stopIfDiskFailed(failure);
             showCommit(log);
@@ -221,6 +227,7 @@ final class Inbox {
                     context.fatal().accept(e);
                     throw e;
                 }
+                standOnlyIfSeated();
                 return YES;
             }
         }
@@ -239,6 +246,22 @@ final class Inbox {
         synchronized (order) {
             outOfTurn = true;
             return server.startLeaderElection(request.build()).getServerReply().getSuccess();
+        }
+    }
+
+    /**
+     * A newcomer's log lists it only once it has caught up. Until then Ratis would close it at the first silence of the
+     * leader, and the entry that seats it may be arriving just then.
+     */
+    private void standOnlyIfSeated() throws IOException {
+        var division = division();
+        boolean seated = division.getRaftConf().getCurrentPeers().contains(division.getPeer());
+        if (seated != mayStand && division.getInfo().getLifeCycleState().isRunning()) {
+            var request = seated
+                    ? LeaderElectionManagementRequest.newResume(ClientId.emptyClientId(), division.getId(), context.group(), 0)
+                    : LeaderElectionManagementRequest.newPause(ClientId.emptyClientId(), division.getId(), context.group(), 0);
+            server.leaderElectionManagement(request);
+            mayStand = seated;
         }
     }
 

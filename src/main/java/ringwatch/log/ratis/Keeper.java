@@ -46,7 +46,7 @@ final class Keeper {
         if (running == null) {
             startIfNeeded(named);
         } else if (running.info().getLifeCycleState() == LifeCycle.State.CLOSED) {
-            // Ratis also closes a member that stands for election while its log does not list it.
+            // Ratis also closes a leader that has moved its own seat away.
             Invariant.check(
                     !Seat.among(running.seating().current(), context.node()),
                     "Ratis runs until it is closed; its own log lines say why it stopped");

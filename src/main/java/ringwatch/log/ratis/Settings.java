@@ -34,6 +34,9 @@ final class Settings {
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
         RaftConfigKeys.Rpc.setType(properties, new Rpc.Type());
         RaftServerConfigKeys.setStagingTimeout(properties, time(Duration.ofSeconds(10)));
+        // Ratis passes each answer to an append through this pool, which by default grows with every slow sync.
+        RaftServerConfigKeys.ThreadPool.setServerCached(properties, false);
+        RaftServerConfigKeys.ThreadPool.setServerSize(properties, 1);
         elections(properties);
         disk(properties);
         // Nobody retries a proposal through Ratis, so remembering its replies only costs memory.
@@ -61,6 +64,9 @@ final class Settings {
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
         Log.setSegmentCacheNumMax(properties, 8);
         Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("64MB"));
+        // Zeros are written this far ahead, while entries wait. Linux also caches them in blocks of up to this size, and
+        // each sync walks a whole block. With none, each sync has to store the file's new length too.
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
         Log.setPurgeGap(properties, 1);
         Log.Appender.setBufferByteLimit(properties, MAX_RECORD);
         // Half of the queue for the disk. Past this a proposal is refused, where a full queue would hold up the loop.

@@ -56,6 +56,10 @@ final class Script implements AutoCloseable {
         return ((Message.Differs) call(after(term, previous)).join()).tryFrom();
     }
 
+    boolean isAnswered() {
+        return call(new Message.Ping()).join() instanceof Message.Answer;
+    }
+
     void commit(Place entry) {
         call(new Message.Commit(entry.term(), entry.index(), entry, false)).join();
     }

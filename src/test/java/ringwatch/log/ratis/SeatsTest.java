@@ -35,23 +35,45 @@ class SeatsTest extends OnMembers {
         assertThat(members.texts(SPARE)).containsExactly("saved", "moved", "on three");
     }
 
+    /** Closing would race with the entry that seats it, and a seated member that is closed stops its node. */
     @Test
-    void aSpareThatRatisClosesHalfwayThroughJoiningStartsAgain() {
+    void aSpareWhoseLeaderFallsSilentHalfwayThroughJoiningKeepsRunning() {
         var seats = List.of(a, b, c, d, SPARE);
         members.start(SPARE);
         members.seat(List.of(SPARE), seats);
         long term = members.log(a).state().term();
-        members.await("the spare follows a leader that then falls silent", () -> {
-            try (var leader = members.script(a, SPARE)) {
-                return leader.heartbeat(term);
-            }
-        });
-        members.await(
-                "it has given up on that leader",
-                () -> members.log(SPARE).state().leader() == ReplicatedLog.NOBODY);
+        try (var leader = members.script(a, SPARE)) {
+            members.await("the spare follows a leader that then falls silent", () -> leader.heartbeat(term));
+            members.await(
+                    "it has given up on that leader",
+                    () -> members.log(SPARE).state().leader() == ReplicatedLog.NOBODY);
+            members.watch(() -> assertThat(leader.isAnswered()).isTrue());
+        }
 
         members.seat(seats);
         assertLogHolds(seats, "first");
+    }
+
+    @Test
+    void aNewMemberThatLosesItsDiskCatchesUpFromATrimPointOlderThanItsSeat() throws IOException {
+        members.commit("trimmed", FIVE);
+        long point = members.tip(a);
+        members.fill(FIVE);
+        FIVE.forEach(node -> members.log(node).trim(point));
+        members.await("it is trimmed", () -> FIVE.stream().allMatch(node -> members.texts(node).isEmpty()));
+        members.start(SPARE);
+        var seats = List.of(a, b, c, d, SPARE);
+        members.seat(seats);
+        members.awaitCounting(seats);
+        members.commit("moved", seats);
+
+        members.stop(SPARE);
+        members.wipe(SPARE);
+        members.start(SPARE);
+
+        members.awaitCounting(seats);
+        members.stop(List.of(a, b));
+        assertLogHolds(List.of(c, d, SPARE), "moved");
     }
 
     @Test
