@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -108,7 +109,7 @@ final class NodesCommand extends Printing {
                 roster.remove(id);
                 err().println("Node " + id + " is leaving");
             }
-            for (int shown = -1;
+            for (var shown = "";
                     dir.folder().members().stream().anyMatch(member -> ids.contains(member.id()));
                     Thread.sleep(POLL)) {
                 int left = roster.refresh()
@@ -117,17 +118,27 @@ final class NodesCommand extends Printing {
                         .filter(node -> ids.contains(node.path("id").asInt()))
                         .mapToInt(node -> node.path("shards").asInt())
                         .sum();
-                if (left != shown) {
-                    err().println(
-                                    left > 0
-                                            ? left + " copies are still to move"
-                                            : "Waiting until five other nodes are ready in the log's seats");
-                    shown = left;
+                var progress = progress(ids, left, new Survey(dir.folder()).take(PATIENCE));
+                if (!progress.equals(shown)) {
+                    err().println(progress);
+                    shown = progress;
                 }
             }
         }
         out().println("Nodes " + ids
                 + " have left. Any on this machine are stopped. Their data folders can be deleted.");
+    }
+
+    /** What a removal is waiting for. A node that stays and is not ready may hold it up, so each such node is named. */
+    static String progress(List<Integer> leaving, int copiesLeft, List<NodeReport> nodes) {
+        var step = copiesLeft > 0
+                ? copiesLeft + " copies are still to move"
+                : "Waiting until five other nodes are ready in the log's seats";
+        return nodes.stream()
+                .filter(node -> !node.ready() && !leaving.contains(node.id()))
+                .map(node -> ". Node " + node.id()
+                        + (node.pid() == null ? " is down: start it, or remove it too" : " is not ready"))
+                .collect(Collectors.joining("", step, ""));
     }
 
     @Command(

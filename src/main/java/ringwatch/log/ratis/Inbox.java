@@ -1,7 +1,5 @@
 package ringwatch.log.ratis;
 
-import org.apache.ratis.protocol.LeaderElectionManagementRequest;
-import org.apache.ratis.protocol.ClientId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +15,8 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.RaftServer;
@@ -258,8 +258,10 @@ final class Inbox {
         boolean seated = division.getRaftConf().getCurrentPeers().contains(division.getPeer());
         if (seated != mayStand && division.getInfo().getLifeCycleState().isRunning()) {
             var request = seated
-                    ? LeaderElectionManagementRequest.newResume(ClientId.emptyClientId(), division.getId(), context.group(), 0)
-                    : LeaderElectionManagementRequest.newPause(ClientId.emptyClientId(), division.getId(), context.group(), 0);
+                    ? LeaderElectionManagementRequest.newResume(
+                            ClientId.emptyClientId(), division.getId(), context.group(), 0)
+                    : LeaderElectionManagementRequest.newPause(
+                            ClientId.emptyClientId(), division.getId(), context.group(), 0);
             server.leaderElectionManagement(request);
             mayStand = seated;
         }

@@ -111,7 +111,9 @@ final class Replica implements AutoCloseable {
 
     int leader() {
         var id = info().getLeaderId();
-        return id == null || info().isCandidate() || (id.equals(division.getId()) && !leads()) ? ReplicatedLog.NOBODY : Seat.node(id);
+        return id == null || info().isCandidate() || (id.equals(division.getId()) && !leads())
+                ? ReplicatedLog.NOBODY
+                : Seat.node(id);
     }
 
     ReplicatedLog.Span read(long afterIndex, int maxBytes) throws RaftLogIOException {

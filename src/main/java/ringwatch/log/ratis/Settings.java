@@ -64,7 +64,8 @@ final class Settings {
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
         Log.setSegmentCacheNumMax(properties, 8);
         Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("64MB"));
-        // Zeros are written this far ahead, while entries wait. Linux also caches them in blocks of up to this size, and
+        // Zeros are written this far ahead, while entries wait. Linux also caches them in blocks of up to this size,
+        // and
         // each sync walks a whole block. With none, each sync has to store the file's new length too.
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
         Log.setPurgeGap(properties, 1);

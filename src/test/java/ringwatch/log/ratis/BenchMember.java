@@ -71,7 +71,7 @@ final class BenchMember {
             long now = System.nanoTime();
             var delays = delayMicros.getIntervalHistogram();
             var state = log.state();
- var costs = Costs.now();
+            var costs = Costs.now();
             IO.println(
                     "> %s term %d counts %b: %d entries, p50 %.1f p99 %.1f p99.9 %.1f ms, longest gap %d ms, cpu %d%%, %s"
                             .formatted(
@@ -84,8 +84,8 @@ final class BenchMember {
                                     delays.getValueAtPercentile(99.9) / 1e3,
                                     longestGapNanos.getAndSet(0) / 1_000_000,
                                     100 * used.minus(cpu).toNanos() / (now - since),
- costs.forEachEntry(before, delays.getTotalCount())));
- before = costs;
+                                    costs.forEachEntry(before, delays.getTotalCount())));
+            before = costs;
             cpu = used;
             since = now;
         }

@@ -1,12 +1,12 @@
 package ringwatch.log.ratis;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import com.sun.management.ThreadMXBean;
 
 /** What this process has used so far, by the kernel's counts. Unlike times, these say the same on a busy machine. */
 record Costs(int threads, long wakeUps, long writeCalls, long diskBytes, long allocatedBytes) {
@@ -18,7 +18,8 @@ record Costs(int threads, long wakeUps, long writeCalls, long diskBytes, long al
                 wakeUps += count(thread.resolve("status"), "voluntary_ctxt_switches:");
             }
             var io = Path.of("/proc/self/io");
-            long allocated = ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getTotalThreadAllocatedBytes();
+            long allocated =
+                    ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getTotalThreadAllocatedBytes();
             return new Costs(threads.size(), wakeUps, count(io, "syscw:"), count(io, "write_bytes:"), allocated);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -29,7 +30,8 @@ record Costs(int threads, long wakeUps, long writeCalls, long diskBytes, long al
         try {
             return Files.readAllLines(file).stream()
                     .filter(line -> line.startsWith(name))
-                    .mapToLong(line -> Long.parseLong(line.substring(name.length()).strip()))
+                    .mapToLong(
+                            line -> Long.parseLong(line.substring(name.length()).strip()))
                     .sum();
         } catch (NoSuchFileException threadHasEnded) {
             return 0;

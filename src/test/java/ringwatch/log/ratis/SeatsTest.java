@@ -60,7 +60,9 @@ class SeatsTest extends OnMembers {
         long point = members.tip(a);
         members.fill(FIVE);
         FIVE.forEach(node -> members.log(node).trim(point));
-        members.await("it is trimmed", () -> FIVE.stream().allMatch(node -> members.texts(node).isEmpty()));
+        members.await(
+                "it is trimmed",
+                () -> FIVE.stream().allMatch(node -> members.texts(node).isEmpty()));
         members.start(SPARE);
         var seats = List.of(a, b, c, d, SPARE);
         members.seat(seats);
