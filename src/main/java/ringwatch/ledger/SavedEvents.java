@@ -15,11 +15,11 @@ public final class SavedEvents extends AbstractList<Saved> {
         boolean mayMatter(long id, long payer, long payee);
     }
 
-    /** A batch's events, and the keys of its names once the writer has asked for them. */
+    /** A batch's events, and the keys of its names once they have been asked for. Two threads may both work them out. */
     static final class Batch {
         private final Events events;
-        private long[] ids = {};
-        private long[] accounts = {};
+        private volatile long[] ids = {};
+        private volatile long[] accounts = {};
 
         Batch(Events events) {
             this.events = events;
@@ -29,8 +29,8 @@ public final class SavedEvents extends AbstractList<Saved> {
             if (!(events instanceof Events.History history)) {
                 return true;
             } else if (ids.length == 0) {
-                ids = history.ids().keys(keys, history.size());
                 accounts = history.accounts().keys(keys, 2 * history.size());
+                ids = history.ids().keys(keys, history.size());
             }
             return sieve.mayMatter(ids[index], accounts[2 * index], accounts[2 * index + 1]);
         }
@@ -105,7 +105,7 @@ public final class SavedEvents extends AbstractList<Saved> {
         return stretch.get(stretch.to - (ends[number] - index));
     }
 
-    /** Visits the events in order, and may leave out transfers that the sieve rejects. Only on the write loop. */
+    /** Visits the events in order, and may leave out transfers that the sieve rejects. */
     public static void sift(List<Saved> events, Keys keys, Sieve sieve, Consumer<Saved> action) {
         if (!(events instanceof SavedEvents packed)) {
             events.forEach(action);
