@@ -4,11 +4,16 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.ingest.Outcome;
+import ringwatch.loop.Nanos;
 import ringwatch.model.Chunk;
 import ringwatch.model.Event;
 import ringwatch.model.Flag;
@@ -16,8 +21,8 @@ import ringwatch.model.Name;
 import ringwatch.model.Reason;
 import ringwatch.model.Transfer;
 
-/** A hub and a wide identifier, large enough to be crowds, come near a mule and leave again. */
-class MuleCrowdsTest {
+/** A hub and a wide identifier come near a mule and leave again. */
+class FlaggedHubsTest {
     private static final int PAYERS = 22_000;
     private static final int HOLDERS = 2_000;
     private static final int CHUNK_EVENTS = 2_000;
@@ -27,7 +32,7 @@ class MuleCrowdsTest {
     private int transfers;
 
     @BeforeEach
-    void importCrowds() {
+    void importBoth() {
         load(HOLDERS, i -> new Event.Account(Name.of("HOLDER" + i), Name.of("owner" + i), null, null));
         load(HOLDERS, i -> new Event.Identifier(Name.of("owner" + i), Name.of("device:kiosk"), false));
         load(PAYERS, i -> new Event.History(transfer("PAYER" + i, "HUB")));
@@ -72,6 +77,41 @@ class MuleCrowdsTest {
         assertThat(cluster.alerts()).hasSize(21 * cluster.hosts.size());
     }
 
+    /** The simulator's edges cost no time, so a stall of the loops for long work stands for the scan of a hub of full size. */
+    @ParameterizedTest
+    @CsvSource({"HUB, FRIEND", "HOLDER0, PAL"})
+    void aFlagUnderLoadRefusesNobodyAndMakesNoAlertLate(String mule, String nearIt) {
+        // The load is 70 percent of the capacity.
+        cluster.hosts.forEach(host -> host.checkNanos = Nanos.micros(700));
+        var sent = new ArrayList<>(cluster.flood(1_600, ofSeconds(7)));
+        cluster.runFor(ofSeconds(2));
+
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(1)));
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of(mule), Flag.MULE, false)));
+        cluster.runFor(ofMillis(50));
+        var near = new ArrayList<Transfer>();
+        for (int i = 0; i < 10; i++) {
+            near.add(transfer("S" + transfers, nearIt));
+            cluster.clients.submitOnce(cluster.hosts.get(i % cluster.hosts.size()), List.of(near.getLast()), _ -> {});
+            cluster.runFor(ofMillis(100));
+        }
+        cluster.runFor(ofSeconds(4));
+
+        assertThat(near)
+                .allSatisfy(transfer -> assertThat(cluster.alertsFor(transfer)).hasSize(1));
+        cluster.runFor(ofSeconds(1));
+        assertThat(outcomesOf(sent)).hasSameSizeAs(sent).allMatch(Outcome.Decided.class::isInstance);
+        assertThat(outcomesOf(sent.subList(sent.size() * 5 / 7, sent.size())))
+                .noneMatch(outcome -> ((Outcome.Decided) outcome).row().timedOut());
+        cluster.healAndCheck();
+    }
+
+    private List<Outcome> outcomesOf(List<Transfer> sent) {
+        return sent.stream()
+                .flatMap(transfer -> cluster.clients.outcomes(transfer.id()).stream())
+                .toList();
+    }
+
     /** Checks go to the nodes by position, so several are needed to reach each. */
     private void assertEachNodeFinds(String payee, Reason... reasons) {
         for (int i = 0; i < 3 * cluster.hosts.size(); i++) {
@@ -88,7 +128,7 @@ class MuleCrowdsTest {
     private void load(int count, IntFunction<Event> event) {
         for (int from = 0; from < count; from += CHUNK_EVENTS) {
             var events = IntStream.range(from, from + CHUNK_EVENTS).mapToObj(event);
-            save(new Chunk("crowds", chunks++), events.toList());
+            save(new Chunk("hubs", chunks++), events.toList());
         }
     }
 
