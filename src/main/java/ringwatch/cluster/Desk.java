@@ -1,36 +1,36 @@
 package ringwatch.cluster;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.BitSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Questions.Asks;
 import ringwatch.cluster.Questions.Replies;
-import ringwatch.cluster.Questions.Reply;
+import ringwatch.cluster.Questions.Slots;
 import ringwatch.graph.Erased;
 import ringwatch.loop.Coalescer;
 import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
+import ringwatch.wire.Codec;
 
 /**
- * Answers questions from this node's copies. A question waits until the writer has seen the asker's notice, so a copy
- * that is behind is slow but never says "no edges". Owned by one loop.
+ * Answers questions from this node's copies. A message waits until the writer has seen the asker's notice, so a copy that is
+ * behind is slow or says so, but never says "no edges". Every message gets one reply. Owned by one loop.
  */
 final class Desk {
-    /** Past this many waiting messages the oldest is dropped. Its asker has long since turned to another copy. */
-    private static final int MAX_WAITING = 1024;
+    /** A message that has waited this long for the writer is handed back, so that its asker can turn to another copy. */
+    private static final long PARK_NANOS = Nanos.millis(40);
 
-    /** Answers can be large, so a reply carries only this many. */
-    private static final int MAX_QUERY_REPLIES = 16;
-
-    private record Visit(int from, Asks asks) {}
+    private record Visit(int from, Asks asks, long sinceNanos) {}
 
     private final Loop loop;
     private final Mesh mesh;
     private final Copies copies;
     private final Mishaps mishaps;
-    private final ArrayDeque<Visit> waiting = new ArrayDeque<>();
+    private final ArrayDeque<Visit> parked = new ArrayDeque<>();
     private final Coalescer resuming;
-    private volatile boolean anyWaiting;
+    private final Coalescer expiring;
+    private volatile boolean anyParked;
 
     Desk(Loop loop, Mesh mesh, Copies copies, Mishaps mishaps) {
         this.mishaps = mishaps;
@@ -38,8 +38,9 @@ final class Desk {
         this.mesh = mesh;
         this.copies = copies;
         this.resuming = new Coalescer(loop, 0, this::resume);
+        this.expiring = new Coalescer(loop, PARK_NANOS / 2, this::resume);
         copies.onWritten(() -> {
-            if (anyWaiting) {
+            if (anyParked) {
                 resuming.request();
             }
         });
@@ -48,76 +49,124 @@ final class Desk {
     /** From any thread. */
     void take(int from, Asks asks) {
         loop.execute(() -> {
-            var visit = new Visit(from, asks);
-            if (!tryAnswer(visit)) {
-                if (waiting.size() == MAX_WAITING) {
-                    waiting.remove();
-                }
-                waiting.add(visit);
-                anyWaiting = true;
-                // The writer may have moved on just before it could see the flag.
-                if (copies.writtenIndex() >= asks.index()) {
-                    resuming.request();
-                }
+            // A ping must not overtake what is parked.
+            if (asks.questions().size() > 0 && copies.writtenIndex() >= asks.index()) {
+                reply(from, asks, false, answer(asks));
+            } else {
+                parked.add(new Visit(from, asks, loop.nowNanos()));
+                anyParked = true;
+                resuming.request();
             }
         });
     }
 
-    private void resume() {
-        for (int left = waiting.size(); left > 0; left--) {
-            var visit = waiting.remove();
-            if (!tryAnswer(visit)) {
-                waiting.add(visit);
-            }
-        }
-        anyWaiting = !waiting.isEmpty();
+    boolean isOn(Loop other) {
+        return loop.equals(other);
     }
 
-    private boolean tryAnswer(Visit visit) {
-        var asks = visit.asks;
-        if (copies.writtenIndex() < asks.index()) {
-            return false;
+    /** For this loop's own router. If the message has to wait for the writer, its reply comes the usual way. */
+    void answerNow(Asks asks, Consumer<Replies> then) {
+        if (copies.writtenIndex() >= asks.index()) {
+            then.accept(new Replies(asks.label(), false, 0, answer(asks)));
+        } else {
+            take(mesh.self(), asks);
         }
-        int perReply = asks.lane() == Question.Lane.QUICK ? asks.asks().size() : MAX_QUERY_REPLIES;
-        for (int start = 0; start < asks.asks().size(); start += perReply) {
-            var part = asks.asks().subList(start, Math.min(asks.asks().size(), start + perReply));
-            var replies = new ArrayList<Reply>(part.size());
-            part.forEach(ask -> replies.add(new Reply(ask.id(), ask.kind(), answer(ask))));
-            send(visit, replies);
+    }
+
+    private void resume() {
+        long written = copies.writtenIndex();
+        long now = loop.nowNanos();
+        for (int left = parked.size(); left > 0; left--) {
+            var visit = parked.remove();
+            if (written >= visit.asks.index()) {
+                reply(visit.from, visit.asks, false, answer(visit.asks));
+            } else if (now - visit.sinceNanos >= PARK_NANOS) {
+                reply(visit.from, visit.asks, true, Slots.NONE);
+            } else {
+                parked.add(visit);
+            }
         }
-        return true;
+        anyParked = !parked.isEmpty();
+        if (anyParked) {
+            expiring.request();
+        }
+    }
+
+    /** If the shards changed meanwhile, one may have been dropped under the read, so neither answers nor failures count. */
+    @SuppressWarnings("ReferenceEquality") // Each change makes a new set.
+    private Slots answer(Asks asks) {
+        var whole = copies.whole();
+        var missing = BitSet.valueOf(asks.needs());
+        missing.andNot(whole);
+        if (!missing.isEmpty()) {
+            return Slots.NONE;
+        }
+        var questions = asks.questions();
+        var answers = new Slots(questions.kinds(), new Object[questions.size()]);
+        prefetch(questions, whole);
+        for (int i = 0; i < questions.size(); i++) {
+            var question = questions.values()[i];
+            if (question != null) {
+                answers.values()[i] = answer(questions.kinds()[i], asks.shards()[i], question, whole);
+            }
+        }
+        return copies.whole() == whole ? answers : Slots.NONE;
+    }
+
+    private void prefetch(Slots questions, BitSet whole) {
+        try {
+            for (int i = 0; i < questions.size(); i++) {
+                var question = questions.values()[i];
+                if (question != null) {
+                    questions.kinds()[i].handler().prefetch(question);
+                }
+            }
+        } catch (RuntimeException failure) {
+            onFailure(failure, whole);
+        }
+    }
+
+    /** A question that fails gets no answer, so its asker tries other copies. */
+    private @Nullable Object answer(Questions.Kind kind, int shard, Object question, BitSet whole) {
+        try {
+            return kind.handler().answer(shard, question);
+        } catch (RuntimeException | StackOverflowError failure) {
+            onFailure(failure, whole);
+            return null;
+        }
+    }
+
+    /** What is erased is no fault: the check has its verdict by now, and a query will be told to try again. */
+    @SuppressWarnings("ReferenceEquality") // Each change makes a new set.
+    private void onFailure(Throwable failure, BitSet whole) {
+        if (!(failure instanceof Erased) && copies.whole() == whole) {
+            mishaps.survive(Mishaps.Work.QUESTION, failure);
+        }
     }
 
     /** An answer that cannot be written must not take the others with it. */
-    private void send(Visit visit, List<Reply> replies) {
+    private void reply(int to, Asks asks, boolean behind, Slots answers) {
+        var replies = new Replies(asks.label(), behind, loop.queueDelayNanos(), answers);
         try {
-            mesh.send(visit.from, new Replies(visit.asks.asker(), visit.asks.lane(), replies));
+            mesh.send(to, replies, asks.label().lane().way);
         } catch (RuntimeException unwritable) {
-            if (replies.size() == 1) {
-                mishaps.survive(Mishaps.Work.QUESTION, unwritable);
-            } else {
-                replies.forEach(reply -> send(visit, List.of(reply)));
+            mishaps.survive(Mishaps.Work.QUESTION, unwritable);
+            for (int i = 0; i < answers.size(); i++) {
+                var answer = answers.values()[i];
+                if (answer != null && !isWritable(answers.kinds()[i].answer(), answer)) {
+                    answers.values()[i] = null;
+                }
             }
+            mesh.send(to, replies, asks.label().lane().way);
         }
     }
 
-    /** A question that fails gets no answer, so its asker tries other copies. If the shards changed meanwhile, this one may have been dropped under the read, so neither its answer nor its failure counts. */
-    @SuppressWarnings("ReferenceEquality") // Each change makes a new set.
-    private @Nullable Object answer(Questions.Ask ask) {
-        var whole = copies.whole();
-        if (!whole.get(ask.shard())) {
-            return null;
-        }
+    private static boolean isWritable(Codec<Object> codec, Object answer) {
         try {
-            var answer = ask.kind().handler().answer(ask.shard(), ask.question());
-            return copies.whole() == whole ? answer : null;
-        } catch (Erased _) {
-            return null; // The check has its verdict by now, and a query will be told to try again.
-        } catch (RuntimeException | StackOverflowError failure) {
-            if (copies.whole() == whole) {
-                mishaps.survive(Mishaps.Work.QUESTION, failure);
-            }
-            return null;
+            codec.encode(answer);
+            return true;
+        } catch (RuntimeException _) {
+            return false;
         }
     }
 }

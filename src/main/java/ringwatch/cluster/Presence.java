@@ -104,6 +104,11 @@ public final class Presence {
         peer(node).doubted = true;
     }
 
+    /** It has left a ping unanswered, or has not been heard yet. */
+    boolean isSilent(int node) {
+        return peer(node).silent;
+    }
+
     /** It answers, and says that it is ready. */
     public boolean isUp(int node) {
         var peer = peer(node);

@@ -1,19 +1,34 @@
 package ringwatch.cluster;
 
-/** A record that asks a copy of a shard for an {@code A}, itself a type that {@code Codec} can derive. Asking twice must be harmless. */
+import ringwatch.cluster.Transport.Way;
+import ringwatch.loop.Nanos;
+
+/**
+ * A record that asks a copy of a shard for an {@code A}, itself a type that {@code Codec} can derive. Asking twice must be
+ * harmless. Neither it nor its answer may change once handed over, since a node's own are not copied.
+ */
 public interface Question<A> {
-    /** Where an answer is worked out. */
+    /** Where an answer is worked out. Each lane has loops of its own. */
     enum Lane {
         /** Beside the checks that have a deadline. An answer here takes well under a millisecond. */
-        QUICK,
+        QUICK(Way.NEXT_PACKET, Nanos.millis(15)),
         /** Beside the long searches. */
-        SLOW,
+        SLOW(Way.LARGE, Nanos.seconds(2)),
         /** Beside people's queries and the feeds. */
-        QUERY,
-        /** Beside the searches that are far past their deadline, and whose steps are long. */
-        LARGE,
+        QUERY(Way.LARGE, Nanos.millis(500)),
         /** Beside other work that nobody waits for: sketches, rebuilds, backups and backtests. */
-        BACKGROUND
+        BACKGROUND(Way.BACKGROUND, Nanos.seconds(30));
+
+        /** For all its messages, so that those between two loops keep their order. */
+        final Way way;
+
+        /** No message goes to a second live copy sooner. */
+        final long hedgeNanos;
+
+        Lane(Way way, long hedgeNanos) {
+            this.way = way;
+            this.hedgeNanos = hedgeNanos;
+        }
     }
 
     default Lane lane() {

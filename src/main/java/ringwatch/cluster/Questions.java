@@ -3,11 +3,9 @@ package ringwatch.cluster;
 import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.IdentityHashMap;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.model.Invariant;
 import ringwatch.wire.Codec;
@@ -15,71 +13,82 @@ import ringwatch.wire.WireId;
 
 /** The kinds of question that nodes answer, and how questions and answers travel. Filled before the node starts. */
 public final class Questions implements Answers {
+    /** Stands in place of a kind where a slot is empty. */
+    private static final int NOTHING = 0;
+
     /** One kind of question. */
-    record Kind<Q, A>(int tag, Codec<Q> question, Codec<A> answer, Handler<Q, A> handler) {}
+    record Kind(int tag, Codec<Object> question, Codec<Object> answer, Handler<Object, Object> handler) {}
 
-    record Ask(long id, int shard, Kind<Object, Object> kind, Object question) {}
+    /** Names one message. It has the asker's start in it, so that a reply to an earlier start is not taken for its own. */
+    record Label(long incarnation, int router, Question.Lane lane, long id) {}
 
-    /** It has no answer if the node holds no whole copy of the shard, or failed to work it out. */
-    record Reply(
-            long id, Kind<Object, Object> kind, @Nullable Object answer) {}
+    /** Questions or their answers, in numbered slots. An empty slot has no value. */
+    record Slots(Kind[] kinds, @Nullable Object[] values) {
+        static final Slots NONE = new Slots(new Kind[0], new Object[0]);
 
-    /** Which router of which start of a node asked, so that a reply to an earlier start is not taken for its own. */
-    record Asker(long incarnation, int router) {}
+        int size() {
+            return values.length;
+        }
+    }
 
-    /** Questions to answer once the log's entry at {@code index} is written. */
+    /**
+     * Questions to answer once the log's entry at {@code index} is written. With none it is a ping, whose reply follows those
+     * to all earlier messages.
+     *
+     * @param needs the shards that must be whole, as {@link java.util.BitSet#toLongArray}
+     * @param shards the one to name to each question's handler
+     */
     @WireId(1)
-    record Asks(Asker asker, Question.Lane lane, long index, List<Ask> asks) {}
+    record Asks(Label label, long index, long[] needs, int[] shards, Slots questions) {}
 
+    /**
+     * @param behind the writer did not reach the index in time, and nothing was answered
+     * @param queueDelayNanos of the loop that answered
+     * @param answers none if a shard is not whole there, and an empty slot for one that it failed to work out
+     */
     @WireId(2)
-    record Replies(Asker asker, Question.Lane lane, List<Reply> replies) {}
+    record Replies(Label label, boolean behind, long queueDelayNanos, Slots answers) {}
 
-    private record Header(Asker asker, Question.Lane lane, long index, int count) {}
+    private record AsksHead(Label label, long index, long[] needs, int[] shards) {}
 
-    private static final Codec<Header> HEADER = Codec.of(Header.class);
+    private record RepliesHead(Label label, boolean behind, long queueDelayNanos) {}
 
-    private final Map<Class<?>, Kind<Object, Object>> byType = new HashMap<>();
-    private final Int2ObjectOpenHashMap<Kind<Object, Object>> byTag = new Int2ObjectOpenHashMap<>();
+    private static final Codec<AsksHead> ASKS_HEAD = Codec.of(AsksHead.class);
+    private static final Codec<RepliesHead> REPLIES_HEAD = Codec.of(RepliesHead.class);
+
+    private final IdentityHashMap<Class<?>, Kind> byType = new IdentityHashMap<>();
+    private final Int2ObjectOpenHashMap<Kind> byTag = new Int2ObjectOpenHashMap<>();
 
     @Override
     @SuppressWarnings("unchecked") // A kind only ever meets questions of the type that it is filed under.
     public <A, Q extends Question<A>> void serve(Class<Q> type, Class<A> answerType, Handler<Q, A> handler) {
-        var kind = (Kind<Object, Object>)
-                (Kind<?, ?>) new Kind<>(Mesh.tagOf(type), Codec.of(type), Codec.of(answerType), handler);
+        var kind = new Kind(
+                Mesh.tagOf(type),
+                (Codec<Object>) (Codec<?>) Codec.of(type),
+                (Codec<Object>) Codec.of(answerType),
+                (Handler<Object, Object>) (Handler<?, ?>) handler);
         // Checks that share a search each serve its questions, in the same way.
         if (byType.putIfAbsent(type, kind) == null) {
             Invariant.check(byTag.put(kind.tag, kind) == null, "each kind of question has its own @WireId", kind.tag);
         }
     }
 
-    Kind<Object, Object> kindOf(Question<?> question) {
+    Kind kindOf(Question<?> question) {
         return Objects.requireNonNull(byType.get(question.getClass()));
     }
 
     Codec<Asks> asksCodec() {
         return new Codec<>() {
             @Override
-            public void write(Output out, Asks message) {
-                HEADER.write(out, new Header(message.asker, message.lane, message.index, message.asks.size()));
-                for (var ask : message.asks) {
-                    out.writeVarLong(ask.id, true);
-                    out.writeVarInt(ask.shard, true);
-                    out.writeInt(ask.kind.tag);
-                    ask.kind.question.write(out, ask.question);
-                }
+            public void write(Output out, Asks asks) {
+                ASKS_HEAD.write(out, new AsksHead(asks.label, asks.index, asks.needs, asks.shards));
+                writeSlots(out, asks.questions, Kind::question);
             }
 
             @Override
             public Asks read(Input in) {
-                var header = HEADER.read(in);
-                var asks = new ArrayList<Ask>(header.count);
-                for (int i = 0; i < header.count; i++) {
-                    long id = in.readVarLong(true);
-                    int shard = in.readVarInt(true);
-                    var kind = Objects.requireNonNull(byTag.get(in.readInt()));
-                    asks.add(new Ask(id, shard, kind, kind.question.read(in)));
-                }
-                return new Asks(header.asker, header.lane, header.index, asks);
+                var head = ASKS_HEAD.read(in);
+                return new Asks(head.label, head.index, head.needs, head.shards, readSlots(in, Kind::question));
             }
         };
     }
@@ -87,29 +96,41 @@ public final class Questions implements Answers {
     Codec<Replies> repliesCodec() {
         return new Codec<>() {
             @Override
-            public void write(Output out, Replies message) {
-                HEADER.write(out, new Header(message.asker, message.lane, 0, message.replies.size()));
-                for (var reply : message.replies) {
-                    out.writeVarLong(reply.id, true);
-                    out.writeInt(reply.kind.tag);
-                    out.writeBoolean(reply.answer != null);
-                    if (reply.answer != null) {
-                        reply.kind.answer.write(out, reply.answer);
-                    }
-                }
+            public void write(Output out, Replies replies) {
+                REPLIES_HEAD.write(out, new RepliesHead(replies.label, replies.behind, replies.queueDelayNanos));
+                writeSlots(out, replies.answers, Kind::answer);
             }
 
             @Override
             public Replies read(Input in) {
-                var header = HEADER.read(in);
-                var replies = new ArrayList<Reply>(header.count);
-                for (int i = 0; i < header.count; i++) {
-                    long id = in.readVarLong(true);
-                    var kind = Objects.requireNonNull(byTag.get(in.readInt()));
-                    replies.add(new Reply(id, kind, in.readBoolean() ? kind.answer.read(in) : null));
-                }
-                return new Replies(header.asker, header.lane, replies);
+                var head = REPLIES_HEAD.read(in);
+                return new Replies(head.label, head.behind, head.queueDelayNanos, readSlots(in, Kind::answer));
             }
         };
+    }
+
+    private static void writeSlots(Output out, Slots slots, Function<Kind, Codec<Object>> codec) {
+        out.writeVarInt(slots.size(), true);
+        for (int i = 0; i < slots.size(); i++) {
+            var value = slots.values[i];
+            out.writeVarInt(value == null ? NOTHING : slots.kinds[i].tag, true);
+            if (value != null) {
+                codec.apply(slots.kinds[i]).write(out, value);
+            }
+        }
+    }
+
+    private Slots readSlots(Input in, Function<Kind, Codec<Object>> codec) {
+        int size = in.readVarInt(true);
+        Objects.checkFromIndexSize(in.position(), size, in.limit());
+        var slots = new Slots(new Kind[size], new Object[size]);
+        for (int i = 0; i < size; i++) {
+            int tag = in.readVarInt(true);
+            if (tag != NOTHING) {
+                slots.kinds[i] = Objects.requireNonNull(byTag.get(tag));
+                slots.values[i] = codec.apply(slots.kinds[i]).read(in);
+            }
+        }
+        return slots;
     }
 }

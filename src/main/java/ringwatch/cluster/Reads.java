@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * callbacks run too, never within the call.
  */
 public interface Reads {
-    /** Asks some copy, and others if it is slow, until one answers or the job is called off. Questions to one node travel together. */
+    /** Asks some copy, and others if it fails, until one answers or the job is called off. Questions to one group travel together. */
     <A> void ask(int shard, Question<A> question, Consumer<A> then);
 
     /**
@@ -41,14 +41,6 @@ public interface Reads {
 
     /** Goes on in the lane for long work, after what waits there. A long job calls it between slices. No answer may be outstanding. */
     void slowly(Consumer<Reads> rest);
-
-    /**
-     * The same, in a room and the lane for the tenant's size. It keeps the room until it leaves or takes another, or the job
-     * is called off. If no room is free, {@code rest} is dropped with all that it holds, and {@code afresh} runs once one is.
-     */
-    default void inRoom(Tenant tenant, Tenant.Size size, Consumer<Reads> rest, Consumer<Reads> afresh) {
-        slowly(rest);
-    }
 
     /** Asks all the questions at once, and gives the answers in the same order. With none it calls back at once. */
     default <T, A> void askAll(

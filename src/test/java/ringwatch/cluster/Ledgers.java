@@ -16,11 +16,15 @@ final class Ledgers {
 
     /** Of a new cluster with one shard. */
     static Ledger ofNodes(int count) {
+        return of(count, 1);
+    }
+
+    static Ledger of(int count, int shards) {
         var members = IntStream.range(0, count)
                 .mapToObj(id -> new Member(id, "node" + id, 1, true))
                 .toList();
         var config = new ClusterConfig(
-                new UUID(0, 0), 0, 1, Currency.getInstance("EUR"), ZoneOffset.UTC, members, "", Duration.ZERO);
+                new UUID(0, 0), 0, shards, Currency.getInstance("EUR"), ZoneOffset.UTC, members, "", Duration.ZERO);
         return new Ledger(LedgerState.first(config).restoredInto(config, new Grant("", "admin", Grant.Role.ADMIN)));
     }
 }
