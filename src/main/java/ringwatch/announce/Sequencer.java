@@ -133,7 +133,8 @@ public final class Sequencer {
         while (!underWayNanos.isEmpty() && now - underWayNanos.firstLong() > LOST_NANOS) {
             underWayNanos.dequeueLong();
         }
-        if (underWayNanos.size() < maxUnderWay) {
+        // A full entry gains nothing by waiting, and it takes longer to commit.
+        if (underWayNanos.size() < (waitingBytes >= ENTRY_BYTES ? 2 * maxUnderWay : maxUnderWay)) {
             var proposals = nextEntry(now);
             // A new leader appends until one entry gets through: in a new cluster, no node speaks before it has seen
             // one.

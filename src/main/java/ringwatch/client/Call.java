@@ -39,6 +39,10 @@ public record Call(
         return path.equals(TRANSFERS);
     }
 
+    boolean isChunk() {
+        return method.equals(HttpMethod.PUT) && path.startsWith("/v1/imports/");
+    }
+
     public static Call get(String path) {
         return new Call(HttpMethod.GET, path, null, NO_BODY, true);
     }

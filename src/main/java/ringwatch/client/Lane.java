@@ -113,6 +113,20 @@ final class Lane extends VerticleBase {
         }
     }
 
+    /** Chunks that simply took turns would all end up waiting at the slowest node. */
+    private Link pickLeastBusy() {
+        var best = pick();
+        int first = turn;
+        for (int step = 1; step < links.size(); step++) {
+            int node = (first + step) % links.size();
+            if (!links.get(node).shunned() && links.get(node).callsUnderWay() < best.callsUnderWay()) {
+                best = links.get(node);
+                turn = node;
+            }
+        }
+        return best;
+    }
+
     private boolean anyTrusted() {
         for (var link : links) {
             if (!link.shunned()) {
@@ -146,7 +160,7 @@ final class Lane extends VerticleBase {
         void attempt() {
             if (!reply.isDone()) {
                 boolean again = stays && retries == 0 && !links.get(turn).shunned();
-                var link = again ? links.get(turn) : pick();
+                var link = again ? links.get(turn) : call.isChunk() && retries == 0 ? pickLeastBusy() : pick();
                 node = turn;
                 attemptNanos = System.nanoTime();
                 link.send(call, this);

@@ -66,6 +66,10 @@ final class Link {
         return shunned;
     }
 
+    int callsUnderWay() {
+        return attempts.size();
+    }
+
     void send(Call call, Listener listener) {
         var attempt = new Attempt(listener);
         if (attempts.isEmpty()) {

@@ -32,6 +32,10 @@ public final class ChunkLoader {
     public static final int CHUNK_EVENTS = 2000;
 
     private static final int MAX_PREPARING = 16;
+
+    /** How far the newest chunk may be ahead of the oldest unanswered one, so that one slow answer holds up no others. */
+    private static final int MAX_AHEAD = 2 * ChunkWindow.WIDEST;
+
     private static final Codec<ImportChunk> CODEC = Codec.of(ImportChunk.class);
     private static final Hasher64 HASH = Hashing.komihash5_0();
 
@@ -68,7 +72,7 @@ public final class ChunkLoader {
         this.client = client;
         path = "/v1/imports/" + Call.encode(digest);
         savedEarlier = Set.copyOf(numbers(client.get(path).join(), "chunks"));
-        askAgainFrom = savedEarlier.stream().max(Integer::compare).orElse(0) - ChunkWindow.WIDEST;
+        askAgainFrom = savedEarlier.stream().max(Integer::compare).orElse(0) - MAX_AHEAD;
     }
 
     /**
@@ -114,7 +118,7 @@ public final class ChunkLoader {
     }
 
     private void send(Prepared chunk) {
-        while (underWay.size() >= window.size()
+        while (underWay.size() >= MAX_AHEAD
                 || (!underWay.isEmpty() && underWay.getFirst().conflicts().isDone())) {
             settleOldest();
         }
@@ -128,12 +132,11 @@ public final class ChunkLoader {
     }
 
     private CompletableFuture<List<Integer>> put(Prepared chunk) {
+        window.take();
         long sentNanos = System.nanoTime();
         return client.call(Call.put(path + "/" + chunk.number(), "application/octet-stream", chunk.body()))
-                .thenApply(reply -> {
-                    window.onAnswered(System.nanoTime() - sentNanos);
-                    return numbers(reply, "conflicts");
-                });
+                .whenComplete((_, _) -> window.onAnswered(System.nanoTime() - sentNanos))
+                .thenApply(reply -> numbers(reply, "conflicts"));
     }
 
     private void settleOldest() {

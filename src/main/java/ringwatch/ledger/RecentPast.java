@@ -5,7 +5,7 @@ import ringwatch.loop.Nanos;
 
 /** Remembers how a rising number stood over the last few seconds, which tells the age of a position without a clock in the log. */
 public final class RecentPast {
-    private static final long MEMORY_NANOS = Nanos.seconds(5);
+    public static final long MEMORY_NANOS = Nanos.seconds(5);
 
     private record Mark(long atNanos, long value) {}
 
