@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** A folder of files that are written once. A failed write or sync throws, and so stops the node. */
 public interface Disk {
@@ -27,6 +28,11 @@ public interface Disk {
      * file rots. They stay readable after the file is deleted, for as long as the segment is reachable.
      */
     MemorySegment load(String name);
+
+    /** Applies a function that loads a file to each item, perhaps on several threads at once. The results keep the order. */
+    default <T, R> List<R> loadEach(List<T> items, Function<T, R> load) {
+        return items.stream().map(load).toList();
+    }
 
     /** Part of a finished file, past every cache if the device allows it. The offset is a whole number of MiB. */
     default MemorySegment readUncached(String name, long offset, int length) {

@@ -54,7 +54,7 @@ final class FileMemory {
     /** A copy of the file, or past the limit a mapping of it. */
     MemorySegment load(FileChannel file) throws IOException {
         long size = file.size();
-        if (size == 0 || size > limitBytes - heldBytes.get()) {
+        if (size == 0 || !reserve(size)) {
             return file.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
         }
         var copy = allocate(size);
@@ -95,14 +95,18 @@ final class FileMemory {
         System.gc();
     }
 
+    private boolean reserve(long size) {
+        return size <= limitBytes - heldBytes.getAndUpdate(held -> size <= limitBytes - held ? held + size : held);
+    }
+
     private MemorySegment allocate(long size) throws IOException {
         var memory = (MemorySegment) call(MMAP, 0L, size, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
         if (memory.address() == -1) {
+            heldBytes.addAndGet(-size);
             throw new IOException("The kernel has no " + size + " bytes of memory to give");
         }
         call(MADVISE, memory, size, HUGE_PAGES);
         var held = heldBytes;
-        held.addAndGet(size);
         return memory.reinterpret(size, Arena.ofAuto(), freed -> {
             call(MUNMAP, freed, size);
             held.addAndGet(-size);

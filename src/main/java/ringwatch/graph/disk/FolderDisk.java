@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import ringwatch.files.Folders;
 import ringwatch.graph.Damaged;
 import ringwatch.graph.Disk;
@@ -100,6 +101,11 @@ public final class FolderDisk implements Disk {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public <T, R> List<R> loadEach(List<T> items, Function<T, R> load) {
+        return items.parallelStream().map(load).toList();
     }
 
     /** The memory that loaded files take, with that of deleted ones which is not yet given back. */

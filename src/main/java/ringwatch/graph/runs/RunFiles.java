@@ -53,6 +53,7 @@ final class RunFiles {
         return nextNumber;
     }
 
+    /** From any thread. */
     Run open(Manifest.Entry entry) {
         var run = Run.open(entry.file(), disk.load(entry.file()));
         if (run.fingerprint() != entry.fingerprint()) {

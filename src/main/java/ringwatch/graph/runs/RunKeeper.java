@@ -39,9 +39,10 @@ final class RunKeeper {
         this.shards = shards;
         files = new RunFiles(disk, manifest.nextFileNumber());
         latest = manifest;
-        for (var entry : manifest.runs()) {
-            var run = List.of(files.open(entry));
-            shards.update(entry.shard(), state -> state.withRuns(concat(List.of(state.runs()), run)));
+        var runs = disk.loadEach(manifest.runs(), files::open);
+        for (int i = 0; i < runs.size(); i++) {
+            var run = runs.subList(i, i + 1);
+            shards.update(manifest.runs().get(i).shard(), state -> state.withRuns(concat(List.of(state.runs()), run)));
         }
         onCheckpointed();
     }
