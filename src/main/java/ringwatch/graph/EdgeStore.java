@@ -62,4 +62,9 @@ public interface EdgeStore extends Edges {
 
     /** Any thread. The memory taken by entries that are in no run yet. */
     long recentBytes();
+
+    /** Whether merges have fallen so far behind that reads suffer. */
+    default boolean hasTooManyRuns() {
+        return false;
+    }
 }

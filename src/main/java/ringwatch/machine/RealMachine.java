@@ -6,7 +6,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -42,8 +41,6 @@ public final class RealMachine implements Machine, AutoCloseable {
     /** A tenth stays for the JVM's own needs, the facts' filters and the kernel. */
     private static final long EDGE_BYTES =
             Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - MEMORY_BYTES / 10 - HEAP_BYTES - FACT_BYTES);
-
-    private static final long CHECKPOINT_SPREAD_MILLIS = 5_000;
 
     private final long incarnation = new SecureRandom().nextLong();
     private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
@@ -131,12 +128,6 @@ public final class RealMachine implements Machine, AutoCloseable {
     @Override
     public int entriesUnderWay() {
         return CORES == 1 ? 1 : Machine.super.entriesUnderWay();
-    }
-
-    /** Nodes that start together would otherwise do their heaviest work in the same second for ever. */
-    @Override
-    public Duration checkpointEvery() {
-        return Machine.super.checkpointEvery().plusMillis(incarnation % CHECKPOINT_SPREAD_MILLIS);
     }
 
     @Override

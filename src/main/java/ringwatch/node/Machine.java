@@ -57,7 +57,7 @@ public interface Machine {
         return true;
     }
 
-    /** The most time between checkpoints. It bounds the log's length, and so the time that a restart takes. */
+    /** The usual time between checkpoints, which must be the same on all nodes. It bounds the log's length, and so the time that a restart takes. */
     default Duration checkpointEvery() {
         return Duration.ofSeconds(30);
     }

@@ -104,6 +104,7 @@ final class Relay implements Follower.Listener {
             parts.writer.write(entry.index(), changes);
             parts.follower.release(entry);
         });
+        parts.checkpointer.onLogTime(entry.wallMicros());
         parts.sequencer.onApplied(entry);
         parts.handOver.onApplied();
         parts.steward.onApplied(entry);

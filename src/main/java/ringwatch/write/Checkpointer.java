@@ -1,10 +1,13 @@
 package ringwatch.write;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.time.Duration;
 import java.util.BitSet;
 import ringwatch.graph.Disk;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.LedgerState;
+import ringwatch.ledger.Placement;
 import ringwatch.loop.Coalescer;
 import ringwatch.loop.Nanos;
 import ringwatch.retention.Eraser;
@@ -12,6 +15,8 @@ import ringwatch.retention.Eraser;
 /**
  * Takes checkpoints while the writer goes on. The front loop notes the ledger, the writer sets its edges aside when it
  * reaches that same entry, and the upkeep loop forces it all to disk, then merges runs until the next one.
+ *
+ * <p>Beside live traffic, the copies of a shard do that {@linkplain UpkeepTurns in turns}, each on a part of a core.
  */
 public final class Checkpointer {
     private static final long RECENT_BYTES_TO_SEAL = 96 << 20;
@@ -19,14 +24,17 @@ public final class Checkpointer {
     /** If sealing cannot keep up, the writer waits for it rather than run out of memory. */
     private static final long MAX_RECENT_BYTES = 3 * RECENT_BYTES_TO_SEAL;
 
-    /** Live traffic stays below this between two checkpoints, and an import passes it in a second or two. */
-    private static final long RECENT_BYTES_TO_HURRY = RECENT_BYTES_TO_SEAL / 2;
+    private static final long RECENT_BYTES_TO_HURRY = 3 * RECENT_BYTES_TO_SEAL / 2;
 
     private static final long SOON_NANOS = Nanos.seconds(2);
+
+    /** With no live transfer for this long, there is no check to spare. */
+    private static final long QUIET_NANOS = Nanos.seconds(2);
 
     /** What the last checkpoint holds. */
     public record Durable(long index, int[] shards) {}
 
+    private final int self;
     private final String cluster;
     private final GraphWriter.Stores stores;
     private final Disk disk;
@@ -45,6 +53,16 @@ public final class Checkpointer {
     /** Somebody waits for the checkpoint that is under way. */
     private volatile boolean awaited;
 
+    private volatile boolean quiet = true;
+    private volatile boolean hasTurn;
+    private volatile boolean mergeWaits;
+
+    // Owned by the front loop.
+    private UpkeepTurns turns;
+    private long placementVersion;
+    private long logAheadMicros;
+    private long liveTransfers;
+    private long liveNanos;
     private long startedNanos;
     private Runnable alsoSave = () -> {};
 
@@ -56,6 +74,7 @@ public final class Checkpointer {
             WriteQueue queue,
             GraphWriter writer,
             Duration every) {
+        this.self = writer.self();
         this.cluster = last.cluster();
         this.stores = stores;
         this.disk = disk;
@@ -68,6 +87,9 @@ public final class Checkpointer {
                 new Eraser(loops.upkeep(), stores.keys().shards(), stores.edges(), stores.facts(), stores.cutoffs());
         this.durable = new Durable(last.ledger().index(), new int[0]);
         this.startedNanos = loops.write().nowNanos();
+        this.liveNanos = startedNanos - QUIET_NANOS;
+        this.turns = turnsIn(last.ledger().placement());
+        this.placementVersion = last.ledger().placement().version();
     }
 
     /** Before the start. It runs on the upkeep loop, when the writer has passed a checkpoint that is not yet on disk. */
@@ -107,11 +129,18 @@ public final class Checkpointer {
         wantedNow = true;
     }
 
+    /** On the front loop: the leader's clock, as it stands in an entry. */
+    public void onLogTime(long wallMicros) {
+        logAheadMicros = wallMicros - NANOSECONDS.toMicros(loops.write().nowNanos());
+    }
+
     /** On the front loop, between entries. */
     public void tick(Ledger ledger) {
-        long since = loops.write().nowNanos() - startedNanos;
+        long now = loops.write().nowNanos();
+        noteTurn(ledger, now);
+        long since = now - startedNanos;
         boolean isDue = wantedNow
-                || since >= everyNanos
+                || since >= (hasTurn ? everyNanos / 2 : everyNanos * 3 / 2)
                 || (wantedSoon && since >= SOON_NANOS)
                 || stores.edges().recentBytes() >= RECENT_BYTES_TO_SEAL;
         if (isDue && !busy) {
@@ -122,7 +151,27 @@ public final class Checkpointer {
             startedNanos += since;
             var state = ledger.state();
             queue.add(() -> freeze(state));
+        } else if (mergeWaits && (hasTurn || quiet)) {
+            mergeWaits = false;
+            merging.request();
         }
+    }
+
+    private void noteTurn(Ledger ledger, long now) {
+        if (ledger.placement().version() != placementVersion) {
+            placementVersion = ledger.placement().version();
+            turns = turnsIn(ledger.placement());
+        }
+        if (ledger.owed().liveTransfers() != liveTransfers) {
+            liveTransfers = ledger.owed().liveTransfers();
+            liveNanos = now;
+        }
+        quiet = now - liveNanos >= QUIET_NANOS;
+        hasTurn = turns.mayBegin(NANOSECONDS.toMicros(now) + logAheadMicros);
+    }
+
+    private UpkeepTurns turnsIn(Placement placement) {
+        return UpkeepTurns.of(placement, self, NANOSECONDS.toMicros(everyNanos));
     }
 
     private void freeze(LedgerState state) {
@@ -142,13 +191,13 @@ public final class Checkpointer {
         merging.request();
     }
 
-    /** Sealing and merging would take a whole core from the checks. They may, once somebody waits for them. */
+    /** Sealing and merging would take a whole core from the checks. They may, if there are none or somebody waits. */
     private void unhurried(Runnable work) {
         disk.unhurried(this::hasTime, work);
     }
 
     private boolean hasTime() {
-        return !(wantedNow || wantedSoon || awaited || fetching)
+        return !(quiet || wantedNow || wantedSoon || awaited || fetching)
                 && stores.edges().recentBytes() < RECENT_BYTES_TO_HURRY;
     }
 
@@ -161,7 +210,9 @@ public final class Checkpointer {
     }
 
     private void merge() {
-        if (stores.edges().compact()) {
+        if (!hasTurn && hasTime() && !stores.edges().hasTooManyRuns()) {
+            mergeWaits = true;
+        } else if (stores.edges().compact()) {
             merging.request();
         }
     }

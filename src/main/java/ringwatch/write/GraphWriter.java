@@ -125,6 +125,10 @@ public final class GraphWriter {
         return caughtUp;
     }
 
+    int self() {
+        return self;
+    }
+
     Holdings holdings() {
         return holdings;
     }

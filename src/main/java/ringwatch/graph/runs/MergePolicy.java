@@ -7,6 +7,9 @@ enum MergePolicy {
     /** Otherwise there is time to spare, and each run that a read need not touch saves two cache misses. */
     CALM(8, 2);
 
+    /** Either policy keeps a full-size shard within this. */
+    static final int MOST_USUAL_RUNS = 7;
+
     /** Live traffic leaves less than this between two freezes, and an import more. */
     private static final long BUSY_RECENT_BYTES = 64 << 20;
 

@@ -160,6 +160,11 @@ public final class RunEdgeStore implements EdgeStore {
         return shards.recentBytes();
     }
 
+    @Override
+    public boolean hasTooManyRuns() {
+        return shards.all().stream().anyMatch(shard -> shard.runs().length > MergePolicy.MOST_USUAL_RUNS);
+    }
+
     private Shard shardOf(long account) {
         return shards.get(keys.shard(account));
     }
