@@ -1,5 +1,6 @@
 package ringwatch.check.trail;
 
+import ringwatch.cluster.Question.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -183,7 +184,7 @@ final class DeadEnds {
                             chosen.hub,
                             afterMicros,
                             limits.stretchEdges,
-                            new Reader(keys, notice.through(), reads),
+                            new Reader(keys, notice.through(), reads, Lane.BACKGROUND),
                             scan -> onScanned(started, scan)));
         });
     }

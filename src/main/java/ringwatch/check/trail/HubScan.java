@@ -53,11 +53,11 @@ record HubScan(Edges.Slice slice, long[] followedFrom) {
             var next = Heading.FORWARD.band(edges[at], Heading.FORWARD.least(amount), amount, edges[at + 2], END);
             wanted.add(new Wanted(next, 1));
         }
-        reader.slowly(() -> reader.list(wanted, false, slices -> {
+        reader.list(wanted, false, slices -> {
             for (int i = 0; i < slices.size(); i++) {
                 followedFrom[first + i] = firstTimeOf(slices.get(i));
             }
             probeFrom(end, size, reader, then);
-        }));
+        });
     }
 }

@@ -1,5 +1,6 @@
 package ringwatch.check.trail;
 
+import ringwatch.cluster.Question.Lane;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -80,7 +81,7 @@ final class Prover {
         var round = region.nextRound();
         asking = true;
         notice.background().accept(reads -> {
-            var reader = new Reader(keys, notice.through(), reads);
+            var reader = new Reader(keys, notice.through(), reads, Lane.SLOW);
             reader.list(round, false, slices -> {
                 synchronized (lock) {
                     asking = false;

@@ -30,8 +30,8 @@ final class Reader {
     }
 
     /** For background work. It sees forgotten legs too, unless they are erased. */
-    Reader(Keys keys, long position, Reads reads) {
-        this(keys, 0, position, reads, Lane.SLOW);
+    Reader(Keys keys, long position, Reads reads, Lane lane) {
+        this(keys, 0, position, reads, lane);
     }
 
     private Reader(Keys keys, long forgottenThrough, long position, Reads reads, Lane lane) {
