@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shortcuts {
     /** A hunt may follow this many known legs, and one more for each edge that the search may list. */
-    private static final int LEAST_LEGS = 2048;
+    private static final int LEAST_LEGS = 1024;
 
     /** Looking up a trail's known legs costs as much as following this many. */
     private static final int LOOKUP_LEGS = 8;
@@ -41,6 +41,10 @@ final class Shortcuts {
     Optional<Join> hunt(long work) {
         ahead.start(behind);
         behind.start(ahead);
+        if (!ahead.hasMetBusy || !behind.hasMetBusy) {
+            // Known legs run between busy accounts, so none leads to a side that has met no such account.
+            return join;
+        }
         long left = LEAST_LEGS + work;
         while (left > 0 && join.isEmpty() && !(ahead.waiting.isEmpty() && behind.waiting.isEmpty())) {
             left -= ahead.step(behind) + behind.step(ahead);
@@ -53,6 +57,7 @@ final class Shortcuts {
         private final Side side;
         private final Long2ObjectOpenHashMap<Trail> reached = new Long2ObjectOpenHashMap<>();
         private final ArrayDeque<Trail> waiting = new ArrayDeque<>();
+        private boolean hasMetBusy;
 
         Half(Side side) {
             this.side = side;
@@ -67,6 +72,7 @@ final class Shortcuts {
                     }
                     if (known.isBusy(trail)) {
                         waiting.add(trail);
+                        hasMetBusy = true;
                     }
                 }
             }
