@@ -18,7 +18,10 @@ final class Schedule {
     private static final int THRIFTY_PLANS = 2;
 
     /** The least budget of each plan. A search that needs more plans is late, and then only its work matters. */
-    private static final int[] LEAST_BUDGETS = {128, 128, 512, 1536, 4096, 12_288, 24_576, 32_768};
+    private static final int[] LEAST_BUDGETS = {128, 128, 1024, 4096, 12_288, 24_576, 32_768, 32_768};
+
+    /** From this plan on, a cheap side that still lives may last to the eighth leg, so the other moves to meet it. */
+    private static final int MEETING_PLAN = 4;
 
     /** A side that is this many times dearer than the other gets that much less. */
     private static final int LOPSIDED = 4;
@@ -132,7 +135,7 @@ final class Schedule {
         } else if (isLate()) {
             return work <= budget ? budget : 0;
         } else if (plans >= THRIFTY_PLANS) {
-            return Math.max(FIRST_BUDGET, cheapest);
+            return Math.max(cheapest, plans >= MEETING_PLAN ? budget / LOPSIDED : FIRST_BUDGET);
         }
         return work <= FIRST_BUDGET ? FIRST_BUDGET : 0;
     }
@@ -152,11 +155,11 @@ final class Schedule {
         return Math.clamp(limit, Probe.FIRST_LIMIT, MAX_FIRST_LIMIT);
     }
 
-    /** Spends a quarter on first probes and the rest on further slices, oldest first. What one part leaves, the other gets. */
+    /** Spends half on first probes and the rest on further slices, oldest first. What one part leaves, the other gets. */
     private void share(List<Trail> open, long allowance) {
         var busy = open.stream().filter(Trail::isProbed).toList();
         long forFirsts = Math.max(
-                allowance / 4,
+                allowance / 2,
                 allowance - busy.stream().mapToLong(Probe::workLeft).sum());
         long first = firstLimit(allowance, Math.min(open.size(), forFirsts / Probe.LOOKUP_WORK));
         long left = allowance;
