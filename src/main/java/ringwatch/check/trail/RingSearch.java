@@ -82,7 +82,7 @@ final class RingSearch implements Search {
         if (!round.isEmpty() || !narrowSides()) {
             return round;
         }
-        if (schedule.plan(forward, backward)) {
+        if (schedule.plan(forward, backward, known)) {
             shortcuts = shortcuts == null ? new Shortcuts(known, scope, forward, backward) : shortcuts;
             join = shortcuts.hunt(schedule.budget());
         }

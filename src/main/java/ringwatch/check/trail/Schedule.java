@@ -56,7 +56,7 @@ final class Schedule {
     }
 
     /** Returns whether the search is dear or old enough to try {@link Shortcuts} first. */
-    boolean plan(Side forward, Side backward) {
+    boolean plan(Side forward, Side backward, KnownLegs known) {
         long forwardWork = forward.workLeft();
         long backwardWork = backward.workLeft();
         long cheapest = Math.min(forwardWork, backwardWork);
@@ -66,8 +66,7 @@ final class Schedule {
         plan(forward.open, forwardWork, Math.min(allowance(forwardWork, cheapest), MAX_ALLOWANCE));
         plan(backward.open, backwardWork, Math.min(allowance(backwardWork, cheapest), MAX_ALLOWANCE));
         if (plans++ == 0) {
-            // Nearly every transfer is the latest of its payee's, so the next plan mostly drops this twin unasked.
-            granted.removeIf(grant -> grant.trail.heading == Heading.BACKWARD && grant.trail.stage == Trail.Stage.SEAM);
+            putOffTwins(known.isBusy(forward.open.getFirst()) && !known.isBusy(backward.open.getFirst()));
         }
         if (granted.size() >= MIN_PROBES_TO_SPARE) {
             spareLastLegs(forward, backward);
@@ -100,6 +99,15 @@ final class Schedule {
         }
         granted.addAll(unfinished);
         return round;
+    }
+
+    /**
+     * Nearly every transfer is the latest of its payee's, so the second plan mostly drops the backward twin unasked. And most
+     * quiet payers have received nothing that fits, which ends the search without a costly slice of the hub that they pay.
+     */
+    private void putOffTwins(boolean quietPaysBusy) {
+        granted.removeIf(grant ->
+                grant.trail.stage == Trail.Stage.SEAM && (quietPaysBusy || grant.trail.heading == Heading.BACKWARD));
     }
 
     /**

@@ -30,7 +30,6 @@ public final class SearchBenchmark {
     private static final int CHECKS_PER_NOTICE = 100;
     private static final int THREADS = Integer.getInteger("threads", 8);
     private static final int NODES = Integer.getInteger("nodes", 32);
-    private static final int MOST_ROUNDS = 8;
     private static final long MOST_CPU_NANOS = 15_000_000;
 
     private record Costs(Cost ring, Cost flow) {}
@@ -94,11 +93,11 @@ public final class SearchBenchmark {
 
     private static void report(String check, List<Cost> costs) {
         System.out.printf(
-                "%s: %.2f%% found, %.3f%% over %d rounds, %.3f%% over %d ms; busiest node %.2f of mean work%n",
+                "%s: %.2f%% found, %.3f%% over six rounds, %.3f%% over seven, %.3f%% over %d ms; busiest node %.2f of mean work%n",
                 check,
                 percent(costs, cost -> cost.found),
-                percent(costs, cost -> cost.rounds > MOST_ROUNDS),
-                MOST_ROUNDS,
+                percent(costs, cost -> cost.rounds > 6),
+                percent(costs, cost -> cost.rounds > 7),
                 percent(costs, cost -> cost.cpuNanos > MOST_CPU_NANOS),
                 MOST_CPU_NANOS / 1_000_000,
                 imbalance(costs));
