@@ -1,6 +1,5 @@
 package ringwatch.check.trail;
 
-import ringwatch.cluster.Question.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.Question.Lane;
 import ringwatch.cluster.Reads;
 import ringwatch.graph.Direction;
 import ringwatch.graph.Edges;

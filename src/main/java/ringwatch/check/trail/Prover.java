@@ -1,12 +1,12 @@
 package ringwatch.check.trail;
 
-import ringwatch.cluster.Question.Lane;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import ringwatch.cluster.Question.Lane;
 import ringwatch.graph.Edges;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;

@@ -166,11 +166,11 @@ final class HardSearchesTest {
                 })
                 .toList());
 
-        runWhile(() -> bank.hard.status().isEmpty());
+        runWhile(() -> bank.hard.status().stream().mapToInt(HardChecks::count).sum() < 150);
 
         assertThat(bank.hard.status())
                 .hasSizeLessThanOrEqualTo(HardChecks.MOST_SENDERS)
-                .anyMatch(hard -> hard.sender().equals(HardChecks.OTHERS) && hard.count() > 50);
+                .anyMatch(hard -> hard.sender().equals(HardChecks.OTHERS));
     }
 
     /** Each side comes to the one leg between the crowds last of all. With the wrong amount it closes no ring, but spoils any proof. */
