@@ -13,6 +13,20 @@ public final class Job {
     private final @Nullable Fallback fallback;
     private final AtomicBoolean calledOff;
 
+    // Another thread reads these only to count a timeout, for which a stale value will do.
+    private boolean hasStepped;
+    private long lastStepEndedNanos;
+    private long workNanos;
+    private long longestWaitNanos;
+
+    /** What most of a job's time went on. */
+    public enum Delay {
+        OWN_WORK,
+        /** One wait for answers, which is a slow peer's. */
+        ONE_WAIT,
+        MANY_ROUNDS
+    }
+
     /** A job that builds the node's own state, so an exception in it stops the node. */
     public Job(long index) {
         this(index, null, new AtomicBoolean());
@@ -46,11 +60,22 @@ public final class Job {
         return calledOff.get();
     }
 
+    /** For a job that has run so long and has not ended. */
+    public Delay mainDelay(long nowNanos, long ageNanos) {
+        long waitNanos = Math.max(longestWaitNanos, hasStepped ? nowNanos - lastStepEndedNanos : 0);
+        if (!hasStepped || workNanos >= Math.max(waitNanos, ageNanos / 3)) {
+            return Delay.OWN_WORK;
+        }
+        return waitNanos >= ageNanos / 3 ? Delay.ONE_WAIT : Delay.MANY_ROUNDS;
+    }
+
     /** Runs the job's next step, unless it is called off. */
     <T> void step(Consumer<T> step, T input, Mishaps mishaps) {
         try {
             if (!isCalledOff()) {
+                long beganNanos = mishaps.nowNanos();
                 step.accept(input);
+                onStepped(beganNanos, mishaps.nowNanos());
             }
         } catch (RuntimeException | StackOverflowError failure) {
             if (fallback == null) {
@@ -61,5 +86,12 @@ public final class Job {
                 fallback.onFailure.run();
             }
         }
+    }
+
+    private void onStepped(long beganNanos, long endedNanos) {
+        longestWaitNanos = hasStepped ? Math.max(longestWaitNanos, beganNanos - lastStepEndedNanos) : 0;
+        workNanos += endedNanos - beganNanos;
+        lastStepEndedNanos = endedNanos;
+        hasStepped = true;
     }
 }

@@ -37,6 +37,10 @@ public final class Mishaps {
         return counts.getOrDefault(work, 0L);
     }
 
+    long nowNanos() {
+        return nowNanos.getAsLong();
+    }
+
     /** Throws the failure on if it shows that this node's own state is unsound. */
     synchronized void survive(Work work, Throwable failure) {
         if (failure instanceof Damaged || failure instanceof Invariant.Broken) {
