@@ -4,14 +4,14 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * The facts of a node's shards. Any thread may write. After a crash it holds all that was flushed, and the later batches
- * up to some point. Of those, any facts of {@link Table#IDS} and {@link Table#REFERENCE} may be missing until the replay.
+ * The facts of a node's shards. Any thread may write. After a crash it holds all that was flushed, and any part of
+ * what was written later. The replay writes the rest again.
  */
 public interface FactStore extends Facts {
     /** A key and its value, in a table of a shard. */
     record Fact(int shard, Table table, byte[] key, byte[] value) {}
 
-    /** Makes the facts readable, an id's never before its transfer. They are durable only after a flush. */
+    /** Makes the facts readable in their order, but the ids last. They are durable only after a flush. */
     void write(List<Fact> batch);
 
     /** Forces all that was written before the call to disk. Slow. */

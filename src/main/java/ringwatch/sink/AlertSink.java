@@ -25,6 +25,7 @@ import ringwatch.wire.WireId;
 public final class AlertSink {
     private static final Codec<Alert> ALERT = Codec.of(Alert.class);
     private static final int MAX_LOOKS_PER_QUESTION = 1024;
+    private static final int REMEMBERED_CASES = 1 << 16;
 
     /** Asks for a shard's part of the feed of alerts, above one number and through another. */
     @WireId(212)
@@ -53,6 +54,9 @@ public final class AlertSink {
 
     private final Facts facts;
 
+    /** Cases that {@link #factsOf} has lately seen, each in the place that its hash gives. */
+    private final @Nullable String[] recentCases = new String[REMEMBERED_CASES];
+
     public AlertSink(Facts facts) {
         this.facts = facts;
     }
@@ -62,8 +66,8 @@ public final class AlertSink {
     }
 
     /**
-     * A copy that is being rebuilt may lack a case's earlier alerts, and so take a later one for its first. That is
-     * harmless, as the reader of the feed of cases confirms each.
+     * For one thread, in the order of the alerts. It reads nothing, and so takes an alert for its case's first unless it
+     * remembers an earlier one. That is harmless, as the reader of the feed of cases confirms each.
      */
     public List<FactStore.Fact> factsOf(int shard, String caseId, Alert alert) {
         var number = FactKey.of(alert.number());
@@ -73,7 +77,10 @@ public final class AlertSink {
                 Table.CASE_ALERTS,
                 FactKey.of(prefix(caseId), alert.number()),
                 alert.id().getBytes(UTF_8));
-        return firstAlert(shard, caseId) < alert.number()
+        int place = caseId.hashCode() & (REMEMBERED_CASES - 1);
+        boolean isKnown = caseId.equals(recentCases[place]);
+        recentCases[place] = caseId;
+        return isKnown
                 ? List.of(stored, listed)
                 : List.of(stored, listed, new FactStore.Fact(shard, Table.CASE_FEED, number, caseId.getBytes(UTF_8)));
     }

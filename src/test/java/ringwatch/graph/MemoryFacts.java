@@ -39,9 +39,7 @@ public final class MemoryFacts implements FactStore {
             var before = table(fact.shard(), fact.table()).putIfAbsent(fact.key(), fact.value());
             if (before == null) {
                 added.add(fact);
-                if (fact.table() == Table.IDS || fact.table() == Table.REFERENCE) {
-                    staged.add(fact);
-                }
+                staged.add(fact);
             } else if (!Arrays.equals(before, fact.value())) {
                 throw new AssertionError(
                         "A key of " + fact.table() + " got a second value: " + Arrays.toString(fact.key()));
@@ -85,11 +83,11 @@ public final class MemoryFacts implements FactStore {
         return false;
     }
 
-    /** Keeps what was flushed, and some prefix of the later batches and drops, less half of its ids and reference facts. */
+    /** Keeps what was flushed, and some prefix of the later batches and drops, less half of their facts. */
     public synchronized void crash(RandomGenerator random) {
         undo.subList(random.nextInt(undo.size() + 1), undo.size()).reversed().forEach(Runnable::run);
         staged.stream()
-                .filter(fact -> Arrays.hashCode(fact.key()) % 2 == 0)
+                .filter(fact -> (Arrays.hashCode(fact.key()) + fact.table().ordinal()) % 2 == 0)
                 .forEach(fact -> table(fact.shard(), fact.table()).remove(fact.key()));
         flush();
     }

@@ -74,7 +74,7 @@ final class IdIndex extends Stage<IdIndex.Buffer> {
             if (seen != null) {
                 seen.add(place);
             }
-            if (fill().add(generation, place, position)) {
+            if (fill(1).add(generation, place, position)) {
                 return;
             }
         }

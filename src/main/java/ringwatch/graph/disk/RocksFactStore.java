@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
@@ -28,9 +27,6 @@ import ringwatch.model.Invariant;
 
 /** Facts in RocksDB, with no write-ahead log. Closing does not flush. Any call may throw {@link Damaged}. */
 public final class RocksFactStore implements FactStore, AutoCloseable {
-    private static final Comparator<Fact> BY_PLACE =
-            Comparator.comparing(Fact::table).thenComparingInt(Fact::shard);
-
     private final Database database;
     private final Stages stages;
     private final Deletions deletions;
@@ -40,7 +36,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     private RocksFactStore(Database database, long memoryBytes) {
         this.database = database;
         Executor background = task -> sorter.execute(() -> database.ifOpen(task));
-        stages = Stages.of(database.columnOf(Table.IDS), database.columnOf(Table.REFERENCE), memoryBytes, background);
+        stages = new Stages(database, memoryBytes, background);
         deletions = new Deletions(database);
     }
 
@@ -56,10 +52,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     @Override
     public byte @Nullable [] get(int shard, Table table, byte[] key) {
         Invariant.check(table != Table.IDS, "ids are scanned");
-        return database.<byte @Nullable []>call(() -> {
-            stages.drain(table);
-            return database.db.get(database.familyOf(table), stored(shard, table, key));
-        });
+        return database.<byte @Nullable []>call(() -> stages.of(table).get(shard, key, stored(shard, table, key)));
     }
 
     @Override
@@ -100,22 +93,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
 
     @Override
     public void write(List<Fact> batch) {
-        database.step(() -> {
-            try (var puts = new WriteBatch()) {
-                // Facts of one shard and table mostly lie side by side, and RocksDB then finds their place only once.
-                for (var fact : batch.stream()
-                        .filter(fact -> !Stages.takes(fact))
-                        .sorted(BY_PLACE)
-                        .toList()) {
-                    puts.put(
-                            database.familyOf(fact.table()),
-                            stored(fact.shard(), fact.table(), fact.key()),
-                            fact.value());
-                }
-                database.db.write(database.unlogged, puts);
-            }
-            stages.add(batch);
-        });
+        database.step(() -> stages.add(batch));
     }
 
     /** Also gives back the disk space of the shards that were dropped. */

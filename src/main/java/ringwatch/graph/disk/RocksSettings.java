@@ -63,7 +63,7 @@ final class RocksSettings implements AutoCloseable {
         return own(new DBOptions())
                 .setCreateIfMissing(mayCreate)
                 .setCreateMissingColumnFamilies(mayCreate)
-                // The replicated log is the write-ahead log. Flushing all families as one keeps batches whole.
+                // The replicated log is the write-ahead log. Flushing all families as one keeps a drop whole.
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
                 .setWriteBufferManager(own(new WriteBufferManager(memoryBytes / 2, cache)))

@@ -6,14 +6,17 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
- * Gathers facts with random keys, so that they enter RocksDB sorted and on another thread than the writer. One by one,
- * each would miss the processor's cache at most levels of the memtable's skip list. Any thread may call.
+ * Gathers facts, so that they enter RocksDB sorted, many at once, and on another thread than the writer. One by one, each
+ * would miss the processor's cache at most levels of the memtable's skip list. Any thread may call.
  *
  * @param <B> a buffer of facts. The buffers are guarded by this object's lock, but one that is draining never changes
  */
 abstract class Stage<B> {
     /** Others' writes wait for one slice at most. */
     static final int SLICE_FACTS = 256;
+
+    /** How many more facts may gather while the other thread is busy, if the limit itself is less. */
+    private static final int LEAST_SLACK = 32_768;
 
     final int limit;
     private final Executor background;
@@ -26,6 +29,7 @@ abstract class Stage<B> {
 
     private int count;
     private volatile boolean holdsAny;
+    private volatile boolean isLong;
 
     /** @param background runs a task that may use RocksDB, and may ignore its failure: the next drain meets it again */
     Stage(int limit, Executor background) {
@@ -37,15 +41,17 @@ abstract class Stage<B> {
 
     abstract void store(B buffer) throws RocksDBException;
 
-    /** Under the lock: the buffer to put one more fact in. */
-    final B fill() {
+    /** Under the lock: the buffer to put one more fact in, which counts as so many. */
+    final B fill(int weight) {
         if (filling == null) {
             filling = spare == null ? newBuffer() : spare;
             spare = null;
             holdsAny = true;
         }
         var buffer = filling;
-        if (++count == limit) {
+        count += weight;
+        if (count >= limit && count - weight < limit) {
+            isLong = true;
             background.execute(this::drainQuietly);
         }
         return buffer;
@@ -61,7 +67,7 @@ abstract class Stage<B> {
 
     /** Not under the lock. If the other thread cannot keep up, the writer waits for it. */
     final void keepBounded() throws RocksDBException {
-        if (isOverfull()) {
+        if (isLong && isOverfull()) {
             drain();
         }
     }
@@ -89,7 +95,7 @@ abstract class Stage<B> {
     }
 
     private synchronized boolean isOverfull() {
-        return count >= 2 * limit;
+        return count >= limit + Math.max(limit, LEAST_SLACK);
     }
 
     private synchronized void swap(B next) {
@@ -97,6 +103,7 @@ abstract class Stage<B> {
         draining = filling;
         filling = null;
         count = 0;
+        isLong = false;
     }
 
     private void storeDraining() throws RocksDBException {

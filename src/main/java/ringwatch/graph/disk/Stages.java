@@ -1,55 +1,75 @@
 package ringwatch.graph.disk;
 
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.rocksdb.RocksDBException;
 import ringwatch.graph.FactStore.Fact;
 import ringwatch.graph.Table;
 
-/** The two tables that reach RocksDB by way of a {@link Stage}. */
-record Stages(IdIndex ids, ReferenceStage reference) {
-    /** How many facts are gathered goes with the store's memory: one for each so many bytes. */
+/** Each table reaches RocksDB by way of a {@link Stage} of its own. */
+final class Stages {
+    /** How many random keys are gathered goes with the store's memory: one for each so many bytes. */
     private static final int MEMORY_PER_ID = 4 << 10;
 
     private static final int MEMORY_PER_REFERENCE = 16 << 10;
 
+    /** Of any other table. More would gain little, and lengthen the collector's pauses and the wait of a scan. */
+    private static final int MOST_FACTS = 2048;
+
     /** A new store takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
     private static final int SEEN_IDS_DIVISOR = 4;
 
-    static Stages of(Column ids, Column reference, long memoryBytes, Executor background) {
-        var seen = ids.db().getLatestSequenceNumber() == 0 ? new SeenIds(memoryBytes / SEEN_IDS_DIVISOR) : null;
-        return new Stages(
-                new IdIndex(ids, seen, (int) (memoryBytes / MEMORY_PER_ID), background),
-                new ReferenceStage(reference, (int) (memoryBytes / MEMORY_PER_REFERENCE), background));
+    private final IdIndex ids;
+    private final Map<Table, TableStage> others = new EnumMap<>(Table.class);
+
+    Stages(Database database, long memoryBytes, Executor background) {
+        var seen = database.db.getLatestSequenceNumber() == 0 ? new SeenIds(memoryBytes / SEEN_IDS_DIVISOR) : null;
+        ids = new IdIndex(database.columnOf(Table.IDS), seen, (int) (memoryBytes / MEMORY_PER_ID), background);
+        int references = (int) (memoryBytes / MEMORY_PER_REFERENCE);
+        for (var table : Table.values()) {
+            if (table != Table.IDS) {
+                int limit = table == Table.REFERENCE ? references : Math.min(references, MOST_FACTS);
+                others.put(table, new TableStage(database.columnOf(table), limit, background));
+            }
+        }
     }
 
-    static boolean takes(Fact fact) {
-        return fact.table() == Table.IDS || fact.table() == Table.REFERENCE;
+    IdIndex ids() {
+        return ids;
     }
 
-    /** Leaves out the facts of other tables. */
+    TableStage of(Table table) {
+        return Objects.requireNonNull(others.get(table));
+    }
+
+    /** The ids come last, so that none is readable before its transfer. */
     void add(List<Fact> batch) throws RocksDBException {
+        for (var fact : batch) {
+            if (fact.table() != Table.IDS) {
+                of(fact.table()).add(fact);
+            }
+        }
         for (var fact : batch) {
             if (fact.table() == Table.IDS) {
                 ids.add(fact);
-            } else if (fact.table() == Table.REFERENCE) {
-                reference.add(StoredKeys.stored(fact.shard(), fact.table(), fact.key()), fact.value());
             }
         }
         ids.keepBounded();
-        reference.keepBounded();
-    }
-
-    void drain(Table table) throws RocksDBException {
-        if (table == Table.IDS) {
-            ids.drain();
-        } else if (table == Table.REFERENCE) {
-            reference.drain();
+        for (var stage : others.values()) {
+            stage.keepBounded();
         }
     }
 
+    void drain(Table table) throws RocksDBException {
+        (table == Table.IDS ? ids : of(table)).drain();
+    }
+
     void drainAll() throws RocksDBException {
-        ids.drain();
-        reference.drain();
+        for (var table : Table.values()) {
+            drain(table);
+        }
     }
 }

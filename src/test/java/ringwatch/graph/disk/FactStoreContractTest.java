@@ -157,6 +157,9 @@ class FactStoreContractTest {
             int number = random.nextInt(Math.max(0, newest - 600), newest + 1);
             assertThat(scan(0, Table.IDS, stem(number), FactKey.NONE)).hasSize(1);
             assertThat(facts.get(0, Table.REFERENCE, FactKey.of(number))).isEqualTo(value(number));
+            assertThat(facts.get(0, Table.TRANSFERS, FactKey.of(number))).isEqualTo(value(number));
+            assertThat(facts.get(1, Table.TRANSFERS, FactKey.of(number))).isNull();
+            assertThat(scan(0, Table.ROWS, FactKey.of(number), FactKey.NONE)).hasSize(1);
         } while (!writing.isDone());
         writing.join();
     }
@@ -175,25 +178,20 @@ class FactStoreContractTest {
     }
 
     @Test
-    void aCrashKeepsWhatWasFlushedAndAPrefixOfTheLaterBatches() {
+    void aCrashKeepsWhatWasFlushedAndAReplayMendsTheRest() {
         IntStream.range(0, 100).forEach(number -> facts.write(batch(number)));
         facts.flush();
         IntStream.range(100, 5_000).forEach(number -> facts.write(batch(number)));
 
         crash();
 
-        int kept = scan(0, Table.ROWS, FactKey.NONE, FactKey.NONE).size();
-        assertThat(kept).isGreaterThanOrEqualTo(100);
         for (var table : Table.values()) {
-            var written = IntStream.range(0, kept)
-                    .mapToObj(number -> name(0, table, key(table, number)))
-                    .toList();
-            var found = scan(0, table, FactKey.NONE, FactKey.NONE);
-            if (table == Table.IDS || table == Table.REFERENCE) {
-                assertThat(found).containsAll(written.subList(0, 100)).isSubsetOf(written);
-            } else {
-                assertThat(found).isEqualTo(written);
-            }
+            assertThat(scan(0, table, FactKey.NONE, FactKey.NONE)).containsAll(namesBelow(100, table));
+        }
+        IntStream.range(100, 5_000).forEach(number -> facts.write(batch(number)));
+        for (var table : Table.values()) {
+            assertThat(scan(0, table, FactKey.NONE, FactKey.NONE).stream().sorted())
+                    .isEqualTo(namesBelow(5_000, table).stream().sorted().toList());
         }
     }
 
@@ -210,6 +208,12 @@ class FactStoreContractTest {
         for (var table : Table.values()) {
             assertThat(scan(0, table, FactKey.NONE, FactKey.NONE)).containsExactly(name(0, table, key(table, 2)));
         }
+    }
+
+    private static List<String> namesBelow(int end, Table table) {
+        return IntStream.range(0, end)
+                .mapToObj(number -> name(0, table, key(table, number)))
+                .toList();
     }
 
     private static Event.Payment payment(Name id) {
