@@ -1,11 +1,11 @@
 package ringwatch.announce;
 
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import ringwatch.cluster.Uplink.Held;
 import ringwatch.ledger.Proposal;
 
@@ -17,46 +17,56 @@ final class Announcer {
     /** A notice must fit an entry of the log, so it ends at this many voids, and the next goes on from there. */
     private static final int MAX_VOIDS = 50_000;
 
+    private record Report(int node, Held held) {}
+
     private final int shards;
-    private final Map<Integer, Held> reports = new TreeMap<>();
+
+    /** The last of each node, the furthest first. */
+    private final List<Report> reports = new ArrayList<>();
 
     Announcer(int shards) {
         this.shards = shards;
     }
 
-    void onReport(int node, Held report) {
-        reports.put(node, report);
+    void onReport(int node, Held held) {
+        reports.removeIf(report -> report.node == node);
+        int at = 0;
+        while (at < reports.size() && reports.get(at).held.through() > held.through()) {
+            at++;
+        }
+        reports.add(at, new Report(node, held));
     }
 
     /** The most that can be announced, going no further than the leader's own ledger. */
     Optional<Proposal.Notice> notice(long announcedThrough, long lastPosition) {
         long through = Math.min(lastPosition, heldOnEveryShard());
         // A report lists no voids below its own start. That start was announced, so the notice may start there too.
-        long from = Math.max(
-                announcedThrough,
-                reports.values().stream().mapToLong(Held::from).max().orElse(0));
+        long from = announcedThrough;
+        for (var report : reports) {
+            from = Math.max(from, report.held.from());
+        }
         if (through <= from) {
             return Optional.empty();
         }
-        long[] voids = reports.values().stream()
-                .flatMapToLong(report -> Arrays.stream(report.voids()))
-                .filter(position -> position > from && position <= through)
-                .sorted()
-                .distinct()
-                .limit(MAX_VOIDS)
-                .toArray();
+        var voids = new LongAVLTreeSet();
+        for (var report : reports) {
+            for (long position : report.held.voids()) {
+                if (position > from && position <= through) {
+                    voids.add(position);
+                }
+            }
+        }
+        long[] listed = Arrays.copyOf(voids.toLongArray(), Math.min(voids.size(), MAX_VOIDS));
         return Optional.of(
-                new Proposal.Notice(from, voids.length == MAX_VOIDS ? voids[MAX_VOIDS - 1] : through, voids));
+                new Proposal.Notice(from, listed.length == MAX_VOIDS ? listed[MAX_VOIDS - 1] : through, listed));
     }
 
     private long heldOnEveryShard() {
         var covered = new BitSet();
-        for (var report : reports.values().stream()
-                .sorted(Comparator.comparingLong(Held::through).reversed())
-                .toList()) {
-            covered.or(BitSet.valueOf(report.shards()));
+        for (var report : reports) {
+            covered.or(BitSet.valueOf(report.held.shards()));
             if (covered.cardinality() == shards) {
-                return report.through();
+                return report.held.through();
             }
         }
         return 0;

@@ -2,11 +2,10 @@ package ringwatch.announce;
 
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.LongSupplier;
 import ringwatch.cluster.Mesh;
 import ringwatch.cluster.Uplink;
+import ringwatch.ledger.EntryBuilder;
 import ringwatch.ledger.Envelope;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.Proposal;
@@ -45,6 +44,7 @@ public final class Sequencer {
     private final LongSupplier wallMicros;
     private final Announcer announcer;
     private final Backstop backstop = new Backstop();
+    private final EntryBuilder entry = new EntryBuilder();
     private final Coalescer appending;
     private final ArrayDeque<byte[]> waiting = new ArrayDeque<>();
     private final LongArrayFIFOQueue underWayNanos = new LongArrayFIFOQueue();
@@ -135,12 +135,12 @@ public final class Sequencer {
         }
         // A full entry gains nothing by waiting, and it takes longer to commit.
         if (underWayNanos.size() < (waitingBytes >= ENTRY_BYTES ? 2 * maxUnderWay : maxUnderWay)) {
-            var proposals = nextEntry(now);
+            fillEntry(now);
             // A new leader appends until one entry gets through: in a new cluster, no node speaks before it has seen
             // one.
             boolean isFirst = appliedTerm != term && underWayNanos.isEmpty();
-            if (isFirst || !proposals.isEmpty()) {
-                log.append(Envelope.seal(wallMicros.getAsLong(), proposals));
+            if (isFirst || entry.bytes() > 0) {
+                log.append(entry.seal(wallMicros.getAsLong()));
                 underWayNanos.enqueue(now);
             }
         }
@@ -150,28 +150,25 @@ public final class Sequencer {
      * A notice and the backstop stand in every entry until the ledger shows them, since an entry may be lost. A repeat
      * alone is worth an entry only when none is under way.
      */
-    private List<byte[]> nextEntry(long now) {
+    private void fillEntry(long now) {
         long overdueThrough = backstop.overdueThrough(now, ledger.lastPosition());
         var notice = announcer.notice(ledger.announcedThrough(), ledger.lastPosition());
         boolean hasNews = !waiting.isEmpty()
                 || notice.filter(next -> next.through() > noticedThrough).isPresent();
-        var proposals = new ArrayList<byte[]>();
         if (!hasNews && !underWayNanos.isEmpty()) {
-            return proposals;
+            return;
         }
         notice.ifPresent(next -> {
             noticedThrough = next.through();
-            proposals.add(Proposal.CODEC.encode(next));
+            entry.add(next);
         });
-        for (int bytes = 0; bytes < ENTRY_BYTES && !waiting.isEmpty(); ) {
+        while (entry.bytes() < ENTRY_BYTES && !waiting.isEmpty()) {
             var proposal = waiting.remove();
             waitingBytes -= proposal.length;
-            bytes += proposal.length;
-            proposals.add(proposal);
+            entry.add(proposal);
         }
         if (ledger.owed().hasUndecidedThrough(overdueThrough)) {
-            proposals.add(Proposal.CODEC.encode(new Proposal.Overdue(overdueThrough)));
+            entry.add(new Proposal.Overdue(overdueThrough));
         }
-        return proposals;
     }
 }

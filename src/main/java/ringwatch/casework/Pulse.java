@@ -6,7 +6,10 @@ import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import ringwatch.ledger.Change;
+import ringwatch.ledger.Rows;
+import ringwatch.ledger.SavedEvents;
 import ringwatch.model.Decision;
+import ringwatch.model.Reason;
 import ringwatch.model.Row;
 
 /**
@@ -42,13 +45,12 @@ public final class Pulse {
             latencies.reset();
         }
         for (var change : changes) {
-            if (change instanceof Change.Decided decided) {
-                count(decided.row());
-            } else if (change instanceof Change.Accepted accepted) {
-                for (var saved : accepted.events().unpacked()) {
-                    lastPosition = saved.position();
-                    savedAtMicros[slotOf(lastPosition)] = wallMicros;
+            if (change instanceof Rows rows) {
+                for (int i = 0; i < rows.size(); i++) {
+                    count(rows.position(i), rows.reasons(i), rows.decidedAtMicros(i));
                 }
+            } else if (change instanceof Change.Accepted accepted) {
+                note(accepted.events(), wallMicros);
             }
         }
     }
@@ -65,13 +67,19 @@ public final class Pulse {
                 .toList();
     }
 
-    private void count(Row row) {
-        boolean clean = row.reasons().isEmpty();
-        decisions[(clean ? Decision.APPROVE : row.decision()).ordinal()]++;
-        timeouts += !clean && row.timedOut() ? 1 : 0;
-        long savedAt = savedAtMicros[slotOf(row.position())];
-        if (savedAt != 0 && lastPosition - row.position() < POSITIONS_KEPT) {
-            latencies.recordValue(Math.clamp(row.decidedAtMicros() - savedAt, 0, MAX_LATENCY_MICROS));
+    private void note(SavedEvents events, long wallMicros) {
+        for (int i = 0; i < events.size() && !events.isBulk(); i++) {
+            lastPosition = events.firstPosition() + i;
+            savedAtMicros[slotOf(lastPosition)] = wallMicros;
+        }
+    }
+
+    private void count(long position, List<Reason> reasons, long decidedAtMicros) {
+        decisions[Row.decisionFor(reasons).ordinal()]++;
+        timeouts += reasons.contains(Reason.TIMEOUT) ? 1 : 0;
+        long savedAt = savedAtMicros[slotOf(position)];
+        if (savedAt != 0 && lastPosition - position < POSITIONS_KEPT) {
+            latencies.recordValue(Math.clamp(decidedAtMicros - savedAt, 0, MAX_LATENCY_MICROS));
         }
     }
 

@@ -12,7 +12,7 @@ import ringwatch.ledger.Change;
 import ringwatch.ledger.Verdict;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
-import ringwatch.model.Row;
+import ringwatch.model.Reason;
 
 /**
  * Sees the transfers that this start of the node took through their checks. Only it knows their age, so only it may vouch
@@ -110,16 +110,18 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
         helpers.onHeard(node, load, loop.nowNanos());
     }
 
-    public void onDecided(Row row) {
-        var timeline = own.remove(row.position());
+    /** Returns whether the transfer is this node's. */
+    public boolean onDecided(long position, List<Reason> reasons) {
+        var timeline = own.remove(position);
         if (timeline == null) {
-            return;
+            return false;
         }
-        if (row.timedOut() && (timeline.hasEnded(Stage.CHECK) || !timeline.isJudged)) {
+        if (reasons.contains(Reason.TIMEOUT) && (timeline.hasEnded(Stage.CHECK) || !timeline.isJudged)) {
             observer.onTimedOut(Timeline.Cause.LOG); // The leader's backstop came before this node's word.
         }
         timeline.end(Stage.RECORD, loop.nowNanos());
         observer.onDecided(timeline);
+        return true;
     }
 
     public void tick() {

@@ -1,16 +1,18 @@
 package ringwatch.check;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import ringwatch.cluster.Leadership;
 import ringwatch.cluster.Outbox;
 import ringwatch.cluster.Uplink;
 import ringwatch.ledger.Ledger;
+import ringwatch.ledger.Outcomes;
 import ringwatch.ledger.Proposal;
 import ringwatch.ledger.Verdict;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
+import ringwatch.model.Evidence;
 
 /**
  * Gets verdicts and timeouts into the log. It offers one again only when it is known to be lost: the leader has changed, or
@@ -19,8 +21,8 @@ import ringwatch.loop.Nanos;
 public final class Recorder {
     private static final long SUSPECT_NANOS = Nanos.millis(50);
 
-    /** So many fit an entry of the log even if each cites the longest ids that there can be. */
-    private static final int MAX_PER_PROPOSAL = 100;
+    /** A larger proposal is cut here, so that it fits an entry of the log. */
+    private static final int PROPOSAL_BYTES = 64 << 10;
 
     private record Offered(Proposal.Judged judged, long atNanos) {}
 
@@ -28,12 +30,14 @@ public final class Recorder {
     private final Ledger ledger;
     private final Uplink uplink;
     private final Outbox outbox;
+    private final Outcomes.Writer outcomes;
     private final ArrayDeque<Proposal.Judged> unsent = new ArrayDeque<>();
     private final ArrayDeque<Offered> offered = new ArrayDeque<>();
     private Leadership.Leader leader;
     private boolean awaitsBarrier;
 
-    public Recorder(Loop loop, Ledger ledger, Uplink uplink, Outbox outbox) {
+    public Recorder(Loop loop, Ledger ledger, Uplink uplink, Outbox outbox, ToIntFunction<Evidence> caseShard) {
+        this.outcomes = new Outcomes.Writer(caseShard);
         this.loop = loop;
         this.ledger = ledger;
         this.uplink = uplink;
@@ -43,15 +47,15 @@ public final class Recorder {
     }
 
     void addVouched(Verdict verdict) {
-        open().vouched().add(verdict);
+        add(Outcomes.Kind.VOUCHED, verdict);
     }
 
     void addUnvouched(Verdict verdict) {
-        open().unvouched().add(verdict);
+        add(Outcomes.Kind.UNVOUCHED, verdict);
     }
 
     void addTimeout(long position) {
-        open().timedOut().add(position);
+        add(Outcomes.Kind.TIMED_OUT, new Verdict(position, List.of()));
     }
 
     public void tick() {
@@ -71,21 +75,17 @@ public final class Recorder {
         }
     }
 
-    private Proposal.Judged open() {
-        var last = unsent.peekLast();
-        if (last == null
-                || last.vouched().size()
-                                + last.unvouched().size()
-                                + last.timedOut().size()
-                        == MAX_PER_PROPOSAL) {
-            last = new Proposal.Judged(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-            unsent.add(last);
-            uplink.wake();
+    private void add(Outcomes.Kind kind, Verdict verdict) {
+        if (outcomes.add(kind, verdict).bytes() >= PROPOSAL_BYTES) {
+            unsent.add(outcomes.take());
         }
-        return last;
+        uplink.wakeForOwnLoop();
     }
 
     private void offer() {
+        if (outcomes.bytes() > 0) {
+            unsent.add(outcomes.take());
+        }
         for (var judged = unsent.poll(); judged != null; judged = unsent.poll()) {
             uplink.offer(Proposal.CODEC.encode(judged));
             offered.add(new Offered(judged, loop.nowNanos()));
@@ -103,14 +103,10 @@ public final class Recorder {
     }
 
     private boolean isRecorded(Proposal.Judged judged) {
-        return areSettled(judged.vouched())
-                && areSettled(judged.unvouched())
-                && judged.timedOut().stream().noneMatch(ledger.owed()::isUndecided);
-    }
-
-    private boolean areSettled(List<Verdict> verdicts) {
-        for (var verdict : verdicts) {
-            if (ledger.owed().contains(verdict.position())) {
+        var owed = ledger.owed();
+        for (var outcome = new Outcomes(judged); outcome.next(); ) {
+            long position = outcome.position();
+            if (outcome.kind() == Outcomes.Kind.TIMED_OUT ? owed.isUndecided(position) : owed.contains(position)) {
                 return false;
             }
         }

@@ -1,25 +1,25 @@
 package ringwatch.cluster;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Coalescer;
 import ringwatch.loop.Loop;
 import ringwatch.wire.WireId;
 
 /**
- * Lets other nodes follow this member's log. It pushes entries as they commit, a few spans ahead of what the reader has
+ * Lets other nodes follow this member's log. It pushes entries as they commit, well ahead of what the reader has
  * confirmed, so that no entry waits for a request. Owned by one loop.
  */
 public final class FeedServer {
     static final int SPAN_BYTES = 1 << 20;
 
     /** A reader that has stopped confirming gets no more than this, in spans and in bytes. */
-    private static final int WINDOW_SPANS = 8;
+    private static final int WINDOW_SPANS = 64;
 
     private static final int WINDOW_BYTES = 2 << 20;
 
@@ -50,10 +50,39 @@ public final class FeedServer {
     @WireId(206)
     record Ahead(long through, int bytes) {}
 
+    /** What follows an index, read and encoded once for all who are there. */
+    private final class News {
+        final long after;
+        final ReplicatedLog.Span span;
+        final int bytes;
+        private byte @Nullable [] frame;
+
+        News(long after) {
+            this.after = after;
+            this.span = log.read(after, SPAN_BYTES);
+            this.bytes = span instanceof ReplicatedLog.Entries entries ? bytesOf(entries) : 0;
+        }
+
+        /** Indexes that hold no entry of ours are news only when there are several. */
+        boolean isEmpty() {
+            return span instanceof ReplicatedLog.Entries(var entries, long through)
+                    && entries.isEmpty()
+                    && through <= after + 1;
+        }
+
+        byte[] frame(ReplicatedLog.State state) {
+            if (frame == null) {
+                frame = mesh.frame(new Fetched(after, span, state.term(), state.leader()));
+            }
+            return frame;
+        }
+    }
+
     private record Sent(long through, int bytes) {}
 
     private static final class Stream {
         final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>();
+        int unconfirmedBytes;
         long through;
 
         Stream(long through) {
@@ -61,14 +90,14 @@ public final class FeedServer {
         }
 
         boolean hasRoom() {
-            return unconfirmed.size() < WINDOW_SPANS
-                    && unconfirmed.stream().mapToInt(Sent::bytes).sum() < WINDOW_BYTES;
+            return unconfirmed.size() < WINDOW_SPANS && unconfirmedBytes < WINDOW_BYTES;
         }
     }
 
     private final Mesh mesh;
     private final ReplicatedLog log;
     private final Coalescer serving;
+    private volatile boolean hasReaders;
     private final Map<Integer, Stream> streams = new TreeMap<>();
     private final Map<Integer, Watch> watches = new TreeMap<>();
 
@@ -84,17 +113,22 @@ public final class FeedServer {
 
     /** From any thread. */
     public void onLogChanged() {
-        serving.request();
+        if (hasReaders) {
+            serving.request();
+        }
     }
 
     private void onRequest(int from, Request request) {
+        hasReaders = true;
         switch (request) {
             case Fetch(long after) -> streams.put(from, new Stream(after));
             case Stop _ -> streams.remove(from);
             case Watch watch -> watches.put(from, watch);
             case Confirm(long through) -> {
                 var stream = streams.computeIfAbsent(from, _ -> new Stream(through));
-                stream.unconfirmed.removeIf(sent -> sent.through <= through);
+                while (!stream.unconfirmed.isEmpty() && stream.unconfirmed.element().through <= through) {
+                    stream.unconfirmedBytes -= stream.unconfirmed.remove().bytes;
+                }
                 stream.through = Math.max(stream.through, through);
             }
         }
@@ -107,50 +141,45 @@ public final class FeedServer {
         if (!state.counts()) {
             return;
         }
-        var read = new HashMap<Long, Optional<ReplicatedLog.Span>>();
-        Function<Long, Optional<ReplicatedLog.Span>> news = after -> read.computeIfAbsent(after, this::newsAfter);
-        streams.entrySet().removeIf(stream -> !push(stream.getKey(), stream.getValue(), news, state));
-        watches.entrySet().removeIf(watch -> {
-            long after = watch.getValue().after;
-            var span = news.apply(after);
-            span.ifPresent(found -> mesh.send(
-                    watch.getKey(),
-                    new Ahead(
-                            found instanceof ReplicatedLog.Entries entries ? entries.through() : after + 1,
-                            bytesOf(found))));
-            return span.isPresent();
-        });
+        var read = new Long2ObjectArrayMap<News>();
+        LongFunction<News> newsAfter = after -> read.computeIfAbsent(after, _ -> new News(after));
+        streams.entrySet().removeIf(stream -> !push(stream.getKey(), stream.getValue(), newsAfter, state));
+        watches.entrySet().removeIf(watch -> tell(watch.getKey(), newsAfter.apply(watch.getValue().after)));
+        hasReaders = !streams.isEmpty() || !watches.isEmpty();
     }
 
     /** Returns whether the stream can go on. */
-    private boolean push(
-            int reader, Stream stream, Function<Long, Optional<ReplicatedLog.Span>> news, ReplicatedLog.State state) {
+    private boolean push(int reader, Stream stream, LongFunction<News> newsAfter, ReplicatedLog.State state) {
         while (stream.hasRoom()) {
-            var span = news.apply(stream.through).orElse(null);
-            if (span == null) {
+            var news = newsAfter.apply(stream.through);
+            if (news.isEmpty()) {
                 break;
             }
-            mesh.send(reader, new Fetched(stream.through, span, state.term(), state.leader()));
-            if (!(span instanceof ReplicatedLog.Entries entries)) {
+            mesh.sendFrame(reader, news.frame(state), Transport.Way.AT_ONCE);
+            if (!(news.span instanceof ReplicatedLog.Entries entries)) {
                 return false;
             }
             stream.through = entries.through();
-            stream.unconfirmed.add(new Sent(stream.through, bytesOf(span)));
+            stream.unconfirmed.add(new Sent(stream.through, news.bytes));
+            stream.unconfirmedBytes += news.bytes;
         }
         return true;
     }
 
-    /** Indexes that hold no entry of ours are news only when there are several. */
-    private Optional<ReplicatedLog.Span> newsAfter(long after) {
-        return Optional.of(log.read(after, SPAN_BYTES))
-                .filter(span -> !(span instanceof ReplicatedLog.Entries(var entries, long through)
-                        && entries.isEmpty()
-                        && through <= after + 1));
+    /** Returns whether there was something to tell. The watcher times it against its stream, so it travels as that does. */
+    private boolean tell(int watcher, News news) {
+        if (!news.isEmpty()) {
+            long through = news.span instanceof ReplicatedLog.Entries entries ? entries.through() : news.after + 1;
+            mesh.send(watcher, new Ahead(through, news.bytes), Transport.Way.AT_ONCE);
+        }
+        return !news.isEmpty();
     }
 
-    private static int bytesOf(ReplicatedLog.Span span) {
-        return span instanceof ReplicatedLog.Entries(var entries, long _)
-                ? entries.stream().mapToInt(entry -> entry.bytes().length).sum()
-                : 0;
+    static int bytesOf(ReplicatedLog.Entries span) {
+        int bytes = 0;
+        for (var entry : span.entries()) {
+            bytes += entry.bytes().length;
+        }
+        return bytes;
     }
 }

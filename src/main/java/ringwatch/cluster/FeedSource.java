@@ -12,11 +12,11 @@ import ringwatch.loop.Nanos;
 /**
  * Chooses the member that streams the log to this node. Each node has its usual one, which spreads the nodes evenly over
  * the members that do not lead. When that is silent, and now and then in case it lags, the others are asked only whether
- * they have more. Taking the same entries from several would multiply the traffic just when it is heaviest. Owned by the
- * follower's loop.
+ * they have more. Taking the same entries from several would multiply the traffic just when it is heaviest. A source
+ * that keeps bringing entries later than another member tells of them is left too. Owned by the front loop.
  */
 final class FeedSource {
-    static final long SILENCE_NANOS = Nanos.millis(15);
+    private static final long SILENCE_NANOS = Nanos.millis(15);
 
     /** Once another member is known to have more, the stream gets this long to bring it, and longer if it is large. */
     private static final long GRACE_NANOS = Nanos.millis(5);
@@ -42,6 +42,14 @@ final class FeedSource {
     /** An election leaves most nodes on one member, often the winner. They spread once the old leader's fate is known. */
     private static final long SPREAD_NANOS = Nanos.millis(100);
 
+    /** A source is slow if it loses this many comparisons more than it wins, each by more than the grace. */
+    private static final int LOSSES_OF_A_SLOW_SOURCE = 3;
+
+    /** Confirming this often, or after so many bytes, keeps the stream's window open. */
+    private static final long CONFIRM_NANOS = Nanos.millis(50);
+
+    private static final int CONFIRM_BYTES = 256 << 10;
+
     private final Loop loop;
     private final Mesh mesh;
     private final Ledger ledger;
@@ -63,6 +71,9 @@ final class FeedSource {
     private boolean turnedAway;
 
     private boolean owesConfirmation;
+    private int unconfirmedBytes;
+    private long confirmedNanos;
+    private int losses;
     private int turn;
 
     FeedSource(
@@ -83,6 +94,7 @@ final class FeedSource {
         this.turn = mesh.self();
         this.quietSinceNanos = loop.nowNanos();
         this.askedNanos = quietSinceNanos;
+        this.confirmedNanos = quietSinceNanos - CONFIRM_NANOS;
         this.reviewNanos = quietSinceNanos;
         this.returnedNanos = quietSinceNanos - RETURN_NANOS;
         this.electedNanos = returnedNanos;
@@ -100,8 +112,12 @@ final class FeedSource {
     }
 
     /** Part of a stream came, whether or not it was news. */
-    void onStreamed(int from) {
-        owesConfirmation |= from == source;
+    void onStreamed(int from, int bytes) {
+        if (from == source) {
+            owesConfirmation = true;
+            unconfirmedBytes += bytes;
+            confirm();
+        }
     }
 
     void onTrimmed(int from) {
@@ -109,10 +125,16 @@ final class FeedSource {
     }
 
     /** A node that is backed up confirms nothing, which stops the stream. */
-    void confirm() {
-        if (owesConfirmation && source != ReplicatedLog.NOBODY && !isBackedUp.getAsBoolean()) {
+    private void confirm() {
+        long now = loop.nowNanos();
+        boolean isDue = unconfirmedBytes >= CONFIRM_BYTES || now - confirmedNanos >= CONFIRM_NANOS;
+        if (owesConfirmation && isDue && source != ReplicatedLog.NOBODY && !isBackedUp.getAsBoolean()) {
             owesConfirmation = false;
-            quietSinceNanos = loop.nowNanos();
+            if (unconfirmedBytes >= CONFIRM_BYTES) {
+                quietSinceNanos = now; // The stream may have waited for this.
+            }
+            unconfirmedBytes = 0;
+            confirmedNanos = now;
             mesh.send(source, new FeedServer.Confirm(through.getAsLong()));
         }
     }
@@ -122,6 +144,7 @@ final class FeedSource {
         noteLeader(now);
         confirm();
         if (isBackedUp.getAsBoolean()) {
+            quietSinceNanos = now;
             return;
         }
         if (now - quietSinceNanos >= SILENCE_NANOS) {
@@ -159,6 +182,9 @@ final class FeedSource {
 
     private void onAhead(int from, FeedServer.Ahead ahead) {
         long choicesBefore = choices;
+        if (source != ReplicatedLog.NOBODY && from != source && from != leader && ahead.bytes() <= SMALL_BYTES) {
+            loop.after(GRACE_NANOS, () -> compare(from, ahead.through(), choicesBefore));
+        }
         long graceNanos = GRACE_NANOS
                 + (askedInSilence > 0 ? 0 : LAG_NANOS)
                 + (source != ReplicatedLog.NOBODY && askedInSilence > CHOOSY_QUESTIONS ? GRACE_AFTER_HALT_NANOS : 0)
@@ -168,6 +194,16 @@ final class FeedSource {
                 choose(from);
             }
         });
+    }
+
+    private void compare(int other, long othersThrough, long choicesBefore) {
+        if (choices == choicesBefore && source != ReplicatedLog.NOBODY && !isBackedUp.getAsBoolean()) {
+            losses = through.getAsLong() < othersThrough ? losses + 1 : Math.max(0, losses - 1);
+            if (losses >= LOSSES_OF_A_SLOW_SOURCE) {
+                choose(other);
+                reviewNanos = loop.nowNanos() + SHUN_NANOS;
+            }
+        }
     }
 
     private void leaveSource() {
@@ -181,10 +217,11 @@ final class FeedSource {
         leaveSource();
         source = member;
         choices++;
+        losses = 0;
         turnedAway = false;
         quietSinceNanos = loop.nowNanos();
         reviewNanos = quietSinceNanos + stayNanos(quietSinceNanos);
-        mesh.send(member, new FeedServer.Fetch(through.getAsLong()));
+        mesh.send(member, new FeedServer.Fetch(through.getAsLong()), Transport.Way.AT_ONCE);
     }
 
     private long stayNanos(long now) {

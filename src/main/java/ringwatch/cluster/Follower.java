@@ -1,5 +1,6 @@
 package ringwatch.cluster;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,16 +16,19 @@ import ringwatch.wire.WireId;
 
 /**
  * Brings this node every committed entry, once and in order: from its own seat in the log if it has one, and from
- * other members whenever that is silent. Owned by one loop, which also unpacks the entries.
+ * other members whenever that is silent. Owned by the front loop.
  */
 public final class Follower {
 
+    /** The wait doubles, since each request makes another node copy its whole ledger. */
     private static final long COPY_RETRY_NANOS = Nanos.millis(500);
+
+    private static final long LONGEST_COPY_RETRY_NANOS = Nanos.seconds(4);
 
     /** Members trim at their own pace, so each is asked several times before this node gives up its data. */
     private static final long TRIMMED_PATIENCE_NANOS = Nanos.millis(300);
 
-    /** Called on the follower's loop. */
+    /** Takes what the log brings. */
     public interface Listener {
         /** The log no longer reaches back to this empty node, which starts from another's ledger instead. Comes first, or never. */
         void onLedgerCopy(LedgerState state);
@@ -35,10 +39,10 @@ public final class Follower {
 
     /** Asks a node for its ledger. */
     @WireId(207)
-    public record LedgerWanted() {}
+    record LedgerWanted() {}
 
     @WireId(208)
-    public record LedgerCopy(LedgerState state) {}
+    record LedgerCopy(LedgerState state) {}
 
     private final Loop loop;
     private final Mesh mesh;
@@ -56,7 +60,8 @@ public final class Follower {
     private final AtomicLong backlogBytes = new AtomicLong();
     private long through;
 
-    private long copyAskedNanos;
+    private long copyDueNanos;
+    private long copyRetryNanos = COPY_RETRY_NANOS;
     private long trimmedPast;
     private long trimmedPastNanos;
 
@@ -80,14 +85,17 @@ public final class Follower {
         this.reading = new Coalescer(loop, 0, this::readOwnSeat);
         this.through = ledger.index();
         this.source = new FeedSource(loop, mesh, ledger, presence, leadership, () -> through, this::isBackedUp);
-        this.copyAskedNanos = loop.nowNanos() - COPY_RETRY_NANOS;
+        this.copyDueNanos = loop.nowNanos();
         mesh.listen(FeedServer.Fetched.class, loop, this::onFetched);
         mesh.listen(LedgerCopy.class, loop, (_, copy) -> onLedgerCopy(copy.state));
+        mesh.listen(
+                LedgerWanted.class,
+                loop,
+                (from, _) -> mesh.send(from, new LedgerCopy(ledger.state()), Transport.Way.LARGE));
     }
 
-    public void start() {
-        reading.request();
-        loop.every(FeedSource.SILENCE_NANOS / 3, source::tick);
+    public void tick() {
+        source.tick();
     }
 
     /** From any thread. */
@@ -126,8 +134,7 @@ public final class Follower {
         switch (fetched.span()) {
             case ReplicatedLog.Entries span -> {
                 take(from, span);
-                source.onStreamed(from);
-                source.confirm();
+                source.onStreamed(from, FeedServer.bytesOf(span));
             }
             case ReplicatedLog.Trimmed _ -> {
                 if (fetched.after() == through) {
@@ -150,8 +157,9 @@ public final class Follower {
     }
 
     private void askForLedger(int from) {
-        if (loop.nowNanos() - copyAskedNanos >= COPY_RETRY_NANOS) {
-            copyAskedNanos = loop.nowNanos();
+        if (loop.nowNanos() - copyDueNanos >= 0) {
+            copyDueNanos = loop.nowNanos() + copyRetryNanos;
+            copyRetryNanos = Math.min(2 * copyRetryNanos, LONGEST_COPY_RETRY_NANOS);
             var newest = presence.statuses().max(Comparator.comparingLong(NodeStatus::writtenIndex));
             mesh.send(newest.map(NodeStatus::id).orElse(from), new LedgerWanted());
         }
@@ -167,10 +175,14 @@ public final class Follower {
     }
 
     private boolean take(int from, ReplicatedLog.Entries span) {
-        var entries = span.entries().stream()
-                .filter(entry -> entry.index() > through)
-                .map(Envelope::open)
-                .toList();
+        var entries = new ArrayList<Envelope.Opened>(span.entries().size());
+        long bytes = 0;
+        for (var entry : span.entries()) {
+            if (entry.index() > through) {
+                entries.add(Envelope.open(entry));
+                bytes += entry.bytes().length;
+            }
+        }
         // An empty node stays at 0 until its first entry, so that it can still start from a copy.
         if (span.through() <= through || (through == 0 && entries.isEmpty())) {
             return false;
@@ -178,8 +190,7 @@ public final class Follower {
         through = span.through();
         source.onProgress(from);
         if (!entries.isEmpty()) {
-            backlogBytes.addAndGet(
-                    entries.stream().mapToLong(Envelope.Opened::bytes).sum());
+            backlogBytes.addAndGet(bytes);
             listener.onEntries(entries);
         }
         return true;

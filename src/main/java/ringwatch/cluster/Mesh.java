@@ -84,6 +84,15 @@ public final class Mesh {
         send(to, message, Transport.Way.NEXT_PACKET);
     }
 
+    /** Encodes a message once, for {@link #sendFrame} to send to several other nodes. */
+    byte[] frame(Object message) {
+        return Objects.requireNonNull(byType.get(message.getClass())).frame(message);
+    }
+
+    void sendFrame(int to, byte[] frame, Transport.Way way) {
+        transport.send(to, frame, way);
+    }
+
     public void send(int to, Object message, Transport.Way way) {
         var kind = Objects.requireNonNull(byType.get(message.getClass()));
         if (to == self) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.ledger.BatchId;
 import ringwatch.ledger.Change;
 import ringwatch.ledger.Proposal;
+import ringwatch.ledger.SavedEvents;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Chunk;
@@ -62,6 +63,7 @@ public final class Outbox {
     private final ArrayDeque<Sent> unsent = new ArrayDeque<>();
     private Owner owner = (_, _, _, _) -> {};
     private List<Runnable> barriers = new ArrayList<>();
+    private boolean isGathering;
     private long sequence;
 
     /** A batch through this one that comes out of turn left before all were sent again, and proves no new loss. */
@@ -97,7 +99,14 @@ public final class Outbox {
     /** {@code then} gets the events as they were saved. A batch with a deadline has only live transfers, which time out then. */
     public void send(@Nullable Chunk chunk, List<Event> events, long deadlineNanos, Consumer<List<Saved>> then) {
         var id = new BatchId(sender, ++sequence);
-        var bytes = Proposal.CODEC.encode(new Proposal.Batch(id, chunk, events));
+        Proposal batch = deadlineNanos != NO_DEADLINE || (events.isEmpty() && chunk == null)
+                ? new Proposal.Transfers(
+                        id,
+                        events.stream()
+                                .map(event -> ((Event.Live) event).transfer())
+                                .toList())
+                : new Proposal.Batch(id, chunk, events);
+        var bytes = Proposal.CODEC.encode(batch);
         var sent = new Sent(id, bytes, chunk != null, deadlineNanos, loop.nowNanos(), then);
         if (unsaved.isEmpty()) {
             resend.restart(sent.sentNanos, uplink.leader());
@@ -105,7 +114,9 @@ public final class Outbox {
         unsaved.add(sent);
         unsent.add(sent);
         unsavedBytes += bytes.length;
-        uplink.wake();
+        if (!isGathering) {
+            uplink.wake();
+        }
     }
 
     /** Runs a task once the ledger has all that was committed before this call. */
@@ -115,11 +126,16 @@ public final class Outbox {
     }
 
     public void onAccepted(Change.Accepted accepted) {
-        if (accepted.id().sender() != sender) {
-            return;
+        for (int i = 0, from = 0; i < accepted.sizes().length; from += accepted.sizes()[i++]) {
+            if (accepted.senders()[i] == sender) {
+                onSaved(accepted.sequences()[i], accepted.events(), from, accepted.sizes()[i]);
+            }
         }
+    }
+
+    private void onSaved(long savedSequence, SavedEvents events, int from, int size) {
         var sent = unsaved.remove();
-        Invariant.check(sent.id.equals(accepted.id()), "batches come back in order", sent.id.sequence());
+        Invariant.check(sent.id.sequence() == savedSequence, "batches come back in order", savedSequence);
         long now = loop.nowNanos();
         unsavedBytes -= sent.bytes.length;
         confirmedNanos = sent.sentNanos;
@@ -129,11 +145,10 @@ public final class Outbox {
         if (!sent.isChunk) {
             tripNanos += (Math.min(now - sent.sentNanos, LONGEST_TRIP_NANOS) - tripNanos) / 4;
         }
-        var events = accepted.events();
         if (sent.deadlineNanos != NO_DEADLINE) {
-            owner.onSaved(events.getFirst().position(), events.size(), sent.sentNanos, sent.deadlineNanos);
+            owner.onSaved(events.firstPosition() + from, size, sent.sentNanos, sent.deadlineNanos);
         }
-        sent.then.accept(events);
+        sent.then.accept(events.subList(from, from + size));
     }
 
     public void onOutOfTurn(BatchId id) {
@@ -189,12 +204,14 @@ public final class Outbox {
     }
 
     private void offer() {
+        isGathering = true;
         sources.forEach(Runnable::run);
         if (!barriers.isEmpty()) {
             var waiting = barriers;
             barriers = new ArrayList<>();
             send(null, List.of(), NO_DEADLINE, _ -> waiting.forEach(Runnable::run));
         }
+        isGathering = false;
         for (var sent = unsent.poll(); sent != null; sent = unsent.poll()) {
             uplink.offer(sent.bytes);
         }

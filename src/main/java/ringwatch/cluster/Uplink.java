@@ -30,6 +30,7 @@ public final class Uplink {
     private final List<Runnable> sources = new ArrayList<>();
     private List<byte[]> proposals = new ArrayList<>();
     private @Nullable Held held;
+    private boolean isGathering;
 
     public Uplink(Loop loop, Mesh mesh, Leadership leadership) {
         this.mesh = mesh;
@@ -47,6 +48,13 @@ public final class Uplink {
         sending.request();
     }
 
+    /** The same from the front loop. What a source adds for a later source leaves in the message that is being made. */
+    public void wakeForOwnLoop() {
+        if (!isGathering) {
+            sending.request();
+        }
+    }
+
     /** Where offers go now. */
     public Leadership.Leader leader() {
         return leadership.current();
@@ -62,7 +70,9 @@ public final class Uplink {
     }
 
     private void send() {
+        isGathering = true;
         sources.forEach(Runnable::run);
+        isGathering = false;
         int leader = leader().node();
         if (leader != ReplicatedLog.NOBODY && (!proposals.isEmpty() || held != null)) {
             mesh.send(leader, new Message(proposals, held), Transport.Way.AT_ONCE);

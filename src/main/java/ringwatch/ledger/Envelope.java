@@ -1,5 +1,6 @@
 package ringwatch.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.model.Invariant;
@@ -31,7 +32,8 @@ public record Envelope(int format, long wallMicros, List<byte[]> proposals) {
 
     public static Opened open(ReplicatedLog.Entry entry) {
         var envelope = CODEC.decode(entry.bytes());
-        var proposals = envelope.proposals.stream().map(Proposal.CODEC::decode).toList();
+        var proposals = new ArrayList<Proposal>(envelope.proposals.size());
+        envelope.proposals.forEach(proposal -> proposals.add(Proposal.CODEC.decode(proposal)));
         return new Opened(
                 envelope.format, entry.index(), entry.term(), envelope.wallMicros, proposals, entry.bytes().length);
     }

@@ -4,12 +4,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import ringwatch.model.Event;
+import ringwatch.model.Keys;
 import ringwatch.model.Transfer;
 import ringwatch.wire.Codec;
 
 /**
- * A batch's events as the log carries them. The bulk of an import stays packed in memory too, and each event is made
- * afresh when it is asked for, so a node that is behind has few objects for its garbage collector to copy.
+ * A batch's events as the log carries them. Live transfers and the bulk of an import stay packed in memory too, and
+ * each event is made afresh when it is asked for, so a node makes no object for one that is not its business.
  */
 public sealed interface Events {
     int size();
@@ -104,8 +105,38 @@ public sealed interface Events {
                     country.isEmpty() ? null : country));
         }
 
+        /** Of each transfer's id, payer and payee. */
+        long[] keys(Keys keys) {
+            long[] ofIds = ids.keys(keys, size);
+            long[] ofAccounts = accounts.keys(keys, 2 * size);
+            var all = new long[LiveBatches.NAMES * size];
+            for (int i = 0; i < size; i++) {
+                all[LiveBatches.NAMES * i] = ofIds[i];
+                System.arraycopy(ofAccounts, 2 * i, all, LiveBatches.NAMES * i + 1, 2);
+            }
+            return all;
+        }
+
         private static String countryOf(Transfer transfer) {
             return Objects.requireNonNullElse(transfer.payeeCountry(), "");
+        }
+    }
+
+    /**
+     * The live transfers that one proposal saved, where they lie in its {@link LiveBatches}. The log never carries this kind.
+     *
+     * @param stamps the time that the ledger gave each, if it needed one
+     */
+    record Live(byte[] packed, int[] offsets, long[] stamps) implements Events {
+        @Override
+        public int size() {
+            return offsets.length;
+        }
+
+        @Override
+        public Event get(int index) {
+            var transfer = LiveBatches.unpack(packed, offsets[index]);
+            return new Event.Live(transfer.stamped() ? transfer.stampedAt(stamps[index]) : transfer);
         }
     }
 }

@@ -1,13 +1,17 @@
 package ringwatch.ledger;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import ringwatch.ledger.OwedChecks.Moment;
 import ringwatch.model.Chunk;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Event;
@@ -84,21 +88,22 @@ public final class Ledger {
         index = entry.index();
         var changes = new ArrayList<Change>();
         age(entry, changes);
+        long wallMicros = entry.wallMicros();
         if (entry.term() > term && entry.format() == Envelope.FORMAT_0_1_0) {
             // That release showed a timeout for all that a change of leader found undecided.
-            owed.onOverdue(lastPosition, announcedThrough, entry.wallMicros(), changes);
+            owed.onOverdue(lastPosition, new Moment(wallMicros, announcedThrough, changes));
         }
         term = Math.max(term, entry.term());
         for (var proposal : entry.proposals()) {
+            var moment = new Moment(wallMicros, announcedThrough, changes);
             switch (proposal) {
-                case Proposal.Batch batch -> save(batch, entry.wallMicros(), changes);
-                case Proposal.Notice notice -> announce(notice, changes);
-                case Proposal.Verdicts(int _, var verdicts) ->
-                    judge(new Proposal.Judged(verdicts, List.of(), List.of()), entry.wallMicros(), changes);
-                case Proposal.Judged judged -> judge(judged, entry.wallMicros(), changes);
-                case Proposal.Overdue(long through) ->
-                    owed.onOverdue(through, announcedThrough, entry.wallMicros(), changes);
-                case Proposal.Expired(var batches) -> expire(batches, entry.wallMicros(), changes);
+                case Proposal.Transfers(var packed) -> save(packed, wallMicros, changes);
+                case Proposal.Batch batch -> save(batch, wallMicros, changes);
+                case Proposal.Notice notice -> announce(notice, wallMicros, changes);
+                case Proposal.Judged judged -> owed.onJudged(new Outcomes(judged), moment);
+                case Proposal.Overdue(long through) -> owed.onOverdue(through, moment);
+                case Proposal.Verdicts verdicts -> owed.onJudged(new Outcomes(verdicts.asVouched()), moment);
+                case Proposal.Expired(var batches) -> owed.onExpired(Set.copyOf(batches), moment);
                 case Proposal.Place(var next) -> place(next, changes);
                 case Proposal.Trim(long throughIndex) -> {
                     trimmedThrough = Math.max(trimmedThrough, throughIndex);
@@ -144,10 +149,7 @@ public final class Ledger {
 
     /** Every transfer through this position is announced, and its checks have ended. */
     public long checkedThrough() {
-        return owed.through(announcedThrough)
-                .findFirst()
-                .map(oldest -> oldest.position() - 1)
-                .orElse(announcedThrough);
+        return Math.min(announcedThrough, owed.oldest() - 1);
     }
 
     public Placement placement() {
@@ -190,18 +192,54 @@ public final class Ledger {
         return repeats.hasRoomFor(chunk);
     }
 
-    private void save(Proposal.Batch batch, long wallMicros, List<Change> changes) {
-        if (!repeats.take(batch.id())) {
-            if (repeats.isAhead(batch.id())) {
-                changes.add(new Change.OutOfTurn(batch.id()));
+    /** Makes no object for a batch or a transfer. */
+    private void save(byte[] packed, long wallMicros, List<Change> changes) {
+        var senders = new LongArrayList();
+        var sequences = new LongArrayList();
+        var sizes = new IntArrayList();
+        var offsets = new IntArrayList();
+        var stamps = new LongArrayList();
+        for (var batch = new LiveBatches(packed); batch.nextBatch(); ) {
+            boolean counts = isInTurn(batch.sender, batch.sequence, changes);
+            if (counts) {
+                senders.add(batch.sender);
+                sequences.add(batch.sequence);
+                sizes.add(batch.size);
             }
+            for (int i = 0; i < batch.size; i++) {
+                int offset = batch.passTransfer();
+                if (counts) {
+                    offsets.add(offset);
+                    stamps.add(batch.needsStamp ? nextStamp(wallMicros) : 0);
+                }
+            }
+        }
+        var transfers = new SavedEvents.Batch(new Events.Live(packed, offsets.toIntArray(), stamps.elements()));
+        var events = SavedEvents.of(lastPosition + 1, transfers);
+        if (!events.isEmpty()) {
+            owed.add(new Block(lastPosition + 1, transfers, policy), BatchId.ANY);
+            unannounced.add(events);
+            lastPosition += events.size();
+        }
+        changes.add(new Change.Accepted(senders.toLongArray(), sequences.toLongArray(), sizes.toIntArray(), events));
+    }
+
+    private boolean isInTurn(long sender, long sequence, List<Change> changes) {
+        if (repeats.isAhead(sender, sequence)) {
+            changes.add(new Change.OutOfTurn(new BatchId(sender, sequence)));
+        }
+        return repeats.take(sender, sequence);
+    }
+
+    private void save(Proposal.Batch batch, long wallMicros, List<Change> changes) {
+        if (!isInTurn(batch.id().sender(), batch.id().sequence(), changes)) {
             return;
         }
         boolean isNew = batch.chunk() == null || repeats.take(batch.chunk());
         var events = SavedEvents.of(
                 lastPosition + 1, isNew ? stamp(batch.events(), wallMicros) : new Events.Plain(List.of()));
         lastPosition += events.size();
-        events.unpacked().forEach(saved -> takeEffect(saved, batch.id()));
+        events.forEachPlain(saved -> takeEffect(saved, batch.id()));
         unannounced.add(events);
         changes.add(new Change.Accepted(batch.id(), events));
     }
@@ -218,17 +256,20 @@ public final class Ledger {
 
     private Event stamp(Event event, long wallMicros) {
         if (event instanceof Event.Live(var transfer) && transfer.stamped()) {
-            // Half the range is kept free, so that not even a clock set centuries ahead can use up the stamps.
-            lastStampMicros = Math.max(lastStampMicros + 1, Math.min(wallMicros, Transfer.MAX_TIME_MICROS / 2));
-            return new Event.Live(transfer.stampedAt(lastStampMicros));
+            return new Event.Live(transfer.stampedAt(nextStamp(wallMicros)));
         }
         return event;
     }
 
+    /** Half the range is kept free, so that not even a clock set centuries ahead can use up the stamps. */
+    private long nextStamp(long wallMicros) {
+        lastStampMicros = Math.max(lastStampMicros + 1, Math.min(wallMicros, Transfer.MAX_TIME_MICROS / 2));
+        return lastStampMicros;
+    }
+
     private void takeEffect(Saved saved, BatchId batch) {
         switch (saved.event()) {
-            case Event.Live(var transfer) ->
-                owed.add(new LedgerState.Debt(new Subject(saved.position(), transfer, policy), batch, null));
+            case Event.Live(var transfer) -> owed.add(Block.of(new Subject(saved.position(), transfer, policy)), batch);
             case Event.TokenGranted(var grant) -> grants = byHash(Stream.concat(grants().stream(), Stream.of(grant)));
             case Event.TokenRevoked(var hash) ->
                 grants = byHash(
@@ -239,45 +280,26 @@ public final class Ledger {
     }
 
     /** Counts only without a gap, so that a lost notice cannot turn a resend into a leg. */
-    private void announce(Proposal.Notice notice, List<Change> changes) {
+    private void announce(Proposal.Notice notice, long wallMicros, List<Change> changes) {
         if (notice.from() > announcedThrough || notice.through() <= announcedThrough) {
             return;
         }
         Invariant.check(notice.through() <= lastPosition, "only what is saved is announced", notice.through());
-        long[] voids = Arrays.stream(notice.voids())
-                .filter(position -> position > announcedThrough)
-                .toArray();
+        long from = announcedThrough + 1;
+        long[] voids = notice.voids().length == 0
+                ? notice.voids()
+                : Arrays.stream(notice.voids())
+                        .filter(position -> position >= from)
+                        .toArray();
         announcedThrough = notice.through();
-        Arrays.stream(voids).filter(position -> position <= announcedThrough).forEach(owed::onVoid);
         var events = unannounced.takeThrough(announcedThrough, voids);
-        var subjects = new ArrayList<Subject>();
-        var timeouts = new ArrayList<Change>();
-        events.unpacked().forEach(saved -> {
-            if (saved.event() instanceof Event.Live) {
-                subjects.add(owed.onAnnounced(saved.position(), timeouts));
-            } else if (saved.event() instanceof Event.Forgot(var cutoff)) {
+        events.forEachPlain(saved -> {
+            if (saved.event() instanceof Event.Forgot(var cutoff)) {
                 announcedCutoff = cutoff;
             }
         });
-        changes.add(new Change.Announced(announcedThrough, voids, events, subjects));
-        changes.addAll(timeouts);
-    }
-
-    private void judge(Proposal.Judged judged, long wallMicros, List<Change> changes) {
-        for (var verdict : judged.vouched()) {
-            owed.onVerdict(verdict, announcedThrough, wallMicros, changes);
-        }
-        for (var verdict : judged.unvouched()) {
-            owed.onTimedOut(verdict.position(), announcedThrough, wallMicros, changes);
-            owed.onVerdict(verdict, announcedThrough, wallMicros, changes);
-        }
-        for (long position : judged.timedOut()) {
-            owed.onTimedOut(position, announcedThrough, wallMicros, changes);
-        }
-    }
-
-    private void expire(List<BatchId> batches, long wallMicros, List<Change> changes) {
-        batches.forEach(batch -> owed.onExpired(batch, announcedThrough, wallMicros, changes));
+        changes.add(new Change.Announced(announcedThrough, voids, events));
+        owed.onAnnounced(from, voids, new Moment(wallMicros, announcedThrough, changes));
     }
 
     private void place(Placement next, List<Change> changes) {

@@ -40,11 +40,7 @@ public record LedgerState(
 
     /** A check still owed. It has a row already if it timed out. */
     public record Debt(
-            Subject subject, BatchId batch, @Nullable Row timeout) {
-        boolean canTimeOut() {
-            return timeout == null && !batch.equals(BatchId.INHERITED);
-        }
-    }
+            Subject subject, BatchId batch, @Nullable Row timeout) {}
 
     /** The last batch of each sender, and the saved chunks of each imported file. */
     public record Seen(List<BatchId> batches, List<SeenFile> files) {}

@@ -1,62 +1,87 @@
 package ringwatch.ledger;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.ledger.Debts.Page;
 import ringwatch.ledger.LedgerState.Debt;
-import ringwatch.model.Alert;
-import ringwatch.model.Evidence;
 import ringwatch.model.Reason;
 import ringwatch.model.Row;
 import ringwatch.model.Subject;
 
 /**
- * The live transfers whose verdict is not in the log yet, and the rule that gives each exactly one row: a verdict or an
- * expiry, whichever the log has first. A transfer that timed out stays owed, so its alerts still come.
+ * The live transfers whose verdict is not in the log yet, and the rule that gives each exactly one row: a verdict or a
+ * timeout, whichever the log has first. A transfer that timed out stays owed, so its alerts still come.
  */
 public final class OwedChecks {
-    private static final List<Reason> TIMEOUT = List.of(Reason.TIMEOUT);
+    private static final int TIMEOUT = Rows.bitOf(Reason.TIMEOUT);
 
-    /** In the order of positions. */
-    private final Long2ObjectLinkedOpenHashMap<Debt> owed = new Long2ObjectLinkedOpenHashMap<>();
+    /** The entry that is being applied: its time, how far notices reach, and where its changes go. */
+    record Moment(long wallMicros, long announcedThrough, List<Change> changes) {}
 
-    /** The batches that have transfers with no row. */
-    private final LinkedHashMap<BatchId, Undecided> undecided = new LinkedHashMap<>();
-
+    private final Debts debts = new Debts();
     private long liveTransfers;
     private long rows;
     private long alerts;
     private long highestTimeout;
 
-    private static final class Undecided {
-        final LongArrayList positions = new LongArrayList(4);
-        int count;
-    }
+    /** The rows of the proposal that is being applied. */
+    private @Nullable Rows newRows;
 
     OwedChecks(LedgerState.Decisions state) {
         liveTransfers = state.liveTransfers();
         rows = state.rows();
         alerts = state.alerts();
-        state.owed().forEach(this::add);
+        for (var debt : state.owed()) {
+            var page = debts.add(Block.of(debt.subject()), debt.batch());
+            if (debt.timeout() != null) {
+                highestTimeout = debt.subject().position();
+                page.timeOut(highestTimeout, debt.timeout().decidedAtMicros());
+            }
+        }
     }
 
     public boolean contains(long position) {
-        return owed.containsKey(position);
+        return debts.find(position) != null;
+    }
+
+    /** Whether it is owed, and has no row yet. */
+    public boolean isUndecided(long position) {
+        var page = debts.find(position);
+        return page != null && page.state(position) == Debts.UNDECIDED;
+    }
+
+    /** The position must be owed. */
+    public Subject subject(long position) {
+        return Objects.requireNonNull(debts.find(position)).block.subject(position);
     }
 
     /** The row of a transfer that timed out and is still owed its check. */
     public Optional<Row> timeoutRow(long position) {
-        return Optional.ofNullable(owed.get(position)).map(Debt::timeout);
+        return Optional.ofNullable(debts.find(position)).map(page -> timeoutRow(page, position));
     }
 
-    /** The owed checks at or below a position, oldest first. */
+    /** Visits the positions that are owed through a position, oldest first. */
+    public void forEachThrough(long through, LongConsumer action) {
+        debts.forEach(debts.oldest(), through, (_, position) -> action.accept(position));
+    }
+
+    /** The owed checks at or below a position, oldest first. Each is unpacked as the stream comes to it. */
     public Stream<Subject> through(long position) {
-        return owed.values().stream().map(Debt::subject).takeWhile(subject -> subject.position() <= position);
+        var positions = LongStream.builder();
+        forEachThrough(position, positions);
+        return positions.build().mapToObj(this::subject);
+    }
+
+    /** The position of the oldest owed check, or {@link Long#MAX_VALUE}. */
+    public long oldest() {
+        return debts.oldest();
     }
 
     /**
@@ -67,25 +92,14 @@ public final class OwedChecks {
         return highestTimeout > announcedThrough;
     }
 
-    /** Whether it is owed, and has no row yet. */
-    public boolean isUndecided(long position) {
-        var debt = owed.get(position);
-        return debt != null && debt.timeout() == null;
-    }
-
     /** Whether a transfer through this position could still time out. */
     public boolean hasUndecidedThrough(long position) {
-        return !undecided.isEmpty()
-                && undecided.firstEntry().getValue().positions.getLong(0) <= position;
-    }
-
-    /** The position must be owed. */
-    public Subject subject(long position) {
-        return Objects.requireNonNull(owed.get(position)).subject();
+        long oldest = debts.oldestUndecided();
+        return oldest != Long.MAX_VALUE && oldest <= position;
     }
 
     public int size() {
-        return owed.size();
+        return debts.size();
     }
 
     /** How many live transfers are announced and are the first with their id. */
@@ -101,110 +115,98 @@ public final class OwedChecks {
         return alerts;
     }
 
-    void add(Debt debt) {
-        put(debt);
-        if (debt.canTimeOut()) {
-            var batch = undecided.computeIfAbsent(debt.batch(), _ -> new Undecided());
-            batch.positions.add(debt.subject().position());
-            batch.count++;
-        }
+    void add(Block block, BatchId batch) {
+        debts.add(block, batch);
     }
 
     /** A transfer that timed out before its notice gets its place in the feed only now that it is known to be no resend. */
-    Subject onAnnounced(long position, List<Change> changes) {
-        var debt = Objects.requireNonNull(owed.get(position));
-        liveTransfers++;
-        if (debt.timeout() != null) {
-            changes.add(new Change.Decided(++rows, debt.timeout()));
+    void onAnnounced(long from, long[] voids, Moment moment) {
+        for (long position : voids) {
+            var page = position <= moment.announcedThrough ? debts.find(position) : null;
+            if (page != null) {
+                debts.settle(page, position);
+            }
         }
-        return debt.subject();
+        newRows = null;
+        debts.forEach(from, moment.announcedThrough, (page, position) -> {
+            liveTransfers++;
+            if (page.state(position) == Debts.TIMED_OUT) {
+                addRow(page, position, TIMEOUT, page.timedOutMicros(position), moment);
+            }
+        });
     }
 
-    void onVoid(long position) {
-        settle(position);
-    }
-
-    void onVerdict(Verdict verdict, long announcedThrough, long wallMicros, List<Change> changes) {
-        var debt = settle(verdict.position());
-        if (debt == null) {
-            return;
-        }
-        var transfer = debt.subject().transfer();
-        if (debt.timeout() == null) {
-            var reasons = verdict.findings().isEmpty()
-                    ? List.<Reason>of()
-                    : verdict.findings().stream().map(Evidence::kind).toList();
-            changes.add(new Change.Decided(++rows, row(debt.subject(), reasons, wallMicros)));
-        }
-        for (var evidence : verdict.findings()) {
-            changes.add(new Change.Alerted(new Alert(
-                    ++alerts,
-                    transfer.id(),
-                    verdict.position(),
-                    transfer.amountMinor(),
-                    evidence,
-                    announcedThrough,
-                    wallMicros)));
-        }
-    }
-
-    void onTimedOut(long position, long announcedThrough, long wallMicros, List<Change> changes) {
-        var debt = owed.get(position);
-        if (debt != null && debt.canTimeOut()) {
-            var row = row(debt.subject(), TIMEOUT, wallMicros);
-            put(new Debt(debt.subject(), debt.batch(), row));
-            onRow(debt);
-            if (position <= announcedThrough) {
-                changes.add(new Change.Decided(++rows, row));
+    void onJudged(Outcomes outcome, Moment moment) {
+        newRows = null;
+        while (outcome.next()) {
+            long position = outcome.position();
+            var page = debts.find(position);
+            if (page != null && outcome.kind() != Outcomes.Kind.VOUCHED) {
+                timeOut(page, position, moment);
+            }
+            if (page != null && outcome.kind() != Outcomes.Kind.TIMED_OUT) {
+                settle(page, outcome, moment);
             }
         }
     }
 
-    void onExpired(BatchId id, long announcedThrough, long wallMicros, List<Change> changes) {
-        var batch = undecided.get(id);
-        if (batch != null) {
-            batch.positions.forEach(position -> onTimedOut(position, announcedThrough, wallMicros, changes));
-        }
+    void onOverdue(long through, Moment moment) {
+        newRows = null;
+        debts.forEach(debts.oldestUndecided(), through, (page, position) -> timeOut(page, position, moment));
     }
 
-    void onOverdue(long through, long announcedThrough, long wallMicros, List<Change> changes) {
-        while (hasUndecidedThrough(through)) {
-            onExpired(undecided.firstEntry().getKey(), announcedThrough, wallMicros, changes);
-        }
+    void onExpired(Set<BatchId> batches, Moment moment) {
+        newRows = null;
+        debts.forEach(debts.oldestUndecided(), Long.MAX_VALUE, (page, position) -> {
+            if (batches.contains(page.batch)) {
+                timeOut(page, position, moment);
+            }
+        });
     }
 
     LedgerState.Decisions state() {
-        return new LedgerState.Decisions(liveTransfers, rows, alerts, List.copyOf(owed.values()));
+        var owed = new ArrayList<Debt>(debts.size());
+        debts.forEach(
+                0,
+                Long.MAX_VALUE,
+                (page, position) ->
+                        owed.add(new Debt(page.block.subject(position), page.batch, timeoutRow(page, position))));
+        return new LedgerState.Decisions(liveTransfers, rows, alerts, owed);
     }
 
-    private void put(Debt debt) {
-        long position = debt.subject().position();
-        owed.put(position, debt);
-        if (debt.timeout() != null) {
+    private void timeOut(Page page, long position, Moment moment) {
+        if (page.canTimeOut() && page.state(position) == Debts.UNDECIDED) {
+            page.timeOut(position, moment.wallMicros);
             highestTimeout = Math.max(highestTimeout, position);
+            if (position <= moment.announcedThrough) {
+                addRow(page, position, TIMEOUT, moment.wallMicros, moment);
+            }
         }
     }
 
-    private @Nullable Debt settle(long position) {
-        var debt = owed.remove(position);
-        if (debt != null && debt.canTimeOut()) {
-            onRow(debt);
+    private void settle(Page page, Outcomes verdict, Moment moment) {
+        long position = verdict.position();
+        if (page.state(position) == Debts.UNDECIDED) {
+            addRow(page, position, verdict.reasons(), moment.wallMicros, moment);
         }
-        return debt;
-    }
-
-    private void onRow(Debt debt) {
-        if (--Objects.requireNonNull(undecided.get(debt.batch())).count == 0) {
-            undecided.remove(debt.batch());
+        debts.settle(page, position);
+        while (verdict.hasFinding()) {
+            moment.changes.add(new Alerted(++alerts, page.block, verdict, moment.announcedThrough, moment.wallMicros));
         }
     }
 
-    private static Row row(Subject subject, List<Reason> reasons, long wallMicros) {
-        return new Row(
-                subject.transfer().id(),
-                subject.position(),
-                reasons,
-                wallMicros,
-                subject.policy().rules().version());
+    private void addRow(Page page, long position, int reasons, long atMicros, Moment moment) {
+        if (newRows == null) {
+            newRows = new Rows(rows + 1);
+            moment.changes.add(newRows);
+        }
+        rows++;
+        newRows.add(page.block, position, reasons, atMicros);
+    }
+
+    private static @Nullable Row timeoutRow(Page page, long position) {
+        return page.state(position) == Debts.TIMED_OUT
+                ? Rows.row(page.block, position, TIMEOUT, page.timedOutMicros(position))
+                : null;
     }
 }

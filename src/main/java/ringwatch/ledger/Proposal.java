@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.model.Chunk;
 import ringwatch.model.Event;
+import ringwatch.model.Transfer;
 import ringwatch.wire.Codec;
 
 /** What a node can ask the log to record. Recording one twice changes nothing. Add new kinds at the end. */
@@ -21,7 +22,13 @@ public sealed interface Proposal {
     record Notice(long from, long through, long[] voids) implements Proposal {}
 
     /** Written only by 0.1.0, whose leader kept the deadlines: each verdict is in time unless an expiry came first. */
-    record Verdicts(int checker, List<Verdict> verdicts) implements Proposal {}
+    record Verdicts(int checker, List<Verdict> verdicts) implements Proposal {
+        Judged asVouched() {
+            var outcomes = new Outcomes.Writer(_ -> Outcomes.ANY_SHARD);
+            verdicts.forEach(verdict -> outcomes.add(Outcomes.Kind.VOUCHED, verdict));
+            return outcomes.take();
+        }
+    }
 
     /** Written only by 0.1.0: what is still undecided in these batches times out. */
     record Expired(List<BatchId> batches) implements Proposal {}
@@ -32,15 +39,16 @@ public sealed interface Proposal {
     /** Three disks hold every shard through this index, so the log may forget up to it. */
     record Trim(long throughIndex) implements Proposal {}
 
-    /**
-     * How checks ended. For each position the first in the log gives the row, and the first verdict the alerts.
-     *
-     * @param vouched verdicts that the owner of the transfer had before its deadline
-     * @param unvouched any other verdicts: they raise their alerts, and the row is a timeout
-     * @param timedOut positions whose owner had no verdict by the deadline
-     */
-    record Judged(List<Verdict> vouched, List<Verdict> unvouched, List<Long> timedOut) implements Proposal {}
+    /** How checks ended, as {@link Outcomes}. For each position the first in the log gives the row, and the first verdict the alerts. */
+    record Judged(byte[] packed) implements Proposal {}
 
     /** The leader's backstop for owners that are gone: what is still undecided through this position times out. */
     record Overdue(long through) implements Proposal {}
+
+    /** Batches that hold only live transfers, or nothing, as {@link LiveBatches}. Each counts only as its sender's next. */
+    record Transfers(byte[] packed) implements Proposal {
+        public Transfers(BatchId id, List<Transfer> transfers) {
+            this(LiveBatches.pack(id, transfers));
+        }
+    }
 }

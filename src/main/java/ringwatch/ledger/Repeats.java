@@ -1,6 +1,8 @@
 package ringwatch.ledger;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,7 +15,7 @@ final class Repeats {
 
     private static final int DIGEST_BYTES = 128;
 
-    private final Map<Long, Long> lastSequence = new TreeMap<>();
+    private final Long2LongOpenHashMap lastSequence = new Long2LongOpenHashMap();
     private final Map<String, BitSet> chunks = new TreeMap<>();
     private long fileBytes;
 
@@ -26,16 +28,16 @@ final class Repeats {
     }
 
     /** Takes only a sender's next batch, so that one lost on the way cannot be overtaken. */
-    boolean take(BatchId id) {
-        boolean isNext = id.sequence() == lastSequence.getOrDefault(id.sender(), 0L) + 1;
+    boolean take(long sender, long sequence) {
+        boolean isNext = sequence == lastSequence.get(sender) + 1;
         if (isNext) {
-            lastSequence.put(id.sender(), id.sequence());
+            lastSequence.put(sender, sequence);
         }
         return isNext;
     }
 
-    boolean isAhead(BatchId id) {
-        return id.sequence() > lastSequence.getOrDefault(id.sender(), 0L) + 1;
+    boolean isAhead(long sender, long sequence) {
+        return sequence > lastSequence.get(sender) + 1;
     }
 
     /** Asked before a chunk is sent, so those that are under way can still pass the bound a little. */
@@ -67,8 +69,9 @@ final class Repeats {
 
     LedgerState.Seen state() {
         return new LedgerState.Seen(
-                lastSequence.entrySet().stream()
-                        .map(last -> new BatchId(last.getKey(), last.getValue()))
+                lastSequence.long2LongEntrySet().stream()
+                        .map(last -> new BatchId(last.getLongKey(), last.getLongValue()))
+                        .sorted(Comparator.comparingLong(BatchId::sender))
                         .toList(),
                 chunks.entrySet().stream()
                         .map(file -> new LedgerState.SeenFile(

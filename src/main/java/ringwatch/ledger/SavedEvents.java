@@ -1,38 +1,45 @@
 package ringwatch.ledger;
 
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import ringwatch.model.Keys;
 import ringwatch.model.Saved;
 
 /** Events at rising positions, which stay in the form that the log gave them until each is read. Immutable. */
 public final class SavedEvents extends AbstractList<Saved> {
-    /** Tells from its keys whether a past transfer is worth unpacking. */
+    /** Tells from its keys whether a transfer is worth unpacking. */
     public interface Sieve {
         boolean mayMatter(long id, long payer, long payee);
     }
 
-    /** A batch's events, and the keys of its names once they have been asked for. Two threads may both work them out. */
+    /** A batch's events, and the keys of its transfers once someone has asked for them. */
     static final class Batch {
-        private final Events events;
-        private volatile long[] ids = {};
-        private volatile long[] accounts = {};
+        final Events events;
+
+        /** Two threads may work them out at once, to the same result. */
+        private volatile long @Nullable [] keys;
 
         Batch(Events events) {
             this.events = events;
         }
 
-        boolean mayMatter(int index, Keys keys, Sieve sieve) {
-            if (!(events instanceof Events.History history)) {
-                return true;
-            } else if (ids.length == 0) {
-                accounts = history.accounts().keys(keys, 2 * history.size());
-                ids = history.ids().keys(keys, history.size());
+        /** Of each transfer's id, payer and payee. There are none unless the events are packed transfers. */
+        long[] keys(Keys hash) {
+            var known = keys;
+            if (known == null) {
+                known = switch (events) {
+                    case Events.Live live -> LiveBatches.keys(live.packed(), live.offsets(), hash);
+                    case Events.History history -> history.keys(hash);
+                    case Events.Plain _, Events.Encoded _ -> new long[0];
+                };
+                keys = known;
             }
-            return sieve.mayMatter(ids[index], accounts[2 * index], accounts[2 * index + 1]);
+            return known;
         }
     }
 
@@ -65,8 +72,8 @@ public final class SavedEvents extends AbstractList<Saved> {
     private final int[] ends;
 
     SavedEvents(List<Stretch> stretches) {
-        this.stretches =
-                stretches.stream().filter(stretch -> stretch.from < stretch.to).toList();
+        this.stretches = new ArrayList<>(stretches);
+        this.stretches.removeIf(stretch -> stretch.from == stretch.to);
         ends = new int[this.stretches.size()];
         for (int i = 0, count = 0; i < ends.length; i++) {
             count += this.stretches.get(i).to - this.stretches.get(i).from;
@@ -82,14 +89,31 @@ public final class SavedEvents extends AbstractList<Saved> {
     }
 
     static SavedEvents of(long firstPosition, Events events) {
-        return new SavedEvents(List.of(new Stretch(firstPosition, new Batch(events), 0, events.size())));
+        return of(firstPosition, new Batch(events));
     }
 
-    /** All but the bulk of imports: these are the only ones that can be owed a decision. */
-    public SavedEvents unpacked() {
-        return new SavedEvents(stretches.stream()
-                .filter(stretch -> stretch.batch.events instanceof Events.Plain)
-                .toList());
+    static SavedEvents of(long firstPosition, Batch batch) {
+        return new SavedEvents(List.of(new Stretch(firstPosition, batch, 0, batch.events.size())));
+    }
+
+    /** There must be one. */
+    public long firstPosition() {
+        return stretches.getFirst().firstPosition();
+    }
+
+    /** Whether the first is part of an import. */
+    public boolean isBulk() {
+        var events = stretches.getFirst().batch.events;
+        return events instanceof Events.History || events instanceof Events.Encoded;
+    }
+
+    /** Visits those that are not packed. Only they can change the ledger. */
+    void forEachPlain(Consumer<Saved> action) {
+        for (var stretch : stretches) {
+            for (int i = stretch.from; i < stretch.to && stretch.batch.events instanceof Events.Plain; i++) {
+                action.accept(stretch.get(i));
+            }
+        }
     }
 
     @Override
@@ -105,15 +129,17 @@ public final class SavedEvents extends AbstractList<Saved> {
         return stretch.get(stretch.to - (ends[number] - index));
     }
 
-    /** Visits the events in order, and may leave out transfers that the sieve rejects. */
+    /** Visits the events in order, and may leave out transfers that the sieve rejects. From any thread. */
     public static void sift(List<Saved> events, Keys keys, Sieve sieve, Consumer<Saved> action) {
         if (!(events instanceof SavedEvents packed)) {
             events.forEach(action);
             return;
         }
         for (var stretch : packed.stretches) {
+            long[] known = stretch.batch.keys(keys);
             for (int i = stretch.from; i < stretch.to; i++) {
-                if (stretch.batch.mayMatter(i, keys, sieve)) {
+                int at = LiveBatches.NAMES * i;
+                if (known.length == 0 || sieve.mayMatter(known[at], known[at + 1], known[at + 2])) {
                     action.accept(stretch.get(i));
                 }
             }

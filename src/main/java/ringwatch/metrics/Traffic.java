@@ -7,7 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import ringwatch.ingest.Intake;
 import ringwatch.ingest.Outcome;
 import ringwatch.ingest.Receipt;
+import ringwatch.ledger.Alerted;
 import ringwatch.ledger.Change;
+import ringwatch.ledger.Rows;
 import ringwatch.loop.Loop;
 import ringwatch.model.Chunk;
 import ringwatch.model.Decision;
@@ -62,9 +64,8 @@ public final class Traffic {
 
     private void onChange(Change change) {
         switch (change) {
-            case Change.Decided decided -> onDecided(decided.row());
-            case Change.Alerted(var alert) ->
-                alerts.labelValues(alert.evidence().kind().label()).inc();
+            case Rows rows -> count(rows);
+            case Alerted alerted -> alerts.labelValues(alerted.kind().label()).inc();
             default -> {}
         }
     }
@@ -90,12 +91,12 @@ public final class Traffic {
         };
     }
 
-    private void onDecided(Row row) {
-        if (row.reasons().isEmpty()) {
-            decisions.add(Decision.APPROVE);
-        } else {
-            decisions.add(row.decision());
-            row.reasons().forEach(reasons::add);
+    private void count(Rows rows) {
+        for (int i = 0; i < rows.size(); i++) {
+            decisions.add(Row.decisionFor(rows.reasons(i)));
+            if (!rows.reasons(i).isEmpty()) {
+                rows.reasons(i).forEach(reasons::add);
+            }
         }
     }
 

@@ -28,6 +28,10 @@ public record Alert(
 
     /** Follows from this alert alone, so that a replay cannot open a second case. */
     public String caseId() {
+        return caseIdOf(evidence);
+    }
+
+    public static String caseIdOf(Evidence evidence) {
         var accounts = evidence.accounts();
         return switch (evidence.kind()) {
             case RING -> "ring-" + digest(accounts);

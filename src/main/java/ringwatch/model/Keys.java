@@ -35,6 +35,11 @@ public final class Keys {
         return hasher.hashBytesToLong(name.packed()) & mask;
     }
 
+    /** Of a packed name that lies among other bytes. */
+    public long key(byte[] bytes, int offset, int length) {
+        return hasher.hashBytesToLong(bytes, offset, length) & mask;
+    }
+
     /** Each shard is one range of keys, compared without sign. */
     public int shard(long key) {
         return (int) Math.unsignedMultiplyHigh(key, shards);

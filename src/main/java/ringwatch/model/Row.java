@@ -1,18 +1,20 @@
 package ringwatch.model;
 
-import java.util.Comparator;
 import java.util.List;
 
 /** The one decision on a saved live transfer. It never changes. */
 public record Row(Name id, long position, List<Reason> reasons, long decidedAtMicros, long rulesVersion) {
     public Decision decision() {
-        if (timedOut()) {
-            return Decision.REVIEW;
+        return decisionFor(reasons);
+    }
+
+    public static Decision decisionFor(List<Reason> reasons) {
+        var decision = Decision.APPROVE;
+        for (int i = 0; i < reasons.size(); i++) {
+            var next = reasons.get(i).leadsTo();
+            decision = next.compareTo(decision) > 0 ? next : decision;
         }
-        return reasons.stream()
-                .map(Reason::leadsTo)
-                .max(Comparator.naturalOrder())
-                .orElse(Decision.APPROVE);
+        return reasons.contains(Reason.TIMEOUT) ? Decision.REVIEW : decision;
     }
 
     public boolean timedOut() {

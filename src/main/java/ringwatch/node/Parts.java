@@ -52,6 +52,7 @@ import ringwatch.metrics.Gauges;
 import ringwatch.metrics.HardCheckMetrics;
 import ringwatch.metrics.Stages;
 import ringwatch.metrics.Traffic;
+import ringwatch.model.Alert;
 import ringwatch.retention.Holds;
 import ringwatch.retention.Kept;
 import ringwatch.sink.AccountLookup;
@@ -159,7 +160,7 @@ final class Parts {
         reporter = new Reporter(front, ledger, uplink);
         var stages = new Stages(metrics);
         worker = new Worker(front, mesh, ledger, uplink, presence, shards.quick(), checks, storage.queue::lagNanos);
-        recorder = new Recorder(front, ledger, uplink, outbox);
+        recorder = new Recorder(front, ledger, uplink, outbox, found -> AlertSink.shardOf(keys, Alert.caseIdOf(found)));
         var helpers = new Helpers(id, () -> ledger.placement().holders(), presence::isUp);
         dispatcher = new Dispatcher(front, id, worker, helpers, recorder, stages);
         outbox.setOwner(dispatcher);
@@ -167,15 +168,8 @@ final class Parts {
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
         sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros, machine.entriesUnderWay());
         var intermission = new Intermission(front, mesh, ledger);
-        follower = new Follower(
-                machine.loop("follow"),
-                mesh,
-                machine.log(),
-                ledger,
-                presence,
-                leadership,
-                machine.maxBacklogBytes(),
-                feed);
+        follower =
+                new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
         handOver =
                 new HandOver(front, id, machine.log(), ledger, sequencer, presence, intermission, follower::isBackedUp);
         steward = new Steward(front, ledger, presence, sequencer, handOver, config.rebuildAfter());
@@ -234,10 +228,6 @@ final class Parts {
         storage.watchDisk(serveLoop);
         watchdog = new Watchdog(serveLoop, machine.log(), id);
         feedServer = new FeedServer(serveLoop, mesh, machine.log());
-        mesh.listen(
-                Follower.LedgerWanted.class,
-                front,
-                (from, _) -> mesh.send(from, new Follower.LedgerCopy(ledger.state())));
         updateStatus();
     }
 

@@ -7,10 +7,12 @@ import java.util.function.Function;
 import ringwatch.cluster.Follower;
 import ringwatch.cluster.Job;
 import ringwatch.cluster.Reads;
+import ringwatch.ledger.Alerted;
 import ringwatch.ledger.Change;
 import ringwatch.ledger.Envelope;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.LedgerState;
+import ringwatch.ledger.Rows;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Saved;
 import ringwatch.write.Scrubber;
@@ -53,7 +55,7 @@ final class Relay implements Follower.Listener {
             if (ledger.index() > 0) {
                 begin(parts.storage.restoredFrom.whole());
             }
-            parts.follower.start();
+            parts.follower.onLogChanged();
             parts.steward.start();
             parts.watchdog.start();
             if (!parts.checks.isEmpty()) {
@@ -67,16 +69,14 @@ final class Relay implements Follower.Listener {
 
     @Override
     public void onLedgerCopy(LedgerState state) {
-        parts.front.execute(() -> {
-            ledger.load(state);
-            machine.transport().meet(state.placement().members());
-            begin(new BitSet());
-        });
+        ledger.load(state);
+        machine.transport().meet(state.placement().members());
+        begin(new BitSet());
     }
 
     @Override
     public void onEntries(List<Envelope.Opened> entries) {
-        parts.front.execute(() -> entries.forEach(this::apply));
+        entries.forEach(this::apply);
     }
 
     /** An empty node begins only when it knows whether it starts from the log's first entry or from a copy of the ledger. */
@@ -125,11 +125,8 @@ final class Relay implements Follower.Listener {
                 parts.dispatcher.onAnnounced(notice);
                 parts.ingest.onAnnounced(notice);
             }
-            case Change.Decided decided -> {
-                parts.dispatcher.onDecided(decided.row());
-                parts.ingest.onDecided(decided.row());
-            }
-            case Change.Alerted _ -> {}
+            case Rows rows -> answerOwn(rows);
+            case Alerted _ -> {}
             case Change.Placed placed -> {
                 machine.transport().meet(placed.placement().members());
                 if (caughtUp) {
@@ -137,6 +134,14 @@ final class Relay implements Follower.Listener {
                 }
             }
             case Change.Trimmed(long throughIndex) -> machine.log().trim(throughIndex);
+        }
+    }
+
+    private void answerOwn(Rows rows) {
+        for (int i = 0; i < rows.size(); i++) {
+            if (parts.dispatcher.onDecided(rows.position(i), rows.reasons(i))) {
+                parts.ingest.onDecided(rows.get(i).row());
+            }
         }
     }
 
@@ -166,6 +171,7 @@ final class Relay implements Follower.Listener {
             parts.presence.tellAll();
         }
         parts.presence.tick();
+        parts.follower.tick();
         parts.gauges.tick(parts.front.nowNanos());
         parts.sequencer.wake();
         parts.handOver.tick();

@@ -12,8 +12,11 @@ import ringwatch.graph.FactStore;
 import ringwatch.graph.SelfPayers;
 import ringwatch.graph.Transfers;
 import ringwatch.graph.reference.ReferenceData;
+import ringwatch.ledger.Alerted;
 import ringwatch.ledger.Change;
 import ringwatch.ledger.LedgerState;
+import ringwatch.ledger.Outcomes;
+import ringwatch.ledger.Rows;
 import ringwatch.ledger.SavedEvents;
 import ringwatch.ledger.Unannounced;
 import ringwatch.model.Alert;
@@ -105,8 +108,8 @@ public final class GraphWriter {
             switch (change) {
                 case Change.Accepted accepted -> save(accepted.events());
                 case Change.Announced notice -> announce(index, notice);
-                case Change.Decided decided -> record(decided);
-                case Change.Alerted(var alert) -> record(alert);
+                case Rows rows -> record(rows);
+                case Alerted alerted -> record(alerted);
                 case Change.Placed(var placement, long lastPosition) -> {
                     writeFacts();
                     holdings.assign(placement.shardsOf(self), lastPosition, this::publish);
@@ -135,7 +138,7 @@ public final class GraphWriter {
 
     private void save(SavedEvents events) {
         if (!events.isEmpty()) {
-            long first = events.getFirst().position();
+            long first = events.firstPosition();
             Invariant.check(first == heldThrough + 1, "no gap in the log", first);
             heldThrough += events.size();
             unannounced.add(events);
@@ -204,13 +207,23 @@ public final class GraphWriter {
         }
     }
 
-    private void record(Change.Decided decided) {
-        int shard = keys.shard(decided.row().id());
-        if (holdings.holds(shard)) {
-            batch.addAll(RowSink.factsOf(shard, decided));
-            if (decided.row().timedOut()) {
-                batch.add(Indexes.ofTimeout(shard, decided));
+    private void record(Rows rows) {
+        for (int i = 0; i < rows.size(); i++) {
+            int shard = keys.shard(rows.idKey(i, keys));
+            if (holdings.holds(shard)) {
+                var decided = rows.get(i);
+                batch.addAll(RowSink.factsOf(shard, decided));
+                if (decided.row().timedOut()) {
+                    batch.add(Indexes.ofTimeout(shard, decided));
+                }
             }
+        }
+    }
+
+    private void record(Alerted alerted) {
+        int caseShard = alerted.caseShard();
+        if (caseShard == Outcomes.ANY_SHARD || holdings.holds(caseShard) || holds(alerted.idKey(keys))) {
+            record(alerted.alert());
         }
     }
 

@@ -2,33 +2,46 @@ package ringwatch.casework;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import ringwatch.ledger.BatchId;
-import ringwatch.ledger.Change;
-import ringwatch.ledger.SavedEvents;
-import ringwatch.model.Event;
+import ringwatch.ledger.Clusters;
+import ringwatch.ledger.Envelope;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.LedgerState;
+import ringwatch.ledger.Outcomes;
+import ringwatch.ledger.Proposal;
+import ringwatch.ledger.Verdict;
+import ringwatch.model.Evidence;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
-import ringwatch.model.Row;
-import ringwatch.model.Saved;
+import ringwatch.model.Transfer;
 
 class PulseTest {
+    private final Ledger ledger = new Ledger(LedgerState.first(Clusters.of(5)));
+    private final Pulse pulse = new Pulse();
+
     @Test
     void decisionsAreCountedInTheSecondOfTheirEntryAndQuietSecondsAreZero() {
-        var pulse = new Pulse();
-        var saved = LongStream.rangeClosed(1, 3).mapToObj(at -> new Saved(at, new Event.HighRisk("XX", false)));
-        pulse.onApplied(
-                1_000_999_900L, List.of(new Change.Accepted(new BatchId(1, 1), SavedEvents.of(saved.toList()))));
-        pulse.onApplied(1_001_000_000L, List.of(decided(1), decided(2, Reason.RING), decided(3, Reason.TIMEOUT)));
+        var transfer = new Transfer(Name.of("T"), Name.of("A"), Name.of("B"), 1, 1, false, null);
+        var ring = new Evidence(Reason.RING, List.of(), List.of(), List.of(), 0);
+        var outcomes = new Outcomes.Writer(_ -> 0)
+                .add(Outcomes.Kind.VOUCHED, new Verdict(1, List.of()))
+                .add(Outcomes.Kind.VOUCHED, new Verdict(2, List.of(ring)))
+                .add(Outcomes.Kind.TIMED_OUT, new Verdict(3, List.of()));
+
+        apply(1_000_999_900L, new Proposal.Transfers(new BatchId(1, 1), Collections.nCopies(3, transfer)));
+        apply(1_001_000_000L, new Proposal.Notice(0, 3, new long[0]), outcomes.take());
 
         assertThat(pulse.before(1_004_000_000L))
                 .hasSize(300)
                 .endsWith(new Pulse.Second(1001, 1, 1, 1, 1, 100, 100), new Pulse.Second(1002, 0, 0, 0, 0, 0, 0));
     }
 
-    private static Change decided(long position, Reason... reasons) {
-        return new Change.Decided(position, new Row(Name.of("T"), position, List.of(reasons), 1_001_000_000L, 0));
+    private void apply(long wallMicros, Proposal... proposals) {
+        pulse.onApplied(
+                wallMicros,
+                ledger.apply(new Envelope.Opened(ledger.index() + 1, 1, wallMicros, List.of(proposals), 0)));
     }
 }

@@ -122,7 +122,9 @@ class FollowerTest {
         var log = new NoSeat();
         var presence = new Presence(loop, mesh, ledger, leadership);
         var _ = new FeedServer(loop, mesh, log);
-        new Follower(loop, mesh, log, ledger, presence, leadership, Long.MAX_VALUE, log).start();
+        loop.every(
+                Nanos.millis(10),
+                new Follower(loop, mesh, log, ledger, presence, leadership, Long.MAX_VALUE, log)::tick);
         mesh.open();
     }
 

@@ -6,10 +6,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.model.Action;
+import ringwatch.model.Alert;
 import ringwatch.model.Chunk;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Decision;
@@ -18,6 +21,7 @@ import ringwatch.model.Event;
 import ringwatch.model.Evidence;
 import ringwatch.model.Flag;
 import ringwatch.model.Grant;
+import ringwatch.model.Keys;
 import ringwatch.model.Member;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
@@ -101,7 +105,7 @@ class LedgerTest {
     @Test
     void aVerdictThatNobodyVouchesForCannotApprove() {
         apply(batch(1, "T1"), new Proposal.Notice(0, 1, new long[0]));
-        apply(new Proposal.Judged(List.of(), List.of(new Verdict(1, List.of())), List.of()), verdict());
+        apply(outcome(Outcomes.Kind.UNVOUCHED, List.of(), 1), verdict());
 
         assertThat(rows().map(Row::decision)).containsExactly(Decision.REVIEW);
     }
@@ -172,6 +176,72 @@ class LedgerTest {
     }
 
     @Test
+    void theBytesOfLiveTransfersAndOutcomesStayAsTheyAre() {
+        var entry = new EntryBuilder();
+        Stream.of(batch(1, "T1"), verdict(RING), batch(2), expiry(), new Proposal.Overdue(9))
+                .forEach(entry::add);
+
+        assertThat(HexFormat.of().formatHex(entry.seal(5)))
+                .isEqualTo("0505031606140104060c00010300543101020041000101020202250823070000000000000001018e0300"
+                        + "54310200410200426400010007000000000000000200020709");
+    }
+
+    @Test
+    void theLeaderJoinsBatchesWithoutChangingTheirOrder() {
+        var rules = new Proposal.Batch(new BatchId(7, 3), null, List.of(new Event.HighRisk("KP", false)));
+        var entry = new EntryBuilder();
+        Stream.of(batch(1, "T1"), batch(1, "T1"), batch(2, "T2"), rules, batch(5, "T5"), batch(4, "T4"))
+                .forEach(entry::add);
+
+        var opened = Envelope.open(new ReplicatedLog.Entry(1, 1, entry.seal(5)));
+        changes.addAll(ledger.apply(opened));
+
+        assertThat(opened.proposals()).hasSize(3);
+        assertThat(changesOf(Change.OutOfTurn.class)).containsExactly(new Change.OutOfTurn(new BatchId(7, 5)));
+        assertThat(ledger.owed().through(4))
+                .map(subject -> subject.position() + " " + subject.transfer().id()
+                        + subject.policy().highRiskCountries())
+                .containsExactly("1 T1[]", "2 T2[]", "4 T4[KP]");
+    }
+
+    @Test
+    void aCheckThatOutlastsItsBlockKeepsItsTransferItsStampAndItsRow() {
+        var ids = IntStream.rangeClosed(1, 20).mapToObj(i -> "T" + i).toArray(String[]::new);
+        apply(batch(1, ids), new Proposal.Notice(0, 20, new long[0]), expiry());
+        apply(outcome(
+                Outcomes.Kind.VOUCHED, List.of(), LongStream.rangeClosed(2, 19).toArray()));
+        var before = ledger.state().decisions().owed();
+
+        for (long sequence = 2; sequence < 600; sequence++) {
+            long position = ledger.lastPosition() + 1;
+            apply(batch(sequence, "U" + sequence), new Proposal.Notice(0, position, new long[0]));
+            apply(outcome(Outcomes.Kind.VOUCHED, List.of(), position));
+        }
+
+        assertThat(ledger.state().decisions().owed()).hasSize(2).isEqualTo(before);
+        assertThat(ledger.checkedThrough()).isZero();
+        apply(verdict(RING), new Proposal.Overdue(20));
+        assertThat(changesOf(Alerted.class).map(Alerted::alert).map(Alert::id)).containsExactly("T1/ring");
+        assertThat(rows().filter(Row::timedOut).map(Row::position)).containsExactly(1L, 2L, 20L);
+        assertThat(ledger.checkedThrough()).isEqualTo(19);
+    }
+
+    @Test
+    void keysThatAreWorkedOutInPlaceAreThoseOfTheNames() {
+        var keys = new Keys(5, 8);
+        apply(batch(1, "T1", "bank:8a562c67-ca16-48ba-b074-65581be6f011", "x".repeat(200)));
+        var events = changesOf(Change.Accepted.class).findFirst().orElseThrow().events();
+        var sieved = new ArrayList<Long>();
+
+        SavedEvents.sift(events, keys, (id, payer, payee) -> sieved.addAll(List.of(id, payer, payee)), _ -> {});
+
+        assertThat(sieved)
+                .isEqualTo(saved().flatMap(sent -> Stream.of(sent.id(), sent.payer(), sent.payee()))
+                        .map(keys::key)
+                        .toList());
+    }
+
+    @Test
     void theBytesOfAnAnalystsActionStayAsTheyAre() {
         var action = new Action(Action.Target.ACCOUNT, Name.of("A"), Action.Verb.UNEXEMPT, "ana", 1, "why", 2, 3);
 
@@ -198,18 +268,23 @@ class LedgerTest {
     }
 
     private static Proposal batch(long sequence, String... ids) {
-        var events = Arrays.stream(ids)
-                .<Event>map(id ->
-                        new Event.Live(new Transfer(Name.of(id), Name.of("A"), Name.of("B"), 100, 0, true, null)));
-        return new Proposal.Batch(new BatchId(7, sequence), null, events.toList());
+        var transfers =
+                Arrays.stream(ids).map(id -> new Transfer(Name.of(id), Name.of("A"), Name.of("B"), 100, 0, true, null));
+        return new Proposal.Transfers(new BatchId(7, sequence), transfers.toList());
     }
 
     private static Proposal verdict(Evidence... findings) {
-        return new Proposal.Judged(List.of(new Verdict(1, List.of(findings))), List.of(), List.of());
+        return outcome(Outcomes.Kind.VOUCHED, List.of(findings), 1);
     }
 
     private static Proposal expiry() {
-        return new Proposal.Judged(List.of(), List.of(), List.of(1L, 2L));
+        return outcome(Outcomes.Kind.TIMED_OUT, List.of(), 1, 2);
+    }
+
+    private static Proposal outcome(Outcomes.Kind kind, List<Evidence> findings, long... positions) {
+        var outcomes = new Outcomes.Writer(_ -> 3);
+        Arrays.stream(positions).forEach(position -> outcomes.add(kind, new Verdict(position, findings)));
+        return outcomes.take();
     }
 
     private Stream<Transfer> saved() {
@@ -219,7 +294,7 @@ class LedgerTest {
     }
 
     private Stream<Row> rows() {
-        return changesOf(Change.Decided.class).map(Change.Decided::row);
+        return changesOf(Rows.class).flatMap(rows -> rows.unpack().stream());
     }
 
     private <T> Stream<T> changesOf(Class<T> kind) {

@@ -46,9 +46,7 @@ class ReleasedLogTest {
 
         assertThat(tail.entries.getLast().term()).isGreaterThan(tail.checkpoint.term());
         assertThat(rows(changes)).anyMatch(Row::timedOut).isEqualTo(tail.rows);
-        assertThat(of(Change.Alerted.class, changes).map(Change.Alerted::alert))
-                .isNotEmpty()
-                .isEqualTo(tail.alerts);
+        assertThat(of(Alerted.class, changes).map(Alerted::alert)).isNotEmpty().isEqualTo(tail.alerts);
         assertThat(ledger.state().decisions()).isEqualTo(tail.last.decisions());
     }
 
@@ -75,7 +73,7 @@ class ReleasedLogTest {
     }
 
     private static List<Row> rows(List<Change> changes) {
-        return of(Change.Decided.class, changes).map(Change.Decided::row).toList();
+        return of(Rows.class, changes).flatMap(rows -> rows.unpack().stream()).toList();
     }
 
     private static <T> Stream<T> of(Class<T> kind, List<Change> changes) {

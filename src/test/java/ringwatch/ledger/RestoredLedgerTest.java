@@ -34,9 +34,16 @@ class RestoredLedgerTest {
         var restored = new Ledger(old.state().restoredInto(config, new Grant("hash", "admin", Grant.Role.ADMIN)));
         restored.apply(entry(2, 1, new Proposal.Notice(0, 1, new long[0])));
         var changes = restored.apply(entry(
-                3, 2, new Proposal.Judged(List.of(), List.of(new Verdict(1, List.of())), List.of())));
+                3,
+                2,
+                new Outcomes.Writer(_ -> 0)
+                        .add(Outcomes.Kind.UNVOUCHED, new Verdict(1, List.of()))
+                        .take()));
 
-        assertThat(changes).containsExactly(new Change.Decided(1, new Row(transfer.id(), 1, List.of(), 0, 0)));
+        assertThat(changes)
+                .singleElement()
+                .extracting(rows -> ((Rows) rows).get(0))
+                .isEqualTo(new Change.Decided(1, new Row(transfer.id(), 1, List.of(), 0, 0)));
     }
 
     private static Envelope.Opened entry(long index, long term, Proposal proposal) {

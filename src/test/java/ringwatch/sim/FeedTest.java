@@ -39,6 +39,29 @@ class FeedTest {
         cluster.healAndCheck();
     }
 
+    /** Ten milliseconds is too little to count as a silence or a lag, and would be paid on each of a decision's three trips. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aNodeLeavesAFeederThatIsSlow(long seed) {
+        var cluster = SimulatedCluster.withSeed(seed, new Shape(9, 5, 8, ofMillis(500), Duration.ofMinutes(10)));
+        var reader = cluster.hosts.get(READER);
+        var followers = cluster.followers().subList(0, 4);
+        cluster.flood(2000, Duration.ofSeconds(4));
+        cluster.runFor(ofMillis(1500));
+
+        cluster.faults.slowNetwork(followers.get(READER % followers.size()), Nanos.millis(10));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        var tookNanos = new ArrayList<Long>();
+        for (int i = 0; i < 21; i++) {
+            long start = cluster.scheduler.now();
+            cluster.decide(reader, cluster.world.harmless());
+            tookNanos.add(cluster.scheduler.now() - start);
+        }
+        assertThat(tookNanos.stream().sorted().toList().get(10)).isLessThan(Nanos.millis(30));
+        cluster.healAndCheck();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void afterAnElectionTheFollowersShareTheNodesAndTheLeaderIsSpared(long seed) {

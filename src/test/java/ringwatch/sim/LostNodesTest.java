@@ -69,7 +69,7 @@ class LostNodesTest {
     }
 
     @Test
-    void losingAFollowerCausesNoTimeout() {
+    void losingAFollowerTimesOutNothingButTheRequestsThatDiedWithIt() {
         var victim = cluster.followers().getFirst();
         cluster.flood(400, ofSeconds(1));
         cluster.runFor(ofMillis(502));
@@ -77,7 +77,14 @@ class LostNodesTest {
         faults.kill(victim);
         cluster.runFor(ofSeconds(1));
 
-        assertThat(cluster.rows()).isNotEmpty().noneMatch(Row::timedOut);
+        assertThat(cluster.rows())
+                .filteredOn(row -> !(cluster.clients.outcomes(row.id()).getFirst() instanceof Outcome.Unknown))
+                .hasSizeGreaterThan(200)
+                .noneMatch(Row::timedOut);
+        assertThat(cluster.rows())
+                .filteredOn(Row::timedOut)
+                .as("at most one request")
+                .hasSizeLessThanOrEqualTo(20);
         cluster.healAndCheck();
     }
 

@@ -12,11 +12,13 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import ringwatch.config.ClusterConfig;
+import ringwatch.ledger.Alerted;
 import ringwatch.ledger.Change;
 import ringwatch.ledger.Envelope;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.LedgerState;
 import ringwatch.ledger.Placement;
+import ringwatch.ledger.Rows;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.log.RestoredLog;
 import ringwatch.model.Alert;
@@ -109,8 +111,9 @@ final class Witness {
                     }
                 }
                 case Change.OutOfTurn _ -> {}
-                case Change.Decided decided -> rows.add(decided.row());
-                case Change.Alerted(var alert) -> {
+                case Rows decided -> rows.addAll(decided.unpack());
+                case Alerted alerted -> {
+                    var alert = alerted.alert();
                     alerts.add(alert);
                     announcedAtAlert.put(alert.number(), announcedThrough);
                 }
