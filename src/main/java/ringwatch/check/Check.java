@@ -21,9 +21,12 @@ public interface Check {
      */
     void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done);
 
+    /** On the front loop: these events are saved, and will be announced unless they are void. It may change nothing but speed. */
+    default void onSaved(List<Saved> events) {}
+
     /**
      * Like {@link #onAnnounced}, but on the front loop, before the notice's checks begin. It is for what searches keep in
-     * memory apart from the shards, so that a stalled writer holds up none of them.
+     * memory apart from the shards, so that a stalled writer holds up none of them. Its background reads begin on that loop too.
      */
     default void onNotice(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {}
 

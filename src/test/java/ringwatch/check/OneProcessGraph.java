@@ -130,6 +130,7 @@ public final class OneProcessGraph {
         }
         policy = policy.after(saved);
         unannounced.add(saved);
+        checks.forEach(check -> check.onSaved(List.of(saved)));
         return saved;
     }
 
@@ -140,12 +141,18 @@ public final class OneProcessGraph {
 
     /** Announces all that is saved. */
     public void announce() {
-        if (!unannounced.isEmpty()) {
-            edges.announce(position, new long[0]);
-            var events = List.copyOf(unannounced);
-            unannounced.clear();
+        announce(position);
+    }
+
+    /** Announces what is saved through a position. */
+    public void announce(long through) {
+        var covered = unannounced.subList(0, (int) Math.max(0, unannounced.size() - (position - through)));
+        if (!covered.isEmpty()) {
+            edges.announce(through, new long[0]);
+            var events = List.copyOf(covered);
+            covered.clear();
             Consumer<Consumer<Reads>> slowly = background::slowly;
-            checks.forEach(check -> tell(check, position, events));
+            checks.forEach(check -> tell(check, through, events));
             if (policy.cutoff().since() >= events.getFirst().position()) {
                 checks.forEach(check -> check.onForgot(policy.cutoff(), slowly));
             }

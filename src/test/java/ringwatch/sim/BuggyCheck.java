@@ -67,6 +67,11 @@ record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil, Co
     }
 
     @Override
+    public void onSaved(List<Saved> events) {
+        real.onSaved(events);
+    }
+
+    @Override
     public void onNotice(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         real.onNotice(through, events, background);
     }

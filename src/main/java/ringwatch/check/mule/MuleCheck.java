@@ -66,6 +66,11 @@ public final class MuleCheck implements Check {
     }
 
     @Override
+    public void onSaved(List<Saved> events) {
+        filters.onSaved(events);
+    }
+
+    @Override
     public void onNotice(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         filters.onNotice(through, events, background);
         loads.onNotice();

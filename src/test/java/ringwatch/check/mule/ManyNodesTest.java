@@ -63,8 +63,8 @@ class ManyNodesTest {
         graph.save(new Event.Flagged(Name.of("S0"), Flag.MULE, false));
         graph.settle();
 
-        // For each holder: its accounts as neighbours, their rows, its identifiers, and its accounts as linked ones.
-        assertThat(stores.factReads).isBetween(3L * HOLDERS, COPIES * (4L * HOLDERS + HOLDERS / 10));
+        // For each holder: its accounts and its identifiers.
+        assertThat(stores.factReads).isBetween(2L * HOLDERS, COPIES * (2L * HOLDERS + HOLDERS / 10));
     }
 
     @Test

@@ -3,9 +3,11 @@ package ringwatch.check.mule;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
@@ -31,13 +33,14 @@ import ringwatch.oracle.Oracle;
 
 /**
  * Runs the check, and the first test of the check of flows, on generated traffic in one thread, on real stores. A tick stands for 5 ms at 30,000 transfers
- * a second: one notice, one round of questions and one of background reads.
+ * a second: one notice, one round of questions and one of background reads. A transfer is announced three ticks after it is saved.
  *
  * <p>Arguments: an empty folder, a seed, a scale, and {@code verify} to compare a sample of verdicts with brute force.
  */
 public final class MuleBenchmark {
     private static final int PER_TICK = 150;
     private static final int TICKS = 600;
+    private static final int TICKS_TO_NOTICE = 3;
     private static final int IMPORT_NOTICE = 10_000;
     private static final int IMPORT_CHECKPOINT = 5_000_000;
     private static final int SAMPLE_ONE_IN = 101;
@@ -55,12 +58,13 @@ public final class MuleBenchmark {
     private final CountedStores stores;
     private final Oracle oracle;
     private final SplittableRandom random = new SplittableRandom(1);
-    private final List<Subject> fresh = new ArrayList<>();
+    private final Queue<Subject> fresh = new ArrayDeque<>();
     private final List<Verdict> sample = new ArrayList<>();
     private final List<Name> flagged = new ArrayList<>();
     private final int sharers;
     private MemoryDisk disk = new MemoryDisk();
     private MuleCheck check;
+    private long lastSaved;
     private long live;
     private long made;
     private int tick;
@@ -182,22 +186,25 @@ public final class MuleBenchmark {
 
     private void measure(String phase, IntConsumer eachTick) {
         var rounds = new Histogram(3);
+        var savedThrough = new ArrayDeque<Long>();
         long questions = graph.reads().questions();
         long[] nanos = new long[3];
         long factReads = 0;
         long bytes = 0;
         found = 0;
         rowsRead = 0;
-        for (tick = 0; tick < TICKS || open > 0; tick++) {
+        for (tick = 0; tick < TICKS + TICKS_TO_NOTICE || open > 0; tick++) {
             if (tick < TICKS) {
                 eachTick.accept(tick);
                 saveLive();
                 ((ImportedFacts) graph.facts()).writeOut();
             }
-            nanos[0] += time(graph::announce);
+            savedThrough.add(lastSaved);
+            long through = savedThrough.size() > TICKS_TO_NOTICE ? savedThrough.remove() : 0;
+            nanos[0] += time(() -> graph.announce(through));
             factReads -= stores.factReads;
             bytes -= THREADS.getCurrentThreadAllocatedBytes();
-            nanos[1] += time(() -> judgeFresh(rounds));
+            nanos[1] += time(() -> judgeFresh(through, rounds));
             bytes += THREADS.getCurrentThreadAllocatedBytes();
             factReads += stores.factReads;
             // Moving to the slow lane takes a turn here, but no round on a network.
@@ -226,9 +233,10 @@ public final class MuleBenchmark {
                 check.filterBytes());
     }
 
-    private void judgeFresh(Histogram rounds) {
+    private void judgeFresh(long through, Histogram rounds) {
         int began = tick;
-        for (var subject : fresh) {
+        while (!fresh.isEmpty() && fresh.element().position() <= through) {
+            var subject = fresh.remove();
             open++;
             rowsRead += check.rowMayBeHighRisk(subject) ? 1 : 0;
             check.judge(subject, graph.reads(), verdict -> {
@@ -242,7 +250,6 @@ public final class MuleBenchmark {
                 }
             });
         }
-        fresh.clear();
         graph.reads().runRound();
     }
 
@@ -313,7 +320,8 @@ public final class MuleBenchmark {
         if (event instanceof Event.Live) {
             fresh.add(graph.subjectOf(saved));
         }
-        return saved.position();
+        lastSaved = saved.position();
+        return lastSaved;
     }
 
     private Transfer transfer(Name payer, Name payee) {

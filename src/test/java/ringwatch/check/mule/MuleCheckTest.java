@@ -194,8 +194,25 @@ class MuleCheckTest {
         assertThat(questionsToJudge(pay("B", "Q"), false)).isOne();
 
         graph.save(new Event.Flagged(Name.of("S4321"), Flag.MULE, true));
+        long rounds = graph.reads().rounds();
         assertThat(questionsToJudge(pay("B", "S1"), false)).isOne();
+        assertThat(graph.reads().rounds() - rounds).isOne();
         assertThat(questionsToJudge(pay("B", "P"), false)).isOne();
+    }
+
+    @Test
+    void aNewNeighboursLinksAreReadWhileItsTransferWaitsForItsNotice() {
+        flag("M", Flag.MULE);
+        share("X", "phone:1");
+        share("P", "phone:1");
+        graph.settle();
+
+        pay("M", "X");
+        IntStream.range(0, 8).forEach(_ -> graph.background().runRound());
+        long before = graph.reads().rounds();
+
+        assertThat(judge(pay("A", "P")).map(Evidence::accounts)).contains(names("P", "X", "M"));
+        assertThat(graph.reads().rounds() - before).isOne();
     }
 
     @Test

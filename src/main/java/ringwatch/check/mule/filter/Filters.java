@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Reads;
 import ringwatch.ledger.SavedEvents;
 import ringwatch.model.Event;
+import ringwatch.model.Flag;
 import ringwatch.model.Keys;
+import ringwatch.model.Name;
 import ringwatch.model.Saved;
 import ringwatch.model.Subject;
 
@@ -24,12 +26,16 @@ public final class Filters {
 
     private static final int MAX_FILTERS = 3;
 
+    /** A batch with more events is taken for part of an import, which no check follows closely. */
+    private static final int MOST_LIVE_EVENTS = 1_000;
+
     private final Keys keys;
     private final Limits limits;
     private final Optional<FilterFiles> files;
     private final Notices notices = new Notices(this);
     private final SavedEvents.Sieve touchesMule = (_, payer, payee) -> watches(payer) || watches(payee);
     private final Consumer<Saved> follow = this::follow;
+    private final Consumer<Saved> prefetch = this::prefetch;
     private volatile LinkGraph.Context context;
     private AccountLoader loader;
     /** Lowest floor first. Each change makes a new array. */
@@ -90,6 +96,13 @@ public final class Filters {
             best.graph.isAwaited = true;
         }
         return Neighbours.at(table(), best, position);
+    }
+
+    /** These are not announced yet, and some may prove void. It changes nothing but speed. */
+    public void onSaved(List<Saved> events) {
+        if (events.size() <= MOST_LIVE_EVENTS) {
+            SavedEvents.sift(events, keys, touchesMule, prefetch);
+        }
     }
 
     public synchronized void onNotice(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
@@ -164,6 +177,29 @@ public final class Filters {
         return false;
     }
 
+    private void prefetch(Saved saved) {
+        if (saved.event() instanceof Event.Live live) {
+            prefetch(live.transfer().payer(), live.transfer().payee());
+            prefetch(live.transfer().payee(), live.transfer().payer());
+        } else if (saved.event() instanceof Event.Flagged(Name mule, Flag flag, boolean remove)
+                && flag == Flag.MULE
+                && !remove
+                && filters.length > 0) {
+            notices.change(() -> context.prefetch().start(filters[filters.length - 1].graph, Level.MULE, mule));
+        }
+    }
+
+    private void prefetch(Name mule, Name other) {
+        if (watches(keys.key(mule))) {
+            notices.change(() -> {
+                var filter = filters[filters.length - 1];
+                if (filter.legs.keepsLegsOf(mule, notices.through)) {
+                    context.prefetch().start(filter.graph, Level.NEIGHBOUR, other);
+                }
+            });
+        }
+    }
+
     private void follow(Saved saved) {
         boolean matters = switch (saved.event()) {
             case Event.Payment payment ->
@@ -179,6 +215,7 @@ public final class Filters {
             if (!(saved.event() instanceof Event.Payment)) {
                 notices.lastReference = saved.position();
                 table().add(saved);
+                context.prefetch().follow(saved.event());
             }
             for (var filter : filters) {
                 filter.follow(saved);
@@ -235,7 +272,8 @@ public final class Filters {
     }
 
     private LinkGraph.Context newContext(EntryLog.Image table) {
-        return new LinkGraph.Context(keys, limits, notices, new AccountTable(keys, limits, table));
+        return new LinkGraph.Context(
+                keys, limits, notices, new AccountTable(keys, limits, table), new Prefetch(keys, notices));
     }
 
     private AccountLoader newLoader() {

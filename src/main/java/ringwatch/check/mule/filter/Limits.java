@@ -28,8 +28,13 @@ public record Limits(
         int idleNotices,
         int chunkBits) {
     public static final Limits DEFAULT =
-            new Limits(2_048, 6_000_000, 20_000, 512, 4_096, 2_048, 1_000_000, 1 << 20, 400 << 20, 2_000, 19);
+            new Limits(2_048, 6_000_000, 20_000, 512, 4_096, 2_048, 1_000_000, 1 << 20, sixthOfHeap(), 2_000, 19);
 
     /** Outside the quick lane, a page or a slice is this many times larger. */
     public static final int LONG_STEP = 8;
+
+    /** Addresses of entries end at 2 GiB. */
+    private static int sixthOfHeap() {
+        return (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 6);
+    }
 }

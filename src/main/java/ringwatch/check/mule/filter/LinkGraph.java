@@ -18,6 +18,9 @@ import ringwatch.model.Saved;
  *
  * <p>A name that enters is read once from its shard, as of a notice no older than its entry, and follows events from its
  * entry on. So no event falls between the two.
+ *
+ * <p>It leaves out a second step that goes back through the link that made the first, since that leads only to other
+ * neighbours. A wide identifier would otherwise list every holder as a way to the mule.
  */
 public final class LinkGraph {
     /** An entry's number is 0 unless it calls for reads. A root's is a position, above which it has followed the events. */
@@ -29,7 +32,7 @@ public final class LinkGraph {
     private static final List<Level> STEP_STARTS = List.of(Level.MULE, Level.NEIGHBOUR);
 
     /** What all graphs of a node share. */
-    record Context(Keys keys, Limits limits, Notices notices, AccountTable table) {}
+    record Context(Keys keys, Limits limits, Notices notices, AccountTable table, Prefetch prefetch) {}
 
     /** An entry's kind is its level, and its names are its own and then the inner one, if any. */
     public final EntryLog log;
@@ -113,21 +116,28 @@ public final class LinkGraph {
         stages[level.ordinal()].queue(log.add(level.ordinal(), keys.key(name), Math.max(READ, since), name));
     }
 
+    /** Whether the account has entered as the far end of a mule's transfer. */
+    boolean hasLeg(Name account) {
+        return hasEntry(Level.NEIGHBOUR, account, null, Integer.MAX_VALUE);
+    }
+
     void enter(Level level, Name name, @Nullable Name inner) {
-        long key = keys.key(name);
-        int newest = log.newest(level.ordinal(), key, name);
-        if (isLeftOut(level) || (newest != EntryLog.NONE && (inner == null || isRepeat(newest, name, inner)))) {
+        if (level.compareTo(last) > 0 || isLeftOut(level) || hasEntry(level, name, inner, REPEATS_LOOKED_AT)) {
             return;
         }
-        boolean isNew = newest == EntryLog.NONE && level != last;
+        // The customer of a neighbour by a link is known without its row.
+        boolean isRead =
+                level != last && (level == Level.NEIGHBOUR ? inner == null : newest(level, name) == EntryLog.NONE);
         int entry = inner == null
-                ? log.add(level.ordinal(), key, isNew ? READ : 0, name)
-                : log.add(level.ordinal(), key, isNew ? READ : 0, name, inner);
-        if (isNew) {
+                ? log.add(level.ordinal(), keys.key(name), isRead ? READ : 0, name)
+                : log.add(level.ordinal(), keys.key(name), isRead ? READ : 0, name, inner);
+        if (isRead) {
             stages[level.ordinal()].queue(entry);
         }
-        if (isNew && level.kind() == Level.Kind.CUSTOMER) {
-            enter(level.outer().outer(), name, null);
+        if (level == Level.NEIGHBOUR && inner != null) {
+            enter(Level.NEIGHBOUR_CUSTOMER, inner, name);
+        } else if (inner == null ? level == Level.NEIGHBOUR_HOLDER : level == Level.MULE_HOLDER) {
+            linkLeftOutIdentifiers(name);
         }
     }
 
@@ -165,21 +175,21 @@ public final class LinkGraph {
             case Event.Account row -> {
                 var customer = row.customer();
                 boolean isStale = spreads(accounts, row.account());
-                if (customer != null && isStale) {
-                    enter(customers, customer, row.account());
+                if (customer != null && isStale && (accounts == Level.MULE || hasLeg(row.account()))) {
+                    link(accounts, row.account(), customer);
                 }
                 if (customer != null && spreads(holders, customer)) {
-                    enter(holders.outer(), row.account(), customer);
+                    link(holders, customer, row.account());
                 }
                 yield isStale;
             }
             case Event.Identifier(Name customer, Name identifier, boolean remove) -> {
                 if (!remove && spreads(customers, customer)) {
-                    enter(identifiers, identifier, customer);
+                    link(customers, customer, identifier);
                 }
                 boolean isHere = spreads(identifiers, identifier);
                 if (!remove && isHere && !context.table.isExemptIdentifier(identifier, saved.position())) {
-                    enter(holders, customer, identifier);
+                    link(identifiers, identifier, customer);
                 }
                 yield remove && isHere;
             }
@@ -193,6 +203,40 @@ public final class LinkGraph {
             }
             default -> false;
         };
+    }
+
+    /** Takes a relative of a name at a level. */
+    private void link(Level level, Name name, Name relative) {
+        if (level != Level.NEIGHBOUR_CUSTOMER || isNearWithout(name, relative)) {
+            enter(level.outer(), relative, name);
+        }
+        if (level.kind() == Level.Kind.ACCOUNT) {
+            enter(level.outer().outer().outer(), relative, null);
+        }
+    }
+
+    /** Whether a customer has a neighbour of a mule by a transfer, or through another identifier than this one. */
+    private boolean isNearWithout(Name customer, Name identifier) {
+        for (int entry = newest(Level.MULE_HOLDER, customer);
+                entry != EntryLog.NONE;
+                entry = log.older(entry, customer)) {
+            if (log.nameCount(entry) > 1 && !log.hasName(entry, 1, identifier)) {
+                return true;
+            }
+        }
+        return hasEntry(Level.NEIGHBOUR_HOLDER, customer, null, Integer.MAX_VALUE);
+    }
+
+    /** A customer has one more way to a mule. Only while it had one identifier at most could that be left out. */
+    private void linkLeftOutIdentifiers(Name customer) {
+        int entry = newest(Level.MULE_HOLDER, customer);
+        for (int left = 2; left > 0 && entry != EntryLog.NONE; entry = log.older(entry, customer)) {
+            var identifier = inner(entry);
+            if (identifier != null) {
+                link(Level.NEIGHBOUR_CUSTOMER, customer, identifier);
+                left--;
+            }
+        }
     }
 
     private boolean spreads(Level level, Name name) {
@@ -212,18 +256,25 @@ public final class LinkGraph {
             return;
         }
         var stage = stages[level.ordinal()];
-        stage.add(
-                keys.shard(name),
-                lane -> new Load.Related(level.kind(), name, from, span(stage), lane, true),
-                found -> {
-                    var flag = level.kind() == Level.Kind.ACCOUNT ? Flag.EXEMPT_ACCOUNT : Flag.EXEMPT_IDENTIFIER;
-                    context.table.add(flag, name, found.exempt());
-                    found.page().names().forEach(relative -> enter(level.outer(), relative, name));
-                    if (found.page().next() != null) {
-                        stage.slowDown();
-                        list(level, name, found.page().next());
-                    }
-                });
+        var known = from == null ? context.prefetch.find(level.kind(), name, span(stage)) : null;
+        if (known == null) {
+            stage.add(
+                    keys.shard(name),
+                    lane -> new Load.Related(level.kind(), name, from, span(stage), lane, true),
+                    found -> take(level, name, found));
+        } else {
+            take(level, name, known);
+        }
+    }
+
+    private void take(Level level, Name name, Load.Relatives found) {
+        var flag = level.kind() == Level.Kind.ACCOUNT ? Flag.EXEMPT_ACCOUNT : Flag.EXEMPT_IDENTIFIER;
+        context.table.add(flag, name, found.exempt());
+        found.page().names().forEach(relative -> link(level, name, relative));
+        if (found.page().next() != null) {
+            stages[level.ordinal()].slowDown();
+            list(level, name, found.page().next());
+        }
     }
 
     /** Positions that are covered already cannot need what is read now. */
@@ -232,10 +283,11 @@ public final class LinkGraph {
         return new Span(Math.min(through, Math.max(floor, stage.covered + 1)), through);
     }
 
-    private boolean isRepeat(int newest, Name name, Name inner) {
-        int entry = newest;
-        for (int i = 0; i < REPEATS_LOOKED_AT && entry != EntryLog.NONE; i++, entry = log.older(entry, name)) {
-            if (log.hasName(entry, 1, inner)) {
+    /** Among so many of the name's newest. */
+    private boolean hasEntry(Level level, Name name, @Nullable Name inner, int most) {
+        int entry = newest(level, name);
+        for (int i = 0; i < most && entry != EntryLog.NONE; i++, entry = log.older(entry, name)) {
+            if (inner == null ? log.nameCount(entry) == 1 : log.hasName(entry, 1, inner)) {
                 return true;
             }
         }

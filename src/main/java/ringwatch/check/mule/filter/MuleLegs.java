@@ -91,6 +91,11 @@ public final class MuleLegs {
         return entry != EntryLog.NONE;
     }
 
+    /** Whether it is a mule, and no hub. */
+    boolean keepsLegsOf(Name mule, long position) {
+        return context.table().isMule(mule, position) && find(mule) == null;
+    }
+
     /** A mule's transfers are followed only while it is flagged, and read again if it is flagged again. */
     void follow(Name mule, Name other, Leg leg) {
         long key = keys.key(mule);

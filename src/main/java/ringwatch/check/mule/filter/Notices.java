@@ -40,6 +40,13 @@ final class Notices {
 
     /** The answer is used under the lock. */
     <A> void ask(int shard, Question<A> question, Consumer<A> then) {
-        background.accept(reads -> reads.ask(shard, question, answer -> change(() -> then.accept(answer))));
+        send(
+                question.lane() != Question.Lane.QUICK,
+                reads -> reads.ask(shard, question, answer -> change(() -> then.accept(answer))));
+    }
+
+    /** A few short reads stay on the loop that follows the notices. Long work leaves it. */
+    void send(boolean isLong, Consumer<Reads> questions) {
+        background.accept(isLong ? reads -> reads.slowly(questions) : questions);
     }
 }

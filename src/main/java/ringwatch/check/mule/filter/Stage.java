@@ -106,7 +106,7 @@ final class Stage {
             wave.add(sender(ready.remove(), isLong ? longLane : Question.Lane.QUICK));
         }
         unanswered = wave.size();
-        notices.background.accept(via -> wave.forEach(send -> send.accept(via)));
+        notices.send(isLong, via -> wave.forEach(send -> send.accept(via)));
         return true;
     }
 
