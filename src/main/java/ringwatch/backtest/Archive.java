@@ -25,7 +25,7 @@ final class Archive {
     record Entry(long position, Transfer transfer, List<String> highRiskCountries, Cutoff cutoff) {}
 
     @WireId(800)
-    record TransfersAt(long[] positions) implements Question.Query<Held> {}
+    record TransfersAt(long[] positions) implements Question.Background<Held> {}
 
     record Held(List<Placed> transfers) {}
 
@@ -33,7 +33,7 @@ final class Archive {
 
     /** The positions rise. */
     @WireId(801)
-    record CountriesAt(long[] positions) implements Question.Query<CountryLists> {}
+    record CountriesAt(long[] positions) implements Question.Background<CountryLists> {}
 
     record CountryLists(List<List<String>> lists) {}
 

@@ -13,7 +13,7 @@ import ringwatch.model.Rules;
 import ringwatch.sink.Inquiries;
 import ringwatch.sink.Read;
 
-/** Takes the steps of backtests, a few at a time. Its state is owned by the query loop. */
+/** Takes the steps of backtests, a few at a time. Its state is owned by the background loop. */
 public final class Backtester implements Backtests {
     private static final int MAX_OPEN_STEPS = 2;
 
@@ -25,7 +25,7 @@ public final class Backtester implements Backtests {
     private final Workshop workshop;
     private int openSteps;
 
-    /** The router is the query loop's. */
+    /** The router is the background loop's. */
     public Backtester(Keys keys, Edges edges, Facts facts, Copies copies, Inquiries inquiries, Router router) {
         this.inquiries = inquiries;
         this.router = router;

@@ -4,7 +4,7 @@ import ringwatch.cluster.Question;
 import ringwatch.wire.WireId;
 
 /**
- * A check's question in a wrapper that takes it to the query loop, and there to the workbench instead of the live checks.
+ * A check's question in a wrapper that takes it to the background loop, and there to the workbench instead of the live checks.
  *
  * @param position the workbench that answers must reach this far
  * @param notice one that does, should the node need a new workbench
@@ -12,6 +12,6 @@ import ringwatch.wire.WireId;
  */
 @WireId(802)
 record Errand(long position, Notice notice, String kind, byte[] question, long delayNanos)
-        implements Question.Query<Errand.Done> {
+        implements Question.Background<Errand.Done> {
     record Done(byte[] answer) {}
 }

@@ -15,7 +15,7 @@ import ringwatch.model.Policy;
 import ringwatch.model.Rules;
 import ringwatch.model.Subject;
 
-/** The checks of one saved transfer under two sets of rules. It ends once, in bounded time. Owned by the query loop. */
+/** The checks of one saved transfer under two sets of rules. It ends once, in bounded time. Owned by the background loop. */
 final class Retrial {
     static final long LIMIT_NANOS = Nanos.seconds(5);
 

@@ -16,7 +16,7 @@ import ringwatch.model.Rules;
 import ringwatch.sink.Inquiries;
 import ringwatch.sink.Read;
 
-/** Judges the transfers at some positions, a few side by side, until they or its time run out. Owned by the query loop. */
+/** Judges the transfers at some positions, a few side by side, until they or its time run out. Owned by the background loop. */
 final class Step {
     private static final long FINDING_NANOS = Nanos.seconds(4);
     /** After this long no further transfer is begun. */

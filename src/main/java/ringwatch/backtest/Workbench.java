@@ -25,7 +25,7 @@ import ringwatch.wire.Codec;
 
 /**
  * A second set of the checks, for which the log stopped at one notice. It serves every position through that notice, and
- * what it builds or learns stays out of the live checks. Owned by the query loop.
+ * what it builds or learns stays out of the live checks. Owned by the background loop.
  */
 final class Workbench {
     /** Checks start their background work on a notice, so they hear the same one again and again. */
@@ -80,7 +80,7 @@ final class Workbench {
         return Job.expendable(notice.index(), Mishaps.Work.READ, onFailure);
     }
 
-    /** Runs work in a later turn of the query loop, with reads that stay on the query loops however they are used. */
+    /** Runs work in a later turn of the background loop, with reads that stay on the background loops however they are used. */
     void run(Job job, long position, Consumer<Reads> work) {
         router.run(
                 job,

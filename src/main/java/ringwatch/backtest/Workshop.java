@@ -7,7 +7,7 @@ import ringwatch.cluster.Router;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
 
-/** Keeps this node's one {@link Workbench} for as long as backtests use it. Owned by the query loop. */
+/** Keeps this node's one {@link Workbench} for as long as backtests use it. Owned by the background loop. */
 final class Workshop {
     private static final long IDLE_NANOS = Nanos.seconds(60);
 

@@ -1,7 +1,7 @@
 /**
  * Judges saved transfers again, under the rules in force and under others, and records nothing.
  *
- * <p>It runs the production checks, but on instances of its own and only on the query loops. So it shares no thread, lock
+ * <p>It runs the production checks, but on instances of its own and only on the background loops. So it shares no thread, lock
  * or cache with live decisions, on the node that is asked or on any other.
  */
 @NullMarked

@@ -27,7 +27,7 @@ public final class Shards {
     }
 
     /** The loops that ask and answer. The front loop only asks. */
-    public record Loops(Loop front, List<Loop> quick, Loop slow, Loop query, Loop large, Loop background) {}
+    public record Loops(Loop front, List<Loop> quick, Loop slow, Loop query, Loop background) {}
 
     private final Mesh mesh;
     private final Ledger ledger;

@@ -50,6 +50,7 @@ import ringwatch.loop.Loop;
 import ringwatch.metrics.Failures;
 import ringwatch.metrics.Gauges;
 import ringwatch.metrics.HardCheckMetrics;
+import ringwatch.metrics.ReadMetrics;
 import ringwatch.metrics.Stages;
 import ringwatch.metrics.Traffic;
 import ringwatch.model.Alert;
@@ -144,13 +145,13 @@ final class Parts {
         var quickLoops = IntStream.range(0, machine.checkLoops())
                 .mapToObj(i -> machine.loop("check-" + i))
                 .toList();
-        var readLoops = new Shards.Loops(
-                front, quickLoops, slowLoop, machine.loop("query"), machine.loop("large"), machine.loop("background"));
+        var readLoops =
+                new Shards.Loops(front, quickLoops, slowLoop, machine.loop("query"), machine.loop("background"));
         var questions = questions(stores, kept, allChecks, accounts, readers);
         shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
 
         legExchange = new LegExchange(
-                readLoops.query(), mesh, rings, () -> ledger.placement().holders(), presence::isUp);
+                readLoops.background(), mesh, rings, () -> ledger.placement().holders(), presence::isUp);
         loreFiles =
                 new LoreFiles(storage.upkeepLoop, machine.disk(), config.id().toString(), rings);
 
@@ -174,7 +175,7 @@ final class Parts {
                 new HandOver(front, id, machine.log(), ledger, sequencer, presence, intermission, follower::isBackedUp);
         steward = new Steward(front, ledger, presence, sequencer, handOver, config.rebuildAfter());
 
-        var writeLoops = new Rebuilder.Loops(storage.writeLoop, storage.upkeepLoop, shards.query());
+        var writeLoops = new Rebuilder.Loops(storage.writeLoop, storage.upkeepLoop, shards.background());
         var writerEvents = new WriterEvents(reporter, checks, shards.slow(), stores.cutoffs(), this::onHoldingsChanged);
         writer = new GraphWriter(id, stores, storage.copies, writeLoops, writerEvents);
         checkpointer = new Checkpointer(
@@ -212,11 +213,13 @@ final class Parts {
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         queries = new Queries(keys, inquiries, lookup, accounts);
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
-        backtester = new Backtester(keys, stores.edges(), kept, storage.copies, inquiries, shards.query());
+        backtester = new Backtester(keys, stores.edges(), kept, storage.copies, inquiries, shards.background());
         backtester.serve(questions);
         traffic = new Traffic(metrics, front, stages);
         gauges = new Gauges(metrics, id, ledger, presence, storage.room::outlook);
         HardCheckMetrics.show(metrics, hardSearches::status, hardSearches::totals);
+        ReadMetrics.show(metrics, shards);
+        machine.showCosts(metrics);
         Failures.show(metrics, shards.mishaps());
         intake = traffic.watch(ingest);
         var holds = new Holds(front, mesh, ledger, checkpointer.eraser());

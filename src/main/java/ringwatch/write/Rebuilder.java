@@ -16,7 +16,7 @@ public final class Rebuilder {
     private static final int AT_ONCE = 2;
 
     /** Pages are asked for through the router, and stored on the upkeep loop. */
-    public record Loops(Loop write, Loop upkeep, Router query) {}
+    public record Loops(Loop write, Loop upkeep, Router background) {}
 
     private final GraphWriter.Stores stores;
     private final Loops loops;

@@ -80,7 +80,7 @@ final class ShardFetch {
     }
 
     private <A> void fetch(Question<A> question, Consumer<A> store) {
-        loops.query()
+        loops.background()
                 .run(
                         job,
                         reads -> reads.ask(

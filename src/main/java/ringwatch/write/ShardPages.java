@@ -19,14 +19,14 @@ public final class ShardPages {
 
     /** Asks for the next of a shard's edges at or below a position. */
     @WireId(215)
-    public record EdgesFrom(long position, byte[] from) implements Question.Query<EdgePage> {}
+    public record EdgesFrom(long position, byte[] from) implements Question.Background<EdgePage> {}
 
     /** It lacks nothing that the cutoff set at position {@code erasedSince} keeps. */
     public record EdgePage(EdgeStore.Page edges, long erasedSince) {}
 
     /** Asks for the next facts of a table. */
     @WireId(216)
-    public record FactsFrom(Table table, byte[] from) implements Question.Query<FactPage> {}
+    public record FactsFrom(Table table, byte[] from) implements Question.Background<FactPage> {}
 
     /** Facts in the order of their keys, as whole as an {@link EdgePage}. */
     public record FactPage(List<FactStore.Fact> facts, boolean isLast, long erasedSince) {}

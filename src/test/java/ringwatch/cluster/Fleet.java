@@ -91,7 +91,7 @@ final class Fleet {
                     (_, visit) -> IntStream.of(visit.shards)
                             .filter(copies.whole()::get)
                             .toArray());
-            var loops = new Shards.Loops(clock, List.of(quick), clock, query, clock, background);
+            var loops = new Shards.Loops(clock, List.of(quick), clock, query, background);
             shards = new Shards(loops, mesh, ledger, presence, copies, questions, id);
             copies.setWhole(ledger.placement().shardsOf(id));
             mesh.open();

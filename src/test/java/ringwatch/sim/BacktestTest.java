@@ -56,11 +56,12 @@ class BacktestTest {
     }
 
     @Test
-    void itNeedsNoLoopThatLiveChecksUseOnAnyNode() {
+    void itNeedsNoLoopThatLiveChecksOrPeopleUseOnAnyNode() {
         var cluster = settledAfterWork();
         for (var host : cluster.hosts) {
             cluster.faults.stall(host, "check", Nanos.seconds(20));
             cluster.faults.stall(host, "slow", Nanos.seconds(20));
+            cluster.faults.stall(host, "query", Nanos.seconds(20));
         }
 
         var result = found(step(cluster, cluster.leader(), cluster.witness.announcedThrough()));
@@ -76,7 +77,7 @@ class BacktestTest {
         var cluster = settledAfterWork();
         cluster.scheduler.after(
                 Nanos.millis(20),
-                () -> cluster.followers().forEach(host -> cluster.faults.stall(host, "query", Nanos.seconds(20))));
+                () -> cluster.followers().forEach(host -> cluster.faults.stall(host, "background", Nanos.seconds(20))));
 
         var result = found(step(cluster, cluster.leader(), cluster.witness.announcedThrough()));
 
@@ -93,7 +94,7 @@ class BacktestTest {
         long through = cluster.witness.announcedThrough();
         assertThat(step(cluster, cluster.leader(), through + 1)).isInstanceOf(Read.Missing.class);
 
-        cluster.followers().forEach(host -> cluster.faults.stall(host, "query", Nanos.seconds(20)));
+        cluster.followers().forEach(host -> cluster.faults.stall(host, "background", Nanos.seconds(20)));
 
         assertThat(step(cluster, cluster.leader(), through)).isInstanceOf(Read.Unavailable.class);
     }

@@ -5,6 +5,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import ringwatch.cluster.Mesh;
+import ringwatch.cluster.Transport.Way;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
 import ringwatch.wire.WireId;
@@ -51,7 +52,7 @@ public final class LegExchange {
         this.checkers = checkers;
         this.isUp = isUp;
         mesh.listen(News.class, loop, (_, news) -> cache.add(news.legs));
-        mesh.listen(PageWanted.class, loop, (from, wanted) -> mesh.send(from, pageFrom(wanted.from)));
+        mesh.listen(PageWanted.class, loop, (from, wanted) -> mesh.send(from, pageFrom(wanted.from), Way.BACKGROUND));
         mesh.listen(Page.class, loop, (_, page) -> onPage(page));
     }
 
@@ -69,7 +70,7 @@ public final class LegExchange {
     private void tellNews() {
         var news = new News(cache.takeNews(MAX_NEWS_AT_ONCE));
         if (!news.legs.isEmpty()) {
-            peers().forEach(peer -> mesh.send(peer, news));
+            peers().forEach(peer -> mesh.send(peer, news, Way.BACKGROUND));
         }
     }
 
