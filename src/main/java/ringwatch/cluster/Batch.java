@@ -100,7 +100,7 @@ final class Batch {
 
     Asks asks(Label label) {
         var slots = new Slots(kinds, Arrays.copyOf(questions, size));
-        return new Asks(label, index, group.shards(), Arrays.copyOf(shards, size), slots);
+        return new Asks(label, false, index, group.shards(), Arrays.copyOf(shards, size), slots);
     }
 
     /** Hands each answer to its job, unless another copy's came first. */

@@ -185,7 +185,7 @@ final class Courier {
             var peer = peers.get(node);
             boolean isUnknown = peer.stalled || (lane == Lane.QUICK && peers.timings.isStale(node, now));
             if (isUnknown && peer.open == 0 && peers.standing(node) != Standing.SILENT) {
-                sendEmpty(begin(null, node, batch.index(), now));
+                sendEmpty(begin(null, node, batch.index(), now), false);
             }
         }
     }
@@ -204,8 +204,8 @@ final class Courier {
         }
     }
 
-    private void sendEmpty(Attempt attempt) {
-        var asks = new Asks(labels.apply(attempt.id), attempt.index, new long[0], new int[0], Slots.NONE);
+    private void sendEmpty(Attempt attempt, boolean isReminder) {
+        var asks = new Asks(labels.apply(attempt.id), isReminder, attempt.index, new long[0], new int[0], Slots.NONE);
         shards.count(asks, Sent.PING);
         shards.send(attempt.node, asks);
     }
@@ -316,7 +316,7 @@ final class Courier {
             attempt.reminders++;
             attempt.remindedNanos = now;
             shards.presence().doubt(attempt.node);
-            sendEmpty(attempt);
+            sendEmpty(attempt, true);
         }
         if (batch != null && isWanted && due - batch.dueNanos >= hedgeNanos) {
             hedge(batch, hedgeNanos, now);

@@ -2,6 +2,7 @@ package ringwatch.cluster;
 
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Questions.Asks;
@@ -21,7 +22,7 @@ final class Desk {
     /** A message that has waited this long for the writer is handed back, so that its asker can turn to another copy. */
     private static final long PARK_NANOS = Nanos.millis(40);
 
-    private record Visit(int from, Asks asks, long sinceNanos) {}
+    private record Visit(int from, Asks asks, BooleanSupplier isLastDesk, long sinceNanos) {}
 
     private final Loop loop;
     private final Mesh mesh;
@@ -46,14 +47,14 @@ final class Desk {
         });
     }
 
-    /** From any thread. */
-    void take(int from, Asks asks) {
+    /** From any thread. Of several desks that are given one empty message, only the last to reach it replies. */
+    void take(int from, Asks asks, BooleanSupplier isLastDesk) {
         loop.execute(() -> {
-            // A ping must not overtake what is parked.
+            // A reminder must not overtake what is parked.
             if (asks.questions().size() > 0 && copies.writtenIndex() >= asks.index()) {
                 reply(from, asks, false, answer(asks));
             } else {
-                parked.add(new Visit(from, asks, loop.nowNanos()));
+                parked.add(new Visit(from, asks, isLastDesk, loop.nowNanos()));
                 anyParked = true;
                 resuming.request();
             }
@@ -69,7 +70,7 @@ final class Desk {
         if (copies.writtenIndex() >= asks.index()) {
             then.accept(new Replies(asks.label(), false, 0, answer(asks)));
         } else {
-            take(mesh.self(), asks);
+            take(mesh.self(), asks, () -> true);
         }
     }
 
@@ -78,12 +79,11 @@ final class Desk {
         long now = loop.nowNanos();
         for (int left = parked.size(); left > 0; left--) {
             var visit = parked.remove();
-            if (written >= visit.asks.index()) {
-                reply(visit.from, visit.asks, false, answer(visit.asks));
-            } else if (now - visit.sinceNanos >= PARK_NANOS) {
-                reply(visit.from, visit.asks, true, Slots.NONE);
-            } else {
+            boolean behind = written < visit.asks.index();
+            if (behind && now - visit.sinceNanos < PARK_NANOS) {
                 parked.add(visit);
+            } else if (visit.isLastDesk.getAsBoolean()) {
+                reply(visit.from, visit.asks, behind, behind ? Slots.NONE : answer(visit.asks));
             }
         }
         anyParked = !parked.isEmpty();

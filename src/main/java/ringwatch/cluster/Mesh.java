@@ -12,6 +12,9 @@ import ringwatch.wire.WireId;
 
 /** Typed messages between nodes. A message to this node itself is handed over as it is. Any may be lost. */
 public final class Mesh {
+    /** Most messages of questions fit. */
+    private static final int FIRST_BUFFER_BYTES = 512;
+
     /** Gets a message on the loop that was named for its kind. */
     public interface Handler<M> {
         void on(int from, M message);
@@ -27,7 +30,7 @@ public final class Mesh {
         }
 
         byte[] frame(Object message) {
-            var out = new Output(Codec.FIRST_BUFFER_BYTES, -1);
+            var out = new Output(FIRST_BUFFER_BYTES, -1);
             out.writeInt(tag);
             codec.write(out, type.cast(message));
             return out.toBytes();

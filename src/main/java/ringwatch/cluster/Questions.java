@@ -32,14 +32,14 @@ public final class Questions implements Answers {
     }
 
     /**
-     * Questions to answer once the log's entry at {@code index} is written. With none it is a ping, whose reply follows those
-     * to all earlier messages.
+     * Questions to answer once the log's entry at {@code index} is written. With none it is a ping or a reminder.
      *
+     * @param isReminder it has the label of an earlier message, and its reply comes after any to that
      * @param needs the shards that must be whole, as {@link java.util.BitSet#toLongArray}
      * @param shards the one to name to each question's handler
      */
     @WireId(1)
-    record Asks(Label label, long index, long[] needs, int[] shards, Slots questions) {}
+    record Asks(Label label, boolean isReminder, long index, long[] needs, int[] shards, Slots questions) {}
 
     /**
      * @param behind the writer did not reach the index in time, and nothing was answered
@@ -49,12 +49,8 @@ public final class Questions implements Answers {
     @WireId(2)
     record Replies(Label label, boolean behind, long queueDelayNanos, Slots answers) {}
 
-    private record AsksHead(Label label, long index, long[] needs, int[] shards) {}
-
-    private record RepliesHead(Label label, boolean behind, long queueDelayNanos) {}
-
-    private static final Codec<AsksHead> ASKS_HEAD = Codec.of(AsksHead.class);
-    private static final Codec<RepliesHead> REPLIES_HEAD = Codec.of(RepliesHead.class);
+    private static final Codec<long[]> LONGS = Codec.of(long[].class);
+    private static final Question.Lane[] LANES = Question.Lane.values();
 
     private final IdentityHashMap<Class<?>, Kind> byType = new IdentityHashMap<>();
     private final Int2ObjectOpenHashMap<Kind> byTag = new Int2ObjectOpenHashMap<>();
@@ -81,14 +77,22 @@ public final class Questions implements Answers {
         return new Codec<>() {
             @Override
             public void write(Output out, Asks asks) {
-                ASKS_HEAD.write(out, new AsksHead(asks.label, asks.index, asks.needs, asks.shards));
+                writeLabel(out, asks.label);
+                out.writeBoolean(asks.isReminder);
+                out.writeVarLong(asks.index, true);
+                LONGS.write(out, asks.needs);
                 writeSlots(out, asks.questions, Kind::question);
+                out.writeInts(asks.shards, 0, asks.shards.length, true);
             }
 
             @Override
             public Asks read(Input in) {
-                var head = ASKS_HEAD.read(in);
-                return new Asks(head.label, head.index, head.needs, head.shards, readSlots(in, Kind::question));
+                var label = readLabel(in);
+                boolean isReminder = in.readBoolean();
+                long index = in.readVarLong(true);
+                long[] needs = LONGS.read(in);
+                var questions = readSlots(in, Kind::question);
+                return new Asks(label, isReminder, index, needs, in.readInts(questions.size(), true), questions);
             }
         };
     }
@@ -97,16 +101,29 @@ public final class Questions implements Answers {
         return new Codec<>() {
             @Override
             public void write(Output out, Replies replies) {
-                REPLIES_HEAD.write(out, new RepliesHead(replies.label, replies.behind, replies.queueDelayNanos));
+                writeLabel(out, replies.label);
+                out.writeBoolean(replies.behind);
+                out.writeVarLong(replies.queueDelayNanos, true);
                 writeSlots(out, replies.answers, Kind::answer);
             }
 
             @Override
             public Replies read(Input in) {
-                var head = REPLIES_HEAD.read(in);
-                return new Replies(head.label, head.behind, head.queueDelayNanos, readSlots(in, Kind::answer));
+                return new Replies(readLabel(in), in.readBoolean(), in.readVarLong(true), readSlots(in, Kind::answer));
             }
         };
+    }
+
+    @SuppressWarnings("EnumOrdinal") // All nodes run the same release.
+    private static void writeLabel(Output out, Label label) {
+        out.writeLong(label.incarnation);
+        out.writeVarInt(label.router, true);
+        out.writeByte(label.lane.ordinal());
+        out.writeVarLong(label.id, true);
+    }
+
+    private static Label readLabel(Input in) {
+        return new Label(in.readLong(), in.readVarInt(true), LANES[in.readByte()], in.readVarLong(true));
     }
 
     private static void writeSlots(Output out, Slots slots, Function<Kind, Codec<Object>> codec) {

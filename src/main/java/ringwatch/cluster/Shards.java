@@ -6,15 +6,20 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import ringwatch.cluster.Questions.Asks;
 import ringwatch.cluster.Questions.Replies;
 import ringwatch.ledger.Ledger;
 import ringwatch.loop.Loop;
+import ringwatch.loop.Nanos;
 
 /** This node's end of all reads across shards: a router and a desk on each loop that reads. */
 public final class Shards {
+    private static final long FREE_NANOS = Nanos.micros(400);
+
     /** Why a message of questions was sent. */
     public enum Sent {
         FIRST,
@@ -34,6 +39,7 @@ public final class Shards {
     private final Presence presence;
     private final Questions questions;
     private final int quickLoops;
+    private final List<LongSupplier> quickDelays;
     private final Map<Sent, LongAdder> sent = new EnumMap<>(Sent.class);
     private final LongAdder questionsSent = new LongAdder();
     private final Strain strain;
@@ -59,6 +65,9 @@ public final class Shards {
         this.questions = questions;
         this.mishaps = new Mishaps(loops.front::nowNanos);
         this.quickLoops = loops.quick.size();
+        this.quickDelays = loops.quick.stream()
+                .<LongSupplier>map(loop -> loop::queueDelayNanos)
+                .toList();
         this.strain = new Strain(loops.quick, loops.front.nowNanos());
         this.groups = new Groups(ledger.placement(), mesh.self());
         Arrays.stream(Sent.values()).forEach(why -> sent.put(why, new LongAdder()));
@@ -68,10 +77,7 @@ public final class Shards {
             routers.add(new Router(loop, incarnation, routers.size(), this, mishaps));
             desks.add(new Desk(loop, mesh, copies, mishaps));
         }
-        mesh.listen(
-                Asks.class,
-                questions.asksCodec(),
-                (from, asks) -> deskFor(from, asks).take(from, asks));
+        mesh.listen(Asks.class, questions.asksCodec(), this::onAsks);
         mesh.listen(Replies.class, questions.repliesCodec(), this::onReplies);
     }
 
@@ -151,15 +157,41 @@ public final class Shards {
         }
     }
 
+    /** A quick loop answers its own questions to this node, with no change of thread. */
     Desk deskFor(int from, Asks asks) {
-        // A quick loop answers its own questions to this node, with no change of thread.
-        int desk = switch (asks.label().lane()) {
-            case QUICK -> Math.floorMod(asks.label().router() + from - mesh.self(), quickLoops);
-            case SLOW -> quickLoops;
-            case QUERY -> quickLoops + 1;
-            case BACKGROUND -> quickLoops + 3;
-        };
-        return desks.get(desk);
+        int router = asks.label().router();
+        return desks.get(
+                switch (asks.label().lane()) {
+                    case QUICK -> from == mesh.self() ? router % quickLoops : firstFree(quickDelays);
+                    case SLOW -> quickLoops;
+                    case QUERY -> quickLoops + 1;
+                    case BACKGROUND -> quickLoops + 3;
+                });
+    }
+
+    /**
+     * The number of the first loop that has hardly any queue, or else of the one with the shortest. So a light load stays on
+     * one thread, which wakes less often than several would and finds its caches warm.
+     */
+    public static int firstFree(List<LongSupplier> queueDelays) {
+        int best = 0;
+        long least = Long.MAX_VALUE;
+        for (int i = 0; i < queueDelays.size() && least >= FREE_NANOS; i++) {
+            long nanos = queueDelays.get(i).getAsLong();
+            best = nanos < least ? i : best;
+            least = Math.min(least, nanos);
+        }
+        return best;
+    }
+
+    /** Any quick desk may hold what a reminder is about, so it must pass them all. */
+    private void onAsks(int from, Asks asks) {
+        if (asks.isReminder() && asks.label().lane() == Question.Lane.QUICK) {
+            var desksLeft = new AtomicInteger(quickLoops);
+            desks.subList(0, quickLoops).forEach(desk -> desk.take(from, asks, () -> desksLeft.decrementAndGet() == 0));
+        } else {
+            deskFor(from, asks).take(from, asks, () -> true);
+        }
     }
 
     private void onReplies(int from, Replies replies) {

@@ -118,16 +118,19 @@ final class DerivedCodecs {
     }
 
     private static <T> Codec<T> codec(BiConsumer<Output, T> writer, Function<Input, T> reader) {
-        return new Codec<>() {
-            @Override
-            public void write(Output out, T value) {
-                writer.accept(out, value);
-            }
+        return new Pair<>(writer, reader);
+    }
 
-            @Override
-            public T read(Input in) {
-                return reader.apply(in);
-            }
-        };
+    /** The JIT trusts a record's fields not to change, so it inlines both into the codec of a record that has such a component. */
+    private record Pair<T>(BiConsumer<Output, T> writer, Function<Input, T> reader) implements Codec<T> {
+        @Override
+        public void write(Output out, T value) {
+            writer.accept(out, value);
+        }
+
+        @Override
+        public T read(Input in) {
+            return reader.apply(in);
+        }
     }
 }

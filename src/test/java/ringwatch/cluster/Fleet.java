@@ -23,14 +23,16 @@ final class Fleet {
     @WireId(902)
     record Visit(int[] shards) implements Question<int[]> {}
 
+    private record Task(Runnable work, long queuedNanos) {}
+
     /** A loop that can be held up. */
     final class HeldLoop implements Loop {
-        private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+        private final ArrayDeque<Task> tasks = new ArrayDeque<>();
         private boolean held;
 
         @Override
         public void execute(Runnable task) {
-            tasks.add(task);
+            tasks.add(new Task(task, nowNanos()));
             clock.execute(this::drain);
         }
 
@@ -46,7 +48,7 @@ final class Fleet {
 
         @Override
         public long queueDelayNanos() {
-            return 0;
+            return tasks.isEmpty() ? 0 : nowNanos() - tasks.element().queuedNanos;
         }
 
         void hold(boolean hold) {
@@ -56,7 +58,7 @@ final class Fleet {
 
         private void drain() {
             while (!held && !tasks.isEmpty()) {
-                tasks.remove().run();
+                tasks.remove().work.run();
             }
         }
     }
@@ -76,7 +78,7 @@ final class Fleet {
         private long lastArrivalNanos;
         private Receiver receiver = (_, _) -> {};
 
-        Node(int id) {
+        Node(int id, int quickLoops) {
             this.id = id;
             var mesh = new Mesh(id, this);
             var presence = new Presence(clock, mesh, ledger, new Leadership(id));
@@ -91,7 +93,8 @@ final class Fleet {
                     (_, visit) -> IntStream.of(visit.shards)
                             .filter(copies.whole()::get)
                             .toArray());
-            var loops = new Shards.Loops(clock, List.of(quick), clock, query, background);
+            var loops = new Shards.Loops(
+                    clock, quickLoops == 1 ? List.of(quick) : List.of(quick, clock), clock, query, background);
             shards = new Shards(loops, mesh, ledger, presence, copies, questions, id);
             copies.setWhole(ledger.placement().shardsOf(id));
             mesh.open();
@@ -131,9 +134,12 @@ final class Fleet {
     final List<Node> nodes;
     BiPredicate<Integer, Integer> isCut = (_, _) -> false;
 
-    Fleet(int count, int shards) {
+    /** With two quick loops on each node, the second is never held up. */
+    Fleet(int count, int shards, int quickLoops) {
         ledger = Ledgers.of(count, shards);
-        nodes = IntStream.range(0, count).mapToObj(Node::new).toList();
+        nodes = IntStream.range(0, count)
+                .mapToObj(id -> new Node(id, quickLoops))
+                .toList();
         run(100);
     }
 

@@ -18,7 +18,7 @@ import ringwatch.loop.Nanos;
 class RouterTest {
     private static final int SHARDS = 12;
 
-    private final Fleet fleet = new Fleet(9, SHARDS);
+    private final Fleet fleet = new Fleet(9, SHARDS, 1);
     private final Fleet.Node asker = fleet.nodes.get(3);
     private final Fleet.Node home = fleet.nodes.getFirst();
     private final List<Fleet.Node> copies = fleet.nodes.subList(0, 3);
@@ -36,6 +36,28 @@ class RouterTest {
 
         assertThat(waitedMillis).hasSize(10);
         assertThat(copies).allSatisfy(copy -> assertThat(copy.worked).doesNotHaveDuplicates());
+    }
+
+    @Test
+    void aQuestionPassesALoopThatHasAQueueButAReminderDoesNot() {
+        var twoLoops = new Fleet(9, SHARDS, 2);
+        var held = twoLoops.nodes.subList(0, 3);
+        var reads = twoLoops.nodes.get(3).shards.quick().getFirst().reads(new Job(0));
+        var answered = new ArrayList<Integer>();
+        held.forEach(copy -> copy.quick.hold(true));
+        for (int number = 0; number < 2; number++) {
+            reads.ask(0, new Knock(number, Lane.QUICK), answered::add);
+            twoLoops.run(2);
+        }
+        assertThat(answered).containsExactly(1);
+
+        twoLoops.run(10_000);
+        held.forEach(copy -> copy.quick.hold(false));
+        twoLoops.run(100);
+
+        assertThat(answered).containsExactly(1, 0);
+        assertThat(twoLoops.nodes.get(3).shards.messagesSent(Sent.RETRY)).isZero();
+        assertThat(held).allSatisfy(copy -> assertThat(copy.worked).doesNotHaveDuplicates());
     }
 
     @Test
