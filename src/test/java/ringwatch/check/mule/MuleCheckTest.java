@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.check.CountedStores;
 import ringwatch.check.OneProcessGraph;
 import ringwatch.check.mule.filter.FilterFiles;
 import ringwatch.check.mule.filter.Limits;
@@ -154,6 +155,21 @@ class MuleCheckTest {
         graph.settle();
 
         assertThat(questionsToJudge(pay("C", "BUSY"), true)).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void aHubWithManyWaysToAMuleIsReadOnlyAsFarAsTheFirst() {
+        var stores = new CountedStores(graph.edges(), graph.facts());
+        graph.stop(check);
+        check = graph.start(newCheck(stores));
+        manyPay("BUSY");
+        IntStream.range(0, 100).forEach(i -> pay("BUSY" + 50 * i, "M"));
+        flag("M", Flag.MULE);
+        graph.settle();
+        stores.edgesRead = 0;
+
+        assertThat(questionsToJudge(pay("A", "BUSY"), true)).isEqualTo(2);
+        assertThat(stores.edgesRead).isLessThan(LIMITS.scanEdges());
     }
 
     @Test

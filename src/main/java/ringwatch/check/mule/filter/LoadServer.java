@@ -58,7 +58,10 @@ public final class LoadServer {
                 (_, q) -> q.shared() ? shared.get(q, 0, 0, () -> relatives(q), LoadServer::weight) : relatives(q));
         answers.serve(Load.MuleEdges.class, Load.Refs.class, (_, q) -> edgesOf(q));
         answers.serve(Load.SketchPage.class, Load.Words.class, (_, q) -> sketchPage(q));
-        answers.serve(Load.MuleLeg.class, Load.KeptLeg.class, (shard, q) -> legAt(shard, q.position()));
+        answers.serve(
+                Load.MuleLeg.class,
+                Load.KeptLeg.class,
+                (shard, q) -> shared.get(q, 0, 0, () -> legAt(shard, q.position()), _ -> 0));
     }
 
     /** By one thread. */

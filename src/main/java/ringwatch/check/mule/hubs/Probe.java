@@ -9,7 +9,7 @@ import ringwatch.model.Subject;
 import ringwatch.wire.WireId;
 
 /**
- * Asks for an account's transfers that may lead to a mule, newest first.
+ * Asks for an account's transfers that may lead to a mule. Answers that are sure give them newest first.
  *
  * @param target if given, only transfers with this key at the far end are wanted. Otherwise, those with a neighbour of a mule
  * @param beforeRef only transfers with a lower {@link Ref} are wanted

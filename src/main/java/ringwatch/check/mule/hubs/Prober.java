@@ -24,8 +24,8 @@ import ringwatch.model.Keys;
 import ringwatch.model.Saved;
 
 /**
- * Answers probes on an account's shard, from memory and the edge store alone. An ordinary account is scanned. A hub's edges
- * are kept, within a limit for all hubs together.
+ * Answers probes on an account's shard, from memory and the edge store alone. An account is scanned, at first only
+ * until there is a lead. If a hub shows none early on, its edges are kept, within a limit for all hubs together.
  *
  * <p>At the limit it reads no more, rather than forget a hub that is in use: hubs that pushed each other out would never be
  * read to their end. Only new edges that double the limit force one out.
@@ -100,7 +100,7 @@ public final class Prober {
         return hub.leads(probe, wanted, steps);
     }
 
-    /** Null if the account has more edges than that. */
+    /** Null if the account has more edges than that, unless a first attempt has found a lead among them. */
     private Probe.@Nullable Leads scan(Probe probe, WantedKeys wanted, long maxEdges) {
         var scan = new Edges.Visitor() {
             final LongArrayList refs = new LongArrayList(0);
@@ -111,18 +111,19 @@ public final class Prober {
                 if (probe.wants(ref) && wanted.has(other, probe.forgottenThrough(), probe.position())) {
                     refs.add(ref);
                 }
-                return --left >= 0;
+                return --left >= 0 && (probe.attempt() > 0 || refs.size() < probe.maxLeads());
             }
         };
-        if (!edges.scan(probe.account(), Direction.IN, probe.position(), scan)
-                || !edges.scan(probe.account(), Direction.OUT, probe.position(), scan)) {
+        boolean isWhole = edges.scan(probe.account(), Direction.IN, probe.position(), scan)
+                && edges.scan(probe.account(), Direction.OUT, probe.position(), scan);
+        if (!isWhole && (scan.refs.isEmpty() || probe.attempt() > 0)) {
             return null;
         } else if (scan.refs.isEmpty()) {
             return Probe.Leads.NONE;
         }
         scan.refs.unstableSort(LongComparators.OPPOSITE_COMPARATOR);
         scan.refs.size(Math.min(scan.refs.size(), probe.maxLeads()));
-        return probe.answer(scan.refs, true);
+        return probe.answer(scan.refs, isWhole);
     }
 
     /** What was read while a shard was dropped may lack anything, so it lasts only as long as the holdings. */

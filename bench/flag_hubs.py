@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Flags and clears a holder of a wide identifier, and a busy payee, while `ringwatch bench` loads a running cluster.
+"""Flags and clears a holder of a wide identifier, and a hub, while `ringwatch bench` loads a running cluster.
 
 The cluster must hold `meridian` at the given seed and scale. This adds 100,000 holders of one device and 2 million
-payers of one account, pays in and around both crowds, and checks each answer against the flags at its position.
+payers of one account, pays in and around both groups, and checks each answer against the flags at its position.
 It also sends money to a high-risk country, with that account as the payee or the middle, and checks those answers.
 The exit status is 0 if bench passes, and none of these answers is wrong or refused.
 """
@@ -70,7 +70,7 @@ class Phase:
     flagged: str | None
     position: int
     cores: float = 0
-    crowds: list[Sent] = field(default_factory=list)
+    groups: list[Sent] = field(default_factory=list)
     flows: list[Sent] = field(default_factory=list)
 
 
@@ -124,8 +124,8 @@ def write(file: Path, header: str, *parts: Iterable[str]) -> None:
             out.writelines(row + "\n" for row in part)
 
 
-def import_crowds(cluster: Path, data: Path) -> None:
-    """A friend is paid by one of a crowd, and a kin shares a phone with one. So each is two steps from the mule."""
+def import_groups(cluster: Path, data: Path) -> None:
+    """A friend is paid by one of a group, and a kin shares a phone with one. So each is two steps from the mule."""
     friends = [(kind, i) for kind in ("HOLDER", "PAYER") for i in range(1, FRIENDS)]
     owners = [f"HOLDER{i}" for i in range(HOLDERS)] + [f"PAYER{i}" for i in range(1, FRIENDS)]
     owners += [f"KIN-OF-{kind}{i}" for kind, i in friends]
@@ -150,7 +150,7 @@ def import_crowds(cluster: Path, data: Path) -> None:
     subprocess.run([RINGWATCH, "import", "--dir", cluster, data], check=True, stdout=sys.stderr)
 
 
-def send_to_crowd(cluster: Cluster, pool: ThreadPoolExecutor) -> Sent:
+def send_to_group(cluster: Cluster, pool: ThreadPoolExecutor) -> Sent:
     kind, count, mule = random.choice(PAYEES)
     row = pool.submit(cluster.pay, uuid.uuid4().hex, f"{kind}{random.randrange(1, count)}", {"amount": "1.00"})
     return Sent([], mule, "near_mule", row)
@@ -173,7 +173,7 @@ def play(cluster: Cluster, began: float, seconds: int) -> list[Phase]:
             cpu_before = cluster.cpu_seconds()
             for tick in range(seconds * TOUCHING_RATE):
                 time.sleep(max(0, began + number * seconds + tick / TOUCHING_RATE - time.time()))
-                phases[-1].crowds.append(send_to_crowd(cluster, pool))
+                phases[-1].groups.append(send_to_group(cluster, pool))
                 if tick % 2 == 0:
                     phases[-1].flows.append(send_flow(cluster, pool))
             phases[-1].cores = (cluster.cpu_seconds() - cpu_before) / seconds
@@ -193,7 +193,7 @@ def outcome(phases: list[Phase], sent: Sent) -> str:
 
 def report(phases: list[Phase], seconds_file: Path, length: int) -> bool:
     seconds = [row for row in csv.DictReader(seconds_file.read_text().splitlines()) if row["warm_up"] == "false"]
-    print(f"{'':14}|{' bench':24}|{' crowds':30}| flows")
+    print(f"{'':14}|{' bench':24}|{' groups':30}| flows")
     print("flagged  cores| p99 ms timeouts refused" + "| right  late  ref. wrong maxms" * 2)
     sound = True
     for number, phase in enumerate(phases):
@@ -201,7 +201,7 @@ def report(phases: list[Phase], seconds_file: Path, length: int) -> bool:
         p99 = max((float(second["p99_ms"]) for second in own), default=0)
         bench = "".join(f"{sum(int(second[name]) for second in own):8}" for name in ("timeouts", "refusals"))
         line = f"{phase.flagged or '-':8}{phase.cores:6.1f}|{p99:8.0f}{bench}"
-        for group in (phase.crowds, phase.flows):
+        for group in (phase.groups, phase.flows):
             outcomes = [outcome(phases, sent) for sent in group]
             line += "|" + "".join(f"{outcomes.count(name):6}" for name in OUTCOMES)
             line += f"{max(sent.row.result()['ms'] for sent in group):6.0f}"
@@ -221,7 +221,7 @@ def main() -> int:
     parser.add_argument("--no-filters", action="store_true", help="first restart the nodes without stored mule filters")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as work:
-        import_crowds(options.dir, Path(work))
+        import_groups(options.dir, Path(work))
         if options.no_filters:
             restart_without_filters(options.dir)
         cluster = Cluster(options.dir)
