@@ -82,6 +82,16 @@ class Machines:
         self._cuts += rules
         _ip_batch(f"rule add {rule}" for rule in rules)
 
+    def cut_message_port(self, node: int) -> None:
+        """Drops all that the node and the others say to each other, except on the log's port."""
+        for other in set(self.nodes) - {node}:
+            for a, b in (node, other), (other, node):
+                between = f"from {_address(a)} to {_address(b)} ipproto tcp"
+                ports = [f"sport {self._target.addresses[a][1] + 1}", f"dport {self._target.addresses[b][1] + 1}"]
+                rules = [f"{between} {port} blackhole" for port in ports]
+                self._cuts += rules
+                _ip_batch(f"rule add {rule}" for rule in rules)
+
     def heal(self) -> None:
         _ip_batch(f"rule del {rule}" for rule in self._cuts)
         self._cuts = []

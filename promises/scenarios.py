@@ -4,6 +4,7 @@ import random
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -16,6 +17,7 @@ from record import Kind
 
 MAIN = [sys.executable, str(Path(__file__).with_name("main.py"))]
 CHECKPOINT_SECONDS = 30
+LOSES_THE_LEAD_SECONDS = 10
 
 
 class Scene(NamedTuple):
@@ -85,6 +87,52 @@ def cut_one_link(scene: Scene) -> Iterator[None]:
     scene.machines.cut(scene.victims, scene.victims)
     yield
     scene.machines.heal()
+
+
+def cut_message_port(scene: Scene) -> Iterator[None]:
+    scene.machines.cut_message_port(scene.victims[0])
+    _await_another_leader(scene)
+    yield
+    scene.machines.heal()
+
+
+def bridge(scene: Scene) -> Iterator[None]:
+    """The leader keeps its majority, and the two that it cannot reach still reach the rest."""
+    leader, *others = scene.victims
+    scene.machines.cut([leader], others)
+    scene.machines.cut(others, [leader])
+    _await_another_leader(scene)
+    yield
+    scene.machines.heal()
+
+
+def starve(scene: Scene) -> Iterator[None]:
+    """Lets the victim run for 10 ms of every 30."""
+    ended = threading.Event()
+
+    def throttle() -> None:
+        while not ended.wait(0.01):
+            scene.machines.signal(signal.SIGSTOP, *scene.victims)
+            time.sleep(0.02)
+            scene.machines.signal(signal.SIGCONT, *scene.victims)
+
+    threading.Thread(target=throttle, daemon=True).start()
+    try:
+        _await_another_leader(scene)
+        yield
+    finally:
+        ended.set()
+
+
+def _await_another_leader(scene: Scene) -> None:
+    machines, begun = scene.machines, time.monotonic()
+    others = [node for node in machines.nodes if node != scene.victims[0]]
+    machines.wait(
+        "another leader",
+        LOSES_THE_LEAD_SECONDS,
+        lambda: any(machines.ask(node, "/v1/status").get("leader") == node for node in others),
+    )
+    print(f"Node {scene.victims[0]} had lost the lead after {time.monotonic() - begun:.1f} s", flush=True)
 
 
 def swap_disks(scene: Scene, disks_after: str) -> Iterator[None]:
@@ -200,6 +248,9 @@ LONG = [
     Scenario("two followers are not heard", "tolerated", "follower follower", partial(cut, inward=False)),
     Scenario("cut the link from the leader to a follower", "tolerated", "leader follower", cut_one_link, 8),
     Scenario("cut the link between two followers", "tolerated", "follower follower", cut_one_link, 8),
+    Scenario("unfit leader: its message port is cut", "tolerated", "leader", cut_message_port, 8),
+    Scenario("unfit leader: a bridged partition", "tolerated", "leader follower follower", bridge, 8),
+    Scenario("unfit leader: a third of its processor", "tolerated", "leader", starve, 8),
     Scenario("kill three", "outage", "leader follower follower", kill, 8),
     Scenario("kill all", "outage", "all", kill),
     Scenario("two away for three checkpoints", "tolerated", "leader follower", kill, 3 * CHECKPOINT_SECONDS),

@@ -1,74 +1,76 @@
 package ringwatch.announce;
 
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import ringwatch.cluster.Intermission;
+import ringwatch.cluster.Mesh;
 import ringwatch.cluster.Presence;
-import ringwatch.config.ClusterConfig;
+import ringwatch.cluster.Transport;
 import ringwatch.ledger.Ledger;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
 
 /**
- * Passes the lead on without a timeout. A new term times out every undecided transfer, so the leader first calls an
- * intermission, and lets the verdicts in for what is under way. Owned by the front loop.
+ * Moves the lead to where it serves best. A member takes it when its {@link Candidacy} says so, and passes it on when it
+ * is not fit to lead. Nothing has to drain first, since the nodes send again whatever the log has not shown them. Owned by
+ * the front loop.
  */
 public final class HandOver {
     private static final Logger LOG = LoggerFactory.getLogger(HandOver.class);
 
-    /** Batches that left before the word reached their senders arrive within this time. */
-    private static final long STRAGGLERS_NANOS = Nanos.millis(10);
+    /** The log gives an attempt 300 ms. */
+    private static final long RETRY_NANOS = Nanos.millis(400);
 
-    /** By then all that was under way has timed out anyway. */
-    private static final long DRAIN_NANOS = Nanos.millis(150);
-
-    private static final long REST_NANOS = Nanos.seconds(5);
-
-    /** A hand-over is felt by the banks, and a short stall of the writer is not. */
+    /** Such a writer will soon fill the backlog, and a leader whose backlog is full announces nothing. */
     private static final long STUCK_WRITER_NANOS = Nanos.seconds(5);
 
-    /** A leader whose backlog is full reads no more of the log, and so announces nothing. It waits only this long. */
     private static final long BACKED_UP_NANOS = Nanos.millis(500);
 
-    private enum Step {
-        NONE,
-        DRAINING,
-        PASSING
-    }
+    /** A node that has been silent for this many gaps between pings no longer counts. */
+    private static final int SILENT_GAPS = 4;
 
     private final Loop loop;
     private final int self;
     private final ReplicatedLog log;
-    private final Sequencer sequencer;
-    private final Presence presence;
-    private final Intermission intermission;
-    private final BooleanSupplier isBackedUp;
     private final Ledger ledger;
-    private Step step = Step.NONE;
+    private final Presence presence;
+    private final LeaderPoll poll;
+    private final BooleanSupplier isBackedUp;
+    private final Candidacy candidacy = new Candidacy();
+    private boolean caughtUp;
     private boolean stopping;
-    private long beganNanos;
+    private long triedNanos;
+
+    /** For the term that this member has asked for or taken. */
+    private int caution = 1;
 
     public HandOver(
             Loop loop,
-            int self,
+            Mesh mesh,
             ReplicatedLog log,
             Ledger ledger,
-            Sequencer sequencer,
             Presence presence,
-            Intermission intermission,
+            LeaderPoll poll,
             BooleanSupplier isBackedUp) {
-        this.isBackedUp = isBackedUp;
-        this.intermission = intermission;
         this.loop = loop;
-        this.self = self;
+        this.self = mesh.self();
         this.log = log;
         this.ledger = ledger;
-        this.sequencer = sequencer;
         this.presence = presence;
-        this.beganNanos = loop.nowNanos() - REST_NANOS;
+        this.poll = poll;
+        this.isBackedUp = isBackedUp;
+        triedNanos = loop.nowNanos() - RETRY_NANOS;
+        mesh.listen(LeaderPoll.Ping.class, loop, (from, ping) -> {
+            candidacy.hear(from, ping.opinion(), loop.nowNanos());
+            var pong = new LeaderPoll.Pong(ping.sentNanos(), log.diskLagNanos(), couldLead() ? candidacy.reach() : 0, caution);
+            mesh.send(from, pong, Transport.Way.AT_ONCE);
+        });
+    }
+
+    /** This node's ledger has all that was committed before it started. */
+    public void onCaughtUp() {
+        caughtUp = true;
     }
 
     /** From now on this node passes on the lead whenever it has it. */
@@ -77,69 +79,53 @@ public final class HandOver {
         tick();
     }
 
-    /** Whether this node has a lead that it could pass on. When all stop at once, there is nobody to take it. */
+    /** Whether this node has a lead that it should pass on, and could. When all stop at once, there is nobody to take it. */
     public boolean isOwed() {
-        return sequencer.leads() && hasSuccessors(presence::isUp);
-    }
-
-    /** Whether the lead is being passed on, or will be at the next tick. */
-    public boolean isUnderWay() {
-        return step != Step.NONE || isWanted(loop.nowNanos());
+        return log.state().leader() == self && !isFit() && successor() != ReplicatedLog.NOBODY;
     }
 
     public void tick() {
         long now = loop.nowNanos();
-        if (step == Step.NONE && isWanted(now)) {
-            LOG.info(
-                    "Giving up the lead, since this node{}",
-                    stopping ? " is stopping" : isLeaving() ? " is leaving" : "'s writer is stuck");
-            beganNanos = now;
-            intermission.call(log.state().term());
-            moveTo(Step.DRAINING);
-        } else if (step != Step.NONE && (!sequencer.leads() || now - beganNanos > Intermission.LONGEST_NANOS)) {
-            moveTo(Step.NONE);
+        var state = log.state();
+        poll.tick(caughtUp && !isBackedUp.getAsBoolean());
+        int nodes = ledger.placement().members().size();
+        boolean isWanted = candidacy.tick(state.term(), poll.leadersCaution(), nodes, SILENT_GAPS * LeaderPoll.gapNanos(ledger), now);
+        if (now - triedNanos < RETRY_NANOS) {
+            return;
         }
-        onApplied();
+        if (state.leader() != self) {
+            caution = 1;
+        }
+        if (isOwed()) {
+            LOG.info("Passing the lead on, since this node {}", stopping ? "is stopping" : isLeaving() ? "is leaving" : "has a stuck writer");
+            triedNanos = now;
+            log.handOver(successor());
+        } else if (isWanted && state.leader() != self && couldLead()) {
+            LOG.warn("Taking the lead from node {}, since the nodes' batches come back slowly or not at all", state.leader());
+            triedNanos = now;
+            caution = candidacy.cautionAfter(poll.leadersCaution());
+            log.handOver(self);
+        }
     }
 
-    public void onApplied() {
-        if (step == Step.DRAINING && isDrained(loop.nowNanos() - beganNanos)) {
-            moveTo(Step.PASSING);
-            log.handOver();
-        }
+    private int successor() {
+        return poll.rivals(loop.nowNanos()).stream().filter(presence::isUp).findFirst().orElse(ReplicatedLog.NOBODY);
     }
 
-    private boolean isDrained(long waitedNanos) {
-        return waitedNanos > DRAIN_NANOS || (waitedNanos >= STRAGGLERS_NANOS && sequencer.isDrained());
+    /** Only a member that the leader reaches on the log's port has a log that is long enough. */
+    private boolean couldLead() {
+        var state = log.state();
+        return caughtUp && state.counts() && state.leader() != ReplicatedLog.NOBODY && isFit();
     }
 
-    private boolean isWanted(long now) {
-        if (stopping) {
-            return isOwed();
-        } else if (isLeaving()) {
-            return now - beganNanos > REST_NANOS && isOwed();
-        }
-        long allowedLagNanos = isBackedUp.getAsBoolean() ? BACKED_UP_NANOS : STUCK_WRITER_NANOS;
-        return presence.lastStatus(self).orElseThrow().writerLagNanos() > allowedLagNanos
-                && now - beganNanos > REST_NANOS
-                && sequencer.leads()
-                && hasSuccessors(presence::isPrompt);
+    private boolean isFit() {
+        long writerLagNanos = presence.lastStatus(self).orElseThrow().writerLagNanos();
+        return !stopping
+                && !isLeaving()
+                && writerLagNanos <= (isBackedUp.getAsBoolean() ? BACKED_UP_NANOS : STUCK_WRITER_NANOS);
     }
 
     private boolean isLeaving() {
         return ledger.placement().retired().contains(self);
-    }
-
-    /** Enough to make a majority without this node. */
-    private boolean hasSuccessors(IntPredicate isFit) {
-        return presence.statuses()
-                        .filter(status -> status.id() != self && status.seated() && isFit.test(status.id()))
-                        .count()
-                > ClusterConfig.LOG_SEATS / 2;
-    }
-
-    private void moveTo(Step next) {
-        step = next;
-        sequencer.refuseBatches(next == Step.PASSING);
     }
 }

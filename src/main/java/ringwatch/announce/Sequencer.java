@@ -52,7 +52,6 @@ public final class Sequencer {
     private long term = -1;
     private long appliedTerm = -1;
     private long noticedThrough;
-    private boolean refusesBatches;
 
     public Sequencer(Loop loop, Mesh mesh, ReplicatedLog log, Ledger ledger, LongSupplier wallMicros, int maxUnderWay) {
         this.maxUnderWay = maxUnderWay;
@@ -69,15 +68,6 @@ public final class Sequencer {
 
     public boolean leads() {
         return log.state().leader() == self;
-    }
-
-    void refuseBatches(boolean refuse) {
-        refusesBatches = refuse;
-    }
-
-    /** Every transfer that this leader took has its row. */
-    boolean isDrained() {
-        return waiting.isEmpty() && underWayNanos.isEmpty() && !ledger.owed().hasUndecidedThrough(Long.MAX_VALUE);
     }
 
     void propose(Proposal proposal) {
@@ -110,8 +100,7 @@ public final class Sequencer {
     }
 
     private void enqueue(byte[] proposal) {
-        boolean isRefused = refusesBatches && Proposal.CODEC.decode(proposal) instanceof Proposal.Batch;
-        if (!isRefused && waitingBytes < MAX_WAITING_BYTES) {
+        if (waitingBytes < MAX_WAITING_BYTES) {
             waiting.add(proposal);
             waitingBytes += proposal.length;
         }

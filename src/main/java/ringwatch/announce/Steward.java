@@ -73,8 +73,8 @@ public final class Steward {
         presence.statuses().forEach(status -> declaredLost.remove(status.id()));
         presence.statuses().forEach(status -> logBytesWhenHeard.put(status.id(), logBytes));
         roundsLed = sequencer.leads() ? roundsLed + 1 : 0;
-        // A leader that moved its own seat away would lose the lead with transfers under way.
-        if (roundsLed <= ROUNDS_TO_SETTLE || handOver.isUnderWay()) {
+        // A leader that moved its own seat away would leave the log without one until the next election.
+        if (roundsLed <= ROUNDS_TO_SETTLE || handOver.isOwed()) {
             return;
         }
         long trimPoint = trimPoint();

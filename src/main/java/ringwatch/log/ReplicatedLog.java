@@ -52,8 +52,16 @@ public interface ReplicatedLog {
      */
     void seat(List<Member> seats);
 
-    /** If this node leads, passes the lead to another member. */
-    void handOver();
+    /** Asks the leader, on this node or another, to pass the lead to a member. Only the state tells whether it did. */
+    void handOver(int successor);
+
+    /** If this node leads, passes the lead to any other member. */
+    default void handOver() {
+        handOver(NOBODY);
+    }
+
+    /** How long entries have lately waited for this member's disk. A few milliseconds may count as none. */
+    long diskLagNanos();
 
     /** An operator's word that a member's disk is gone for good, so that the guard stops waiting for it. */
     void declareLost(int node);

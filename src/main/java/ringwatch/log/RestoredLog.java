@@ -56,8 +56,13 @@ public final class RestoredLog implements ReplicatedLog {
     }
 
     @Override
-    public void handOver() {
-        beneath.handOver();
+    public void handOver(int successor) {
+        beneath.handOver(successor);
+    }
+
+    @Override
+    public long diskLagNanos() {
+        return beneath.diskLagNanos();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package ringwatch.node;
 
+import ringwatch.announce.LeaderPoll;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
@@ -11,7 +12,6 @@ import ringwatch.announce.Reporter;
 import ringwatch.announce.Resizer;
 import ringwatch.announce.Sequencer;
 import ringwatch.announce.Steward;
-import ringwatch.announce.Watchdog;
 import ringwatch.backtest.Backtester;
 import ringwatch.casework.Casework;
 import ringwatch.casework.Pulse;
@@ -91,7 +91,6 @@ final class Parts {
     final Upgrade upgrade;
     final Sequencer sequencer;
     final HandOver handOver;
-    final Watchdog watchdog;
     final Steward steward;
     final Dispatcher dispatcher;
     final Worker worker;
@@ -171,8 +170,8 @@ final class Parts {
         var intermission = new Intermission(front, mesh, ledger);
         follower =
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
-        handOver =
-                new HandOver(front, id, machine.log(), ledger, sequencer, presence, intermission, follower::isBackedUp);
+        var poll = new LeaderPoll(front, mesh, ledger, leadership, outbox);
+        handOver = new HandOver(front, mesh, machine.log(), ledger, presence, poll, follower::isBackedUp);
         steward = new Steward(front, ledger, presence, sequencer, handOver, config.rebuildAfter());
 
         var writeLoops = new Rebuilder.Loops(storage.writeLoop, storage.upkeepLoop, shards.background());
@@ -229,7 +228,6 @@ final class Parts {
 
         var serveLoop = machine.loop("serve");
         storage.watchDisk(serveLoop);
-        watchdog = new Watchdog(serveLoop, machine.log(), id);
         feedServer = new FeedServer(serveLoop, mesh, machine.log());
         updateStatus();
     }

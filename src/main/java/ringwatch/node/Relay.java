@@ -57,7 +57,6 @@ final class Relay implements Follower.Listener {
             }
             parts.follower.onLogChanged();
             parts.steward.start();
-            parts.watchdog.start();
             if (!parts.checks.isEmpty()) {
                 parts.loreFiles.start();
                 parts.legExchange.start();
@@ -87,6 +86,7 @@ final class Relay implements Follower.Listener {
         parts.storage.queue.add(() -> parts.writer.begin(state, wholeShards));
         parts.outbox.barrier(() -> {
             caughtUp = true;
+            parts.handOver.onCaughtUp();
             // How far earlier starts erased is not stored, but it was no further than any node may now.
             parts.storage.stores.cutoffs().onErased(ledger.state().erasable().since());
             parts.upgrade.openWriter();
@@ -106,7 +106,6 @@ final class Relay implements Follower.Listener {
         });
         parts.checkpointer.onLogTime(entry.wallMicros());
         parts.sequencer.onApplied(entry);
-        parts.handOver.onApplied();
         parts.steward.onApplied(entry);
         if (caughtUp) {
             parts.traffic.onChanges(changes);
@@ -175,7 +174,6 @@ final class Relay implements Follower.Listener {
         parts.gauges.tick(parts.front.nowNanos());
         parts.sequencer.wake();
         parts.handOver.tick();
-        parts.watchdog.tick();
         parts.ingest.tick();
         if (begun) {
             parts.outbox.tick();

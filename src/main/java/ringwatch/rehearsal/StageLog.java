@@ -44,7 +44,12 @@ final class StageLog implements ReplicatedLog {
     public void seat(List<Member> seats) {}
 
     @Override
-    public void handOver() {}
+    public void handOver(int successor) {}
+
+    @Override
+    public long diskLagNanos() {
+        return 0;
+    }
 
     @Override
     public void declareLost(int node) {}

@@ -172,7 +172,12 @@ class FollowerTest {
         public void seat(List<Member> seats) {}
 
         @Override
-        public void handOver() {}
+        public void handOver(int successor) {}
+
+    @Override
+    public long diskLagNanos() {
+        return 0;
+    }
 
         @Override
         public void declareLost(int node) {}

@@ -78,8 +78,13 @@ final class LogMember implements ReplicatedLog {
     }
 
     @Override
-    public void handOver() {
-        log.depose(this);
+    public void handOver(int successor) {
+        log.handOver(this, successor);
+    }
+
+    @Override
+    public long diskLagNanos() {
+        return host.drive.syncNanos;
     }
 
     @Override

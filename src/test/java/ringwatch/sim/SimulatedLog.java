@@ -29,6 +29,12 @@ final class SimulatedLog {
     /** How long the log is without a leader when one passes the lead on, beyond the wait for the next beat. */
     long handOverNanos;
 
+    /** Cuts in the network spare the log's own port. */
+    boolean ignoresCuts;
+
+    /** In this term the leader keeps its followers, and commits nothing. */
+    long stuckTerm = -1;
+
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final Consumer<Entry> witness;
@@ -46,6 +52,7 @@ final class SimulatedLog {
     private long lastIndex;
     private long electionDueNanos;
     private long deposedIn = -1;
+    private int heir = NOBODY;
 
     SimulatedLog(Scheduler scheduler, SimulatedNetwork network, Consumer<Entry> witness) {
         this.scheduler = scheduler;
@@ -86,10 +93,11 @@ final class SimulatedLog {
 
     /** A leader of an earlier term takes the entry too, and nothing comes of it. */
     void propose(LogMember from, byte[] entry) {
-        if (leads(from) && !scheduler.chance(loss)) {
+        if (leads(from) && term != stuckTerm && !scheduler.chance(loss)) {
             proposed.add(entry);
             long proposedIn = term;
-            scheduler.after(2 * network.delayNanos() + from.host.drive.syncNanos, () -> {
+            long acknowledgedNanos = scheduler.now() + 2 * network.delayNanos() + network.extraNanos(leader) + from.host.drive.syncNanos;
+            scheduler.at(from.host.processor.endOf(acknowledgedNanos, 0), () -> {
                 if (term == proposedIn) {
                     ripe++;
                     commitRipe();
@@ -112,12 +120,17 @@ final class SimulatedLog {
         return new Entries(entries, Math.max(after, known));
     }
 
-    /** Makes a leader step down, so that the next beat elects another if it can. */
-    void depose(LogMember member) {
-        if (leads(member)) {
-            member.leader = NOBODY;
+    /** Makes the leader step down if it hears the request, so that the next beat elects another: the successor, if it can. */
+    void handOver(LogMember asker, int successor) {
+        var head = members.get(Math.max(0, leader));
+        boolean isHeard = successor == NOBODY
+                ? asker.equals(head)
+                : asker.term == term && reaches(asker, head) && reaches(head, members.get(successor));
+        if (isHeard && leads(head)) {
+            head.leader = NOBODY;
             electionDueNanos = scheduler.now() + handOverNanos;
             deposedIn = term;
+            heir = successor;
         }
     }
 
@@ -166,6 +179,8 @@ final class SimulatedLog {
         var candidates = seats.stream().map(members::get).filter(this::canWin).toList();
         if (candidates.isEmpty()) {
             return;
+        } else if (deposedIn == term && heir != NOBODY && candidates.contains(members.get(heir))) {
+            candidates = List.of(members.get(heir));
         } else if (deposedIn == term && candidates.size() > 1) {
             candidates = candidates.stream()
                     .filter(member -> member.host.id != leader)
@@ -247,7 +262,7 @@ final class SimulatedLog {
             member.heardNanos = scheduler.now();
             if (member.known < through || member.leader != leader || !member.caughtUp) {
                 var process = member.host.machine();
-                long delay = member.equals(head) ? 0 : network.delayNanos() + member.lagNanos;
+                long delay = member.equals(head) ? 0 : network.delayNanos() + network.extraNanos(leader) + member.lagNanos;
                 scheduler.after(delay, () -> {
                     if (process.isRunning()
                             && inTerm >= member.term
@@ -289,6 +304,6 @@ final class SimulatedLog {
     }
 
     private boolean reaches(LogMember one, LogMember other) {
-        return one.isRunning() && other.isRunning() && network.joins(one.host.id, other.host.id);
+        return one.isRunning() && other.isRunning() && (ignoresCuts || network.joins(one.host.id, other.host.id));
     }
 }

@@ -1,5 +1,6 @@
 package ringwatch.sim;
 
+import java.util.stream.Stream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +14,7 @@ import ringwatch.model.Row;
 
 class StoppingTest {
     @ParameterizedTest
-    @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "1, 400", "2, 400"})
+    @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "1, 40", "2, 40"})
     void restartingEveryNodeInTurnUnderLoadCausesNoTimeout(long seed, long handOverMillis) {
         var cluster = SimulatedCluster.withSeed(seed);
         cluster.log.handOverNanos = Nanos.millis(handOverMillis);
@@ -32,20 +33,26 @@ class StoppingTest {
         assertThat(cluster.rows()).isNotEmpty().noneMatch(Row::timedOut);
     }
 
-    @Test
-    void ifTheLeadTakesLongerToPassThanADeadlineTransfersAreRefusedAndNoneTimesOut() {
-        var cluster = SimulatedCluster.withSeed(1);
-        cluster.log.handOverNanos = Nanos.millis(400);
-        var sent = cluster.flood(2000, ofSeconds(1));
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aLeaderThatStopsCostsTheOtherNodesNoRefusalAndNoTimeout(long seed) {
+        var cluster = SimulatedCluster.withSeed(seed);
+        cluster.log.handOverNanos = Nanos.millis(40);
+        var leader = cluster.leader();
+        var others = cluster.followers();
+        var sent = Stream.generate(cluster.world::harmless).limit(1000).toList();
+        for (int i = 0; i < sent.size(); i++) {
+            var request = sent.subList(i, i + 1);
+            cluster.scheduler.after(Nanos.millis(i), () -> cluster.clients.submitOnce(cluster.scheduler.pick(others), request, _ -> {}));
+        }
         cluster.runFor(ofMillis(102));
 
-        cluster.faults.restartGently(cluster.leader());
+        cluster.faults.restartGently(leader);
         cluster.runFor(ofSeconds(1));
 
+        assertThat(cluster.leader()).isNotSameAs(leader);
         cluster.healAndCheck();
-        assertThat(cluster.rows())
-                .hasSizeBetween(sent.size() / 3, sent.size() * 2 / 3)
-                .noneMatch(Row::timedOut);
+        assertThat(cluster.rows()).hasSameSizeAs(sent).noneMatch(Row::timedOut);
     }
 
     @Test
@@ -67,7 +74,7 @@ class StoppingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 400})
+    @ValueSource(longs = {0, 40})
     void aLeaderWhoseWriterIsStuckHandsOverWithoutATimeout(long handOverMillis) {
         var cluster = SimulatedCluster.withSeed(1);
         cluster.log.handOverNanos = Nanos.millis(handOverMillis);

@@ -1,5 +1,6 @@
 package ringwatch.log.ratis;
 
+import java.util.function.IntConsumer;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -11,6 +12,7 @@ import ringwatch.tls.MutualTls;
  * What the parts of one node's log share.
  *
  * @param changed tells the listener, if more is committed or the state is another
+ * @param handOver passes the lead to a member, if this one leads. On the loop
  * @param fatal stops the node
  */
 record Context(
@@ -24,6 +26,7 @@ record Context(
         Vigil vigil,
         Logger logger,
         Runnable changed,
+        IntConsumer handOver,
         Consumer<Throwable> fatal) {
     RaftGroupId group() {
         return RaftGroupId.valueOf(config.id());

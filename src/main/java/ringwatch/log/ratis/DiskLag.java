@@ -9,7 +9,8 @@ final class DiskLag {
 
     private long awaited = RaftLog.INVALID_LOG_INDEX;
     private long sinceNanos;
-    private volatile long usualNanos;
+    private long usualNanos;
+    private volatile long latelyNanos;
 
     /** On the loop. Returns how long the entry has waited so far. */
     long tick(long syncedIndex, long lastIndex, long nowNanos) {
@@ -18,13 +19,13 @@ final class DiskLag {
             sinceNanos = nowNanos;
         }
         long waitNanos = nowNanos - sinceNanos;
-        long usual = usualNanos;
-        usualNanos = usual + (waitNanos - usual) / SMOOTHING;
+        usualNanos += (waitNanos - usualNanos) / SMOOTHING;
+        latelyNanos = Math.max(usualNanos, waitNanos);
         return waitNanos;
     }
 
-    /** From any thread. */
-    long usualNanos() {
-        return usualNanos;
+    /** From any thread: the usual wait, or the present one if that is longer. */
+    long latelyNanos() {
+        return latelyNanos;
     }
 }

@@ -78,6 +78,7 @@ final class Inbox {
                     case Message.Vote(var request) -> vote(RequestVoteRequestProto.parseFrom(request));
                     case Message.Install(var request) -> install(InstallSnapshotRequestProto.parseFrom(request));
                     case Message.Stand(var leadersLast) -> new Message.Answer(stand(Seat.id(from), leadersLast));
+                    case Message.HandOver request -> handOver(request);
                     case Message.Bid(var last) -> new Message.Answer(backs(from, last));
                     case Message.Ask(long fence) -> new Message.Reported(report(fence));
                     case Message.Ping _ -> YES;
@@ -231,6 +232,13 @@ final class Inbox {
                 return YES;
             }
         }
+    }
+
+    private Message handOver(Message.HandOver request) throws IOException {
+        if (request.term() == division().getInfo().getCurrentTerm()) {
+            context.handOver().accept(request.successor());
+        }
+        return YES;
     }
 
     /** Starts an election as if the leader had asked for it, unless a term later than the entry's has begun. */

@@ -36,6 +36,9 @@ sealed interface Message {
     /** The leader's trim point, for a follower that lacks that entry. */
     record Install(byte[] bytes) implements Message {}
 
+    /** Asks the leader of a term to hand over. */
+    record HandOver(long term, int successor) implements Message {}
+
     /** The leader hands over: stand for election now. */
     record Stand(Place leadersLast) implements Message {}
 

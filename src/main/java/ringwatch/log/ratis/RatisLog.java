@@ -70,6 +70,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 new Vigil(System.nanoTime()),
                 logger,
                 this::show,
+                this::passTheLead,
                 this::fail);
         peers = new Peers(context);
         guard = new Guard(context, gate, peers);
@@ -185,8 +186,27 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
-    public void handOver() {
-        context.loop().execute(() -> onReplica(running -> leadership.tick(running, named, true)));
+    public void handOver(int successor) {
+        context.loop().execute(() -> onReplica(running -> {
+            var request = new Message.HandOver(running.info().getCurrentTerm(), successor);
+            int leader = running.leader();
+            if (leader == context.node()) {
+                passTheLead(successor);
+            } else if (successor != NOBODY) {
+                Seat.find(running.seating().everyone(), leader).ifPresent(seat -> {
+                    var _ = peers.link(seat).call(request);
+                });
+            }
+        }));
+    }
+
+    private void passTheLead(int successor) {
+        onReplica(running -> leadership.handOver(running, named, successor));
+    }
+
+    @Override
+    public long diskLagNanos() {
+        return diskLag.latelyNanos();
     }
 
     @Override
@@ -210,7 +230,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             var log = running.log();
             running.lastIfOpen().ifPresent(gate::onLogEndsAt);
             running.rpc().appenders().tick();
-            leadership.tick(running, named, false);
+            leadership.tick(running, named);
             succession.tick(running, diskLag.tick(log.getFlushIndex(), log.getNextIndex() - 1, System.nanoTime()));
         });
         show();

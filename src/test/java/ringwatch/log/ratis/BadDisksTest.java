@@ -79,13 +79,18 @@ class BadDisksTest extends OnMembers {
     }
 
     @Test
-    void aLeaderWithASlowDiskHandsOver() {
+    void aLeaderWithASlowDiskSaysSoAndHandsOverToTheMemberThatAsks() {
         int slow = members.leader(FIVE);
-        members.beforeEachSync(slow, () -> Members.pause(Duration.ofMillis(200)));
+        int heir = (slow + 2) % FIVE.size();
+        members.beforeEachSync(slow, () -> Members.pause(Duration.ofMillis(50)));
 
-        members.await("another leads", () -> {
-            members.log(slow).append(new byte[100]);
-            return members.leaders(FIVE).stream().anyMatch(node -> node != slow);
+        members.await("it knows of its disk", () -> {
+            members.leaders(FIVE).forEach(leader -> members.log(leader).append(new byte[100]));
+            return members.log(slow).diskLagNanos() >= Duration.ofMillis(30).toNanos();
+        });
+        members.await("the member that asked leads", () -> {
+            members.log(heir).handOver(heir);
+            return members.leaders(FIVE).contains(heir);
         });
         assertLogHolds(FIVE, "first");
     }

@@ -1,0 +1,62 @@
+# Where the lead goes
+
+## The problem
+
+Every transfer passes the leader three times, so a bad leader slows or stops the whole hub. Release 0.1.0 had one rule for each way of being bad that we had met:
+a watchdog for a stalled loop, a comparison of disks inside the log, and a limit of 5 s for getting ready. The ways that we had not met had none.
+A leader whose message port was blocked kept its majority on the log's port, and no decision came for 44.7 s of a 45 s cut. A bridged partition did the same.
+A starved leader stayed for good.
+
+## Options
+
+Only the last was built.
+
+| Option | Against it |
+| --- | --- |
+| More rules on the leader | A leader that is stuck or cut off cannot apply them |
+| Move when trips are slower than they used to be | A step in load looks the same, and would bring a cold leader just at the peak. A leader that is slow from its first day is never caught |
+| Members ping the nodes, and compare their round trips | A starved member sends only while it runs, and has its answer before it is stopped again. It would measure itself as fast |
+| **Nodes ping the members, and say whether they would gain** | Chosen |
+
+## The rule
+
+Each node knows how long its batches take to come back committed. For each member it also works out a cost: three round trips of a ping, since a trip meets the
+leader about three times, plus the wait for that member's disk. A ping that is not answered costs its age, and a log that stands still counts against the leader.
+
+A node *would gain* by a member if the leader costs over twice as much and 3 ms more, and the difference is a quarter of its trips. The member asks for the lead when most
+nodes have said so for 1.5 s. A node that gets no service at all counts twice, and the wait is then 0.25 s. The request goes over the log's port, to the log's own thread,
+so it needs nothing of the leader's loops.
+
+- **Trouble that all share moves nothing**, since no member is cheaper.
+- **The best asks first.** Each place lower in the nodes' ranking waits a quarter longer. A member that hears fewer nodes than another is not ranked.
+- **Leading may itself be what makes a machine slow.** So a member that has taken the lead tells the others to wait four times as long, until the nodes have been content for 3 s.
+
+One test stayed beside it: a member that is stopping, leaving, or has a writer 5 s behind is *unfit*. It is no candidate, and passes the lead on before the nodes can feel anything.
+
+## No more draining
+
+The node that took a transfer now owns its deadline, so a new term times nothing out. The leader no longer calls an intermission or waits for verdicts, and nobody refuses.
+The price is that a hand-over which outlasts a deadline times transfers out, where it used to refuse them.
+
+## What we got wrong
+
+- **The first rule subtracted twice the rival's cost from the trip.** A leader with a third of its processor adds only about 6 ms to a simulated trip, and kept the lead on all three seeds.
+- **Pings went every 120 ms, and a simulated machine is starved in periods of 15.** Each node then met the leader at the same point of its period every time. Linux hands out quotas
+  every 100 ms, so real machines could do the same. The gaps now vary.
+- **Each member first kept its own count of moves that had not helped.** The deposed leader had seen no complaint, began from nothing, and took the lead back: six moves in 30 s, with a
+  slowness that followed the lead. The count now travels with the lead.
+- **We expected a move when the leader's messages are lost but it still hears.** None came, and rightly: batches reached it, and commits left by the log's port.
+
+## Results
+
+`LeadTest` has each case in the simulator. These are from `promises/run long --only unfit`: five real nodes with TLS, on a machine that other work kept busy, once each.
+They include up to 0.2 s of polling.
+
+| The leader | Had lost the lead after |
+| --- | --- |
+| Its message port is cut | 0.8 s |
+| It cannot reach two followers, which reach the rest | 0.8 s |
+| It runs for 10 ms of every 30 | 2.8 s |
+
+A slower network and a slow disk were run only in the simulator. **The margins have not met busy hosts at full size**, where the leader's own work may look like slowness.
+If so, the lead will move after 1.5, 6, 24 and 96 s, and then every six minutes.
