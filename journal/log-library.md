@@ -21,7 +21,9 @@ Ratis is not the fastest. We took it because it is well kept and brings the disk
 
 ## What we changed around it
 
-There is no fork. Ratis makes its transport from a class name, and ours wraps its gRPC one. That leans on classes outside
+This section and the figures below are from when we used Ratis with gRPC. [Our own transport](log-transport.md) has replaced that.
+
+There is no fork. Ratis makes its transport from a class name, and ours wrapped its gRPC one. That leans on classes outside
 its stable API, so an upgrade means reading its source again. [Old disks](old-disks.md) covers the changes for safety.
 
 - **Commit notices.** Ratis tells followers of a commit by logging one more entry, which costs a sync on every member.

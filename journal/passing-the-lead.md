@@ -1,5 +1,7 @@
 # Passing the lead without timeouts
 
+This is how release 0.1.0 did it. A new term no longer times anything out, so [the draining is gone](where-the-lead-goes.md#no-more-draining).
+
 A new term times out every undecided transfer, because the countdowns were on the old leader's clock. So a leader that stops must drain first.
 
 The first design (f5af226) had the leader drop new batches, wait for the verdicts, and hand over. Senders offered the batches again to the

@@ -28,6 +28,8 @@ The patience is twice the longest recent silence, if that is more, so noisy mach
 Beside that, a starting member drills elections in a throwaway log of five, keeps connections to the others open, and announces its lead to all.
 Nodes send again when they hear its own claim. From standing to ready took 38, 72 and 112 ms in three traced elections.
 
+The hails have since gone: [a heartbeat now says whether entries are waiting](log-transport.md#what-an-entry-needs).
+
 ## Results
 
 The promise check, at about 250 transfers a second on the same eight machines, once for each column. Their speeds differ twofold.
@@ -124,7 +126,7 @@ it hears of a new leader, and the nodes of a member that is down are shared amon
 ## A leader whose host starves it
 
 It keeps the lead. Leading itself makes a member the most strained, so the members' own reports would pass the lead round and round, and each hand-over refuses transfers
-for [0.1 to 0.4 s](passing-the-lead.md). Nothing was built.
+for [0.1 to 0.4 s](passing-the-lead.md). Nothing was built then. Now [the nodes judge the leader](where-the-lead-goes.md).
 
 ## The log's feed
 
@@ -145,4 +147,4 @@ won term 41, and the cluster then stood still for good. All five logs had reache
 By our reading the entry never counted as committed, perhaps because its acknowledgements were lost with a connection. That was not confirmed, nor whether older code could do it.
 
 Nothing replaced that leader, because it told its followers that it led well. One that is not ready after 5 s now says that it does not, so they elect another.
-We could not stage the standstill, so no test shows this cure.
+We could not stage the standstill then. The guess proved right, and [cumulative acknowledgements](log-transport.md) have cured it and replaced that rule.

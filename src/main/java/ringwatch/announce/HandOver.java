@@ -63,7 +63,8 @@ public final class HandOver {
         triedNanos = loop.nowNanos() - RETRY_NANOS;
         mesh.listen(LeaderPoll.Ping.class, loop, (from, ping) -> {
             candidacy.hear(from, ping.opinion(), loop.nowNanos());
-            var pong = new LeaderPoll.Pong(ping.sentNanos(), log.diskLagNanos(), couldLead() ? candidacy.reach() : 0, caution);
+            var pong = new LeaderPoll.Pong(
+                    ping.sentNanos(), log.diskLagNanos(), couldLead() ? candidacy.reach() : 0, caution);
             mesh.send(from, pong, Transport.Way.AT_ONCE);
         });
     }
@@ -89,7 +90,8 @@ public final class HandOver {
         var state = log.state();
         poll.tick(caughtUp && !isBackedUp.getAsBoolean());
         int nodes = ledger.placement().members().size();
-        boolean isWanted = candidacy.tick(state.term(), poll.leadersCaution(), nodes, SILENT_GAPS * LeaderPoll.gapNanos(ledger), now);
+        boolean isWanted = candidacy.tick(
+                state.term(), poll.leadersCaution(), nodes, SILENT_GAPS * LeaderPoll.gapNanos(ledger), now);
         if (now - triedNanos < RETRY_NANOS) {
             return;
         }
@@ -97,11 +99,15 @@ public final class HandOver {
             caution = 1;
         }
         if (isOwed()) {
-            LOG.info("Passing the lead on, since this node {}", stopping ? "is stopping" : isLeaving() ? "is leaving" : "has a stuck writer");
+            LOG.info(
+                    "Passing the lead on, since this node {}",
+                    stopping ? "is stopping" : isLeaving() ? "is leaving" : "has a stuck writer");
             triedNanos = now;
             log.handOver(successor());
         } else if (isWanted && state.leader() != self && couldLead()) {
-            LOG.warn("Taking the lead from node {}, since the nodes' batches come back slowly or not at all", state.leader());
+            LOG.warn(
+                    "Taking the lead from node {}, since the nodes' batches come back slowly or not at all",
+                    state.leader());
             triedNanos = now;
             caution = candidacy.cautionAfter(poll.leadersCaution());
             log.handOver(self);
@@ -109,7 +115,10 @@ public final class HandOver {
     }
 
     private int successor() {
-        return poll.rivals(loop.nowNanos()).stream().filter(presence::isUp).findFirst().orElse(ReplicatedLog.NOBODY);
+        return poll.rivals(loop.nowNanos()).stream()
+                .filter(presence::isUp)
+                .findFirst()
+                .orElse(ReplicatedLog.NOBODY);
     }
 
     /** Only a member that the leader reaches on the log's port has a log that is long enough. */

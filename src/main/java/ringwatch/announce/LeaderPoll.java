@@ -1,10 +1,10 @@
 package ringwatch.announce;
 
 import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Leadership;
 import ringwatch.cluster.Mesh;
 import ringwatch.cluster.Outbox;
@@ -134,7 +134,8 @@ public final class LeaderPoll {
         var answering = ledger.placement().seats().stream()
                 .filter(seat -> !member(seat).owesAnswer || nowNanos - member(seat).askedNanos < gapNanos(ledger) / 2)
                 .toList();
-        int reach = answering.stream().mapToInt(seat -> member(seat).reach).max().orElse(0);
+        int reach =
+                answering.stream().mapToInt(seat -> member(seat).reach).max().orElse(0);
         return answering.stream()
                 .filter(seat -> seat != leadership.current().node() && reach > 0 && member(seat).reach == reach)
                 .sorted(Comparator.comparingLong(seat -> member(seat).costNanos(nowNanos)))

@@ -1,6 +1,5 @@
 package ringwatch.node;
 
-import ringwatch.announce.LeaderPoll;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.announce.HandOver;
+import ringwatch.announce.LeaderPoll;
 import ringwatch.announce.Reporter;
 import ringwatch.announce.Resizer;
 import ringwatch.announce.Sequencer;

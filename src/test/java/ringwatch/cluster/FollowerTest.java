@@ -174,10 +174,10 @@ class FollowerTest {
         @Override
         public void handOver(int successor) {}
 
-    @Override
-    public long diskLagNanos() {
-        return 0;
-    }
+        @Override
+        public long diskLagNanos() {
+            return 0;
+        }
 
         @Override
         public void declareLost(int node) {}

@@ -1,17 +1,17 @@
 package ringwatch.sim;
 
-import java.util.HashSet;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.function.Supplier;
-import java.util.function.Function;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.ingest.Outcome;
 import ringwatch.loop.Nanos;
@@ -179,7 +179,8 @@ class LeadTest {
         for (long end = cluster.scheduler.now() + Nanos.seconds(30); cluster.scheduler.now() < end; ) {
             var leader = cluster.leader();
             var cure = cluster.faults.slowNetwork(leader, Nanos.millis(6));
-            cluster.scheduler.runUntil(() -> cluster.leader() != leader, Nanos.millis(5), end - cluster.scheduler.now());
+            cluster.scheduler.runUntil(
+                    () -> cluster.leader() != leader, Nanos.millis(5), end - cluster.scheduler.now());
             cure.run();
             moves += cluster.leader() == leader ? 0 : 1;
         }

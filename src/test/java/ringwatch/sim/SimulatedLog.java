@@ -96,7 +96,8 @@ final class SimulatedLog {
         if (leads(from) && term != stuckTerm && !scheduler.chance(loss)) {
             proposed.add(entry);
             long proposedIn = term;
-            long acknowledgedNanos = scheduler.now() + 2 * network.delayNanos() + network.extraNanos(leader) + from.host.drive.syncNanos;
+            long acknowledgedNanos =
+                    scheduler.now() + 2 * network.delayNanos() + network.extraNanos(leader) + from.host.drive.syncNanos;
             scheduler.at(from.host.processor.endOf(acknowledgedNanos, 0), () -> {
                 if (term == proposedIn) {
                     ripe++;
@@ -262,7 +263,8 @@ final class SimulatedLog {
             member.heardNanos = scheduler.now();
             if (member.known < through || member.leader != leader || !member.caughtUp) {
                 var process = member.host.machine();
-                long delay = member.equals(head) ? 0 : network.delayNanos() + network.extraNanos(leader) + member.lagNanos;
+                long delay =
+                        member.equals(head) ? 0 : network.delayNanos() + network.extraNanos(leader) + member.lagNanos;
                 scheduler.after(delay, () -> {
                     if (process.isRunning()
                             && inTerm >= member.term

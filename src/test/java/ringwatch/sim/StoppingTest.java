@@ -1,10 +1,10 @@
 package ringwatch.sim;
 
-import java.util.stream.Stream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,7 +43,9 @@ class StoppingTest {
         var sent = Stream.generate(cluster.world::harmless).limit(1000).toList();
         for (int i = 0; i < sent.size(); i++) {
             var request = sent.subList(i, i + 1);
-            cluster.scheduler.after(Nanos.millis(i), () -> cluster.clients.submitOnce(cluster.scheduler.pick(others), request, _ -> {}));
+            cluster.scheduler.after(
+                    Nanos.millis(i),
+                    () -> cluster.clients.submitOnce(cluster.scheduler.pick(others), request, _ -> {}));
         }
         cluster.runFor(ofMillis(102));
 

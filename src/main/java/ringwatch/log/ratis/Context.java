@@ -1,8 +1,8 @@
 package ringwatch.log.ratis;
 
-import java.util.function.IntConsumer;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.slf4j.Logger;
 import ringwatch.config.ClusterConfig;

@@ -1,6 +1,5 @@
 package ringwatch.log.ratis;
 
-import ringwatch.log.ReplicatedLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.slf4j.Logger;
+import ringwatch.log.ReplicatedLog;
 
 /** What a leader does besides sending entries: it gives way, and moves seats. Owned by the loop. */
 final class Leadership {
@@ -44,7 +44,8 @@ final class Leadership {
         var appenders = replica.rpc().appenders();
         appenders.followers().stream()
                 .filter(follower -> wanted == ReplicatedLog.NOBODY || wanted == Seat.node(follower.getId()))
-                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < Settings.ELECTION_MAX.toMillis())
+                .filter(follower ->
+                        follower.getLastRpcResponseTime().elapsedTimeMs() < Settings.ELECTION_MAX.toMillis())
                 .filter(follower -> Seat.among(replica.seating().current(), Seat.node(follower.getId())))
                 .filter(follower -> named.isEmpty() || Seat.among(named, Seat.node(follower.getId())))
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))

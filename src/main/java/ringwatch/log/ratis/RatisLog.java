@@ -187,17 +187,18 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public void handOver(int successor) {
-        context.loop().execute(() -> onReplica(running -> {
-            var request = new Message.HandOver(running.info().getCurrentTerm(), successor);
-            int leader = running.leader();
-            if (leader == context.node()) {
-                passTheLead(successor);
-            } else if (successor != NOBODY) {
-                Seat.find(running.seating().everyone(), leader).ifPresent(seat -> {
-                    var _ = peers.link(seat).call(request);
-                });
-            }
-        }));
+        context.loop()
+                .execute(() -> onReplica(running -> {
+                    var request = new Message.HandOver(running.info().getCurrentTerm(), successor);
+                    int leader = running.leader();
+                    if (leader == context.node()) {
+                        passTheLead(successor);
+                    } else if (successor != NOBODY) {
+                        Seat.find(running.seating().everyone(), leader).ifPresent(seat -> {
+                            var _ = peers.link(seat).call(request);
+                        });
+                    }
+                }));
     }
 
     private void passTheLead(int successor) {
