@@ -117,7 +117,7 @@ public final class FactBenchmark {
                 batchNanos.getMaxValue() / 1_000_000);
     }
 
-    private static void time(String name, long bound, LongPredicate isRight) {
+    static void time(String name, long bound, LongPredicate isRight) {
         long start = System.nanoTime();
         Invariant.check(new SplittableRandom(2).longs(READS, 0, bound).allMatch(isRight), "right answers");
         System.out.printf("read %s: %.1f us%n", name, (System.nanoTime() - start) / 1e3 / READS);
@@ -133,7 +133,7 @@ public final class FactBenchmark {
         return keys.size();
     }
 
-    private static byte[] owner(long account) {
+    static byte[] owner(long account) {
         return FactKey.of(new byte[2], new SplittableRandom(account).nextLong());
     }
 
@@ -143,7 +143,7 @@ public final class FactBenchmark {
                 .toString());
     }
 
-    private static Event.Payment payment(long number) {
+    static Event.Payment payment(long number) {
         var random = new SplittableRandom(number).split();
         long amount = 1 + (long) (8_000 * Math.exp(1.4 * random.nextGaussian()));
         long time = 1_790_000_000_000_000L - random.nextLong(90L * 86_400 * 1_000_000);
@@ -161,7 +161,7 @@ public final class FactBenchmark {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis();
     }
 
-    private static long bytesIn(Path folder) {
+    static long bytesIn(Path folder) {
         return Arrays.stream(folder.toFile().listFiles())
                 .mapToLong(File::length)
                 .sum();
