@@ -11,7 +11,7 @@ public interface FactStore extends Facts {
     /** A key and its value, in a table of a shard. */
     record Fact(int shard, Table table, byte[] key, byte[] value) {}
 
-    /** Makes the facts readable in their order, but the ids last. They are durable only after a flush. */
+    /** Makes the facts readable in their order, but the ids last. The list is not kept. They are durable only after a flush. */
     void write(List<Fact> batch);
 
     /** Forces all that was written before the call to disk. Slow. */

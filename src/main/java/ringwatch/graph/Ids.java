@@ -22,13 +22,19 @@ public final class Ids {
 
     private Ids() {}
 
+    /** It is cryptographic, so that a sender cannot make many ids share one. */
+    public static byte[] digest(Name id) {
+        return SHA_256.get().digest(id.packed());
+    }
+
     /** Where an id that is saved under this cutoff goes. */
-    static byte[] key(Cutoff cutoff, Name id, long position) {
-        return FactKey.of(stem(cutoff.generation(), id), position);
+    static byte[] key(Cutoff cutoff, byte[] digest, long position) {
+        return FactKey.of(stem(cutoff.generation(), digest), position);
     }
 
     /** The position of the transfer that has the id and is kept under the cutoff, if it is below {@code bound}. */
-    public static OptionalLong positionBelow(Facts facts, int shard, Cutoff cutoff, Name id, long bound) {
+    public static OptionalLong positionBelow(
+            Facts facts, int shard, Cutoff cutoff, Name id, byte[] digest, long bound) {
         OptionalLong[] found = {OptionalLong.empty()};
         Facts.Visitor confirm = (key, _) -> {
             long position = FactKey.number(key);
@@ -40,7 +46,7 @@ public final class Ids {
         for (int generation = cutoff.generation();
                 generation >= oldestKept(cutoff) && found[0].isEmpty();
                 generation--) {
-            facts.scan(shard, Table.IDS, stem(generation, id), FactKey.NONE, confirm);
+            facts.scan(shard, Table.IDS, stem(generation, digest), FactKey.NONE, confirm);
         }
         return found[0];
     }
@@ -61,11 +67,10 @@ public final class Ids {
         return Math.max(0, cutoff.generation() - 1);
     }
 
-    /** The digest is cryptographic, so that a sender cannot make many ids share one. */
-    private static byte[] stem(int generation, Name id) {
+    private static byte[] stem(int generation, byte[] digest) {
         return ByteBuffer.allocate(STEM_BYTES)
                 .putInt(generation)
-                .put(SHA_256.get().digest(id.packed()), 0, DIGEST_BYTES)
+                .put(digest, 0, DIGEST_BYTES)
                 .array();
     }
 }

@@ -16,9 +16,15 @@ public final class Transfers {
 
     /** Only for the first transfer with its id. The cutoff is the one in force at its position. */
     public static List<FactStore.Fact> factsOf(int shard, long position, Event.Payment payment, Cutoff cutoff) {
+        return factsOf(
+                shard, position, payment, cutoff, Ids.digest(payment.transfer().id()));
+    }
+
+    /** For a caller that has the id's {@linkplain Ids#digest digest} already. */
+    public static List<FactStore.Fact> factsOf(
+            int shard, long position, Event.Payment payment, Cutoff cutoff, byte[] digest) {
         return List.of(
-                new FactStore.Fact(
-                        shard, Table.IDS, Ids.key(cutoff, payment.transfer().id(), position), FactKey.NONE),
+                new FactStore.Fact(shard, Table.IDS, Ids.key(cutoff, digest, position), FactKey.NONE),
                 new FactStore.Fact(
                         shard, Table.TRANSFERS, FactKey.of(position), PAYMENT.encode(StoredPayment.of(payment))));
     }
@@ -29,7 +35,7 @@ public final class Transfers {
     }
 
     public static OptionalLong positionOf(Facts facts, int shard, Name id) {
-        return Ids.positionBelow(facts, shard, facts.cutoff(), id, Long.MAX_VALUE);
+        return Ids.positionBelow(facts, shard, facts.cutoff(), id, Ids.digest(id), Long.MAX_VALUE);
     }
 
     /** The transfer at a position that an edge or an id leads to. */

@@ -168,12 +168,9 @@ public final class GraphWriter {
 
     private void rule(Saved saved, IntPredicate onShard) {
         if (saved.event() instanceof Event.Payment payment) {
-            var cutoff = cutoffs.at(saved.position());
             int shard = keys.shard(payment.transfer().id());
-            if (onShard.test(shard)
-                    && rulings.isFirst(
-                            shard, saved.position(), payment.transfer().id(), cutoff)) {
-                batch.addAll(Transfers.factsOf(shard, saved.position(), payment, cutoff));
+            if (onShard.test(shard)) {
+                batch.addAll(rulings.rule(shard, saved.position(), payment, cutoffs.at(saved.position())));
             }
         }
     }
@@ -248,7 +245,7 @@ public final class GraphWriter {
 
     private void writeFacts() {
         if (!batch.isEmpty()) {
-            facts.write(List.copyOf(batch));
+            facts.write(batch);
             batch.clear();
         }
         rulings.onWritten();

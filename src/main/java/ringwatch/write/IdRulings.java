@@ -3,10 +3,14 @@ package ringwatch.write;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import ringwatch.graph.FactStore;
 import ringwatch.graph.Facts;
 import ringwatch.graph.Ids;
+import ringwatch.graph.Transfers;
 import ringwatch.model.Cutoff;
+import ringwatch.model.Event;
 import ringwatch.model.Name;
 
 /**
@@ -17,7 +21,7 @@ final class IdRulings {
     private final Facts facts;
 
     /** Ids whose facts are not in the store yet. None is announced, so none can be forgotten meanwhile. */
-    private final Set<Name> unwritten = new HashSet<>();
+    private Set<Name> unwritten = new HashSet<>();
 
     /** Above the announced position. */
     private final LongSortedSet voids = new LongAVLTreeSet();
@@ -26,17 +30,22 @@ final class IdRulings {
         this.facts = facts;
     }
 
-    /** A store that is ahead of a replay already has the id, at this very position. */
-    boolean isFirst(int shard, long position, Name id, Cutoff cutoff) {
-        boolean isFirst = Ids.positionBelow(facts, shard, cutoff, id, position).isEmpty() && unwritten.add(id);
-        if (!isFirst) {
-            voids.add(position);
+    /** Gives the transfer's facts, or none if it is void. A store that is ahead of a replay has the id at this very position. */
+    List<FactStore.Fact> rule(int shard, long position, Event.Payment payment, Cutoff cutoff) {
+        var id = payment.transfer().id();
+        var digest = Ids.digest(id);
+        if (Ids.positionBelow(facts, shard, cutoff, id, digest, position).isEmpty() && unwritten.add(id)) {
+            return Transfers.factsOf(shard, position, payment, cutoff, digest);
         }
-        return isFirst;
+        voids.add(position);
+        return List.of();
     }
 
     void onWritten() {
-        unwritten.clear();
+        if (!unwritten.isEmpty()) {
+            // Clearing takes as long as the set ever was, and an import makes it long.
+            unwritten = new HashSet<>();
+        }
     }
 
     void onAnnounced(long through) {

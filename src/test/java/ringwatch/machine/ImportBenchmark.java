@@ -29,6 +29,7 @@ import ringwatch.graph.disk.GraphFolder;
 import ringwatch.graph.disk.RocksFactStore;
 import ringwatch.graph.runs.RunEdgeStore;
 import ringwatch.ledger.BatchId;
+import ringwatch.ledger.Change;
 import ringwatch.ledger.Envelope;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.Proposal;
@@ -114,7 +115,6 @@ public final class ImportBenchmark implements GraphWriter.Listener {
 
     @Override
     public void onAnnounced(long index, long through, List<Saved> events) {
-        mules.onNotice(through, events, _ -> {});
         mules.onAnnounced(through, events, _ -> {});
     }
 
@@ -194,6 +194,11 @@ public final class ImportBenchmark implements GraphWriter.Listener {
 
     private void apply(Envelope.Opened entry) {
         var changes = ledger.apply(entry);
+        for (var change : changes) {
+            if (change instanceof Change.Announced notice) {
+                mules.onNotice(notice.through(), notice.events(), _ -> {});
+            }
+        }
         queue.add(() -> {
             long start = System.nanoTime();
             writer.write(entry.index(), changes);

@@ -141,7 +141,8 @@ class FactStoreContractTest {
 
         assertThat(Transfers.positionOf(facts, 0, first)).hasValue(7);
         assertThat(Transfers.positionOf(facts, 0, second)).hasValue(9);
-        assertThat(Ids.positionBelow(facts, 0, Cutoff.NONE, second, 9)).isEmpty();
+        assertThat(Ids.positionBelow(facts, 0, Cutoff.NONE, second, Ids.digest(second), 9))
+                .isEmpty();
     }
 
     @Test
