@@ -2,6 +2,7 @@ package ringwatch.ingest;
 
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.HardChecks;
 import ringwatch.cluster.Intermission;
@@ -28,9 +29,6 @@ public final class Headroom {
 
     private static final long MAX_UNSAVED_BYTES = 16 << 20;
 
-    /** Imports wait for a writer that is this far behind. */
-    private static final long IMPORT_LAG_NANOS = Nanos.millis(100);
-
     /** At the log's top speed, which is about 50 MB a second. */
     private static final long NANOS_PER_LOG_BYTE = 20;
 
@@ -49,7 +47,6 @@ public final class Headroom {
     private final RecentPast live = new RecentPast();
     private @Nullable String refusal = "This node is starting";
     private boolean areAllStarting;
-    private boolean writersLag;
     private boolean hasLiveTraffic;
 
     public Headroom(
@@ -101,8 +98,12 @@ public final class Headroom {
         return intermission.isOn();
     }
 
-    boolean writersLag() {
-        return writersLag;
+    long loneImportLagNanos() {
+        return loneImportLagNanos;
+    }
+
+    Stream<NodeStatus> statuses() {
+        return presence.statuses();
     }
 
     boolean hasLiveTraffic() {
@@ -113,9 +114,6 @@ public final class Headroom {
         saved.note(nowNanos, ledger.lastPosition());
         live.note(nowNanos, ledger.owed().liveTransfers());
         hasLiveTraffic = live.at(nowNanos - OVERDUE_NANOS) != ledger.owed().liveTransfers();
-        long allowedLagNanos = hasLiveTraffic ? IMPORT_LAG_NANOS : loneImportLagNanos;
-        writersLag =
-                presence.statuses().anyMatch(status -> status.ready() && status.writerLagNanos() > allowedLagNanos);
         areAllStarting = hearsAllStart();
         heapRoomNanos = isHeapNearlyFull.getAsBoolean() ? heapRoomNanos : nowNanos;
         // A heap is often nearly full just before a collection, so it counts only if it stays so.

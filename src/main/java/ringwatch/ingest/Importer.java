@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Job;
 import ringwatch.cluster.Outbox;
 import ringwatch.cluster.Question;
 import ringwatch.ledger.Change;
+import ringwatch.ledger.Ledger;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Chunk;
@@ -21,13 +23,22 @@ import ringwatch.sink.TransferLookup;
 /** Saves the chunks of imports in the order that they came, as fast as the slowest writer takes them. Owned by the front loop. */
 final class Importer {
     private static final int MAX_WAITING = 64;
-    private static final int MAX_UNDER_WAY = 4;
+    private static final int MAX_UNDER_WAY = 16;
 
     /** Beside live traffic, one chunk goes at a time, and then the writers rest this many times as long as it took. */
     private static final int REST_FACTOR = 2;
 
-    /** A save this slow suggests a queue at the leader. If that grew, chunks would be sent again while they still wait in it. */
-    private static final long SLOW_SAVE_NANOS = Nanos.millis(120);
+    /** All nodes together keep about this much on its way into the log. More would only queue at the leader. */
+    private static final long UNSAVED_BYTES_OF_ALL = 8 << 20;
+
+    /** No chunk follows one that has been unsaved for this long, so that the leader's queue is short on slow machines too. */
+    private static final long SLOW_SAVE_NANOS = Nanos.millis(150);
+
+    /** Nor one that is this old, which keeps notices well within the time after which transfers are refused. */
+    private static final long SLOW_NOTICE_NANOS = Nanos.millis(500);
+
+    /** Beside live traffic, chunks wait for a writer that is this far behind. */
+    private static final long LIVE_LAG_NANOS = Nanos.millis(100);
 
     private static final long MAX_WAIT_NANOS = Nanos.seconds(10);
     private static final long GIVE_UP_NANOS = Nanos.seconds(20);
@@ -59,16 +70,21 @@ final class Importer {
     }
 
     private final Loop loop;
+    private final Ledger ledger;
     private final Outbox outbox;
     private final Headroom headroom;
     private final TransferLookup lookup;
     private final ArrayDeque<Load> waiting = new ArrayDeque<>();
     private final List<Load> underWay = new ArrayList<>();
     private long restUntilNanos;
-    private boolean lastSaveWasSlow;
+    private long busyNanos;
 
-    Importer(Loop loop, Outbox outbox, Headroom headroom, TransferLookup lookup) {
+    /** Kept up only while chunks come. */
+    private @Nullable WriterBacklogs backlogs;
+
+    Importer(Loop loop, Ledger ledger, Outbox outbox, Headroom headroom, TransferLookup lookup) {
         this.loop = loop;
+        this.ledger = ledger;
         this.outbox = outbox;
         this.headroom = headroom;
         this.lookup = lookup;
@@ -108,7 +124,22 @@ final class Importer {
         if (!underWay.isEmpty() && now - underWay.getFirst().sentNanos > GIVE_UP_NANOS) {
             finish(underWay.getFirst(), new Receipt.Unknown());
         }
+        watchWriters(now);
         sendMore();
+    }
+
+    private void watchWriters(long now) {
+        if (!waiting.isEmpty() || !underWay.isEmpty()) {
+            busyNanos = now;
+            backlogs = backlogs != null
+                    ? backlogs
+                    : new WriterBacklogs(headroom.loneImportLagNanos(), ledger.lastPosition());
+        } else if (now - busyNanos > MAX_WAIT_NANOS) {
+            backlogs = null;
+        }
+        if (backlogs != null) {
+            backlogs.tick(now, ledger.index(), ledger.lastPosition(), headroom.statuses());
+        }
     }
 
     private void sendMore() {
@@ -122,15 +153,28 @@ final class Importer {
 
     private boolean hasRoom() {
         boolean isTurn = headroom.hasLiveTraffic()
-                ? underWay.isEmpty() && loop.nowNanos() - restUntilNanos >= 0
-                : underWay.size() < MAX_UNDER_WAY
-                        && (!lastSaveWasSlow || underWay.stream().allMatch(load -> load.isSaved));
-        return isTurn && !headroom.writersLag() && headroom.refusal().isEmpty();
+                ? underWay.isEmpty() && loop.nowNanos() - restUntilNanos >= 0 && writersAreCurrent()
+                : underWay.isEmpty() || keepsUp();
+        return isTurn
+                && (backlogs == null || !backlogs.anyTooLong())
+                && headroom.refusal().isEmpty();
+    }
+
+    private boolean writersAreCurrent() {
+        return headroom.statuses().noneMatch(status -> status.ready() && status.writerLagNanos() > LIVE_LAG_NANOS);
+    }
+
+    private boolean keepsUp() {
+        long now = loop.nowNanos();
+        return underWay.size() < MAX_UNDER_WAY
+                && outbox.unsavedBytes()
+                        < UNSAVED_BYTES_OF_ALL / ledger.placement().members().size()
+                && underWay.stream()
+                        .allMatch(load -> now - load.sentNanos < (load.isSaved ? SLOW_NOTICE_NANOS : SLOW_SAVE_NANOS));
     }
 
     private void onSaved(Load load, List<Saved> saved) {
         load.isSaved = true;
-        lastSaveWasSlow = loop.nowNanos() - load.sentNanos > SLOW_SAVE_NANOS;
         if (!saved.isEmpty()) {
             load.firstPosition = saved.getFirst().position();
             sendMore();

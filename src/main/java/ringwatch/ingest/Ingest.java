@@ -67,7 +67,7 @@ public final class Ingest implements Intake {
         this.pacer = new Pacer(loop.nowNanos());
         this.leadChange = new LeadChange(headroom, outbox);
         this.replies = new Replies(loop, ledger, lookup, this::onAnswered);
-        this.importer = new Importer(loop, outbox, headroom, lookup);
+        this.importer = new Importer(loop, ledger, outbox, headroom, lookup);
         outbox.addSource(this::gather);
     }
 
