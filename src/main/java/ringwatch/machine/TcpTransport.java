@@ -48,8 +48,9 @@ final class TcpTransport implements Transport, AutoCloseable {
     private static final Codec<Hello> HELLO = Codec.of(Hello.class);
 
     private enum Line {
-        MAIN("mesh", 8 << 20),
+        /** Its thread also accepts, so it is the first to close. */
         LARGE("mesh-large", 32 << 20),
+        MAIN("mesh", 8 << 20),
         BACKGROUND("mesh-background", 32 << 20);
 
         final String threadName;

@@ -1,11 +1,15 @@
 package ringwatch.machine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.ZoneOffset.UTC;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -16,9 +20,11 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import ringwatch.cli.FreePorts;
 import ringwatch.cluster.Transport.Way;
 import ringwatch.config.Blueprint;
+import ringwatch.config.ClusterFolder;
 import ringwatch.model.Member;
 
 @Timeout(30)
@@ -117,6 +123,39 @@ class TcpTransportTest {
             long ticks = 2 + (System.nanoTime() - start) / MILLISECONDS.toNanos(3);
 
             assertThat(sender.counts().packets.sum()).isLessThanOrEqualTo(2 * ticks);
+        }
+    }
+
+    /** A connection changes threads just after its handshake, with frames on their way. */
+    @Test
+    void withTlsEveryWayCarriesAllItsFramesInOrderAndAnswersComeBack(@TempDir Path dir) throws InterruptedException {
+        var folder = new ClusterFolder(dir);
+        folder.create(new Blueprint(
+                Blueprint.loopbackHosts(5), 1, true, false, Blueprint.DEFAULT_CURRENCY, UTC, Duration.ofHours(1)));
+        for (var way : Way.values()) {
+            var echoed = new LinkedBlockingQueue<Integer>();
+            try (var sender = new TcpTransport(CLUSTER, lower, folder.credentials(0));
+                    var echo = new TcpTransport(CLUSTER, higher, folder.credentials(1))) {
+                sender.meet(List.of(higher));
+                sender.listen((_, frame) -> echoed.add(ByteBuffer.wrap(frame).getInt()));
+                var heard = new LinkedBlockingQueue<byte[]>();
+                echo.listen((_, frame) -> heard.add(frame));
+                echo.meet(List.of(lower));
+                var frames = new ArrayList<byte[]>();
+                for (int i = 0; i < 200; i++) {
+                    sender.send(
+                            higher.id(), ByteBuffer.allocate(10_000).putInt(i).array(), way);
+                }
+                for (int i = 0; i < 200; i++) {
+                    frames.add(heard.take());
+                    assertThat(ByteBuffer.wrap(frames.getLast()).getInt()).isEqualTo(i);
+                }
+
+                // The first may be lost while the two settle on one connection.
+                do {
+                    echo.send(lower.id(), frames.getLast(), way);
+                } while (echoed.poll(10, MILLISECONDS) == null);
+            }
         }
     }
 
