@@ -14,6 +14,12 @@ public interface Edges {
         boolean visit(long other, long amountMinor, long timeMicros, long ref);
     }
 
+    /** A scan in no set order, for one thread at a time. */
+    interface Pass {
+        /** Visits about so many more edges, whatever the visitor returns. Returns whether any may be left. */
+        boolean advance(int edges, Visitor visitor);
+    }
+
     /** The edges of one list whose amount and time lie in these ranges, ends included. */
     record Band(long account, Direction direction, long minAmount, long maxAmount, long minTime, long maxTime) {}
 
@@ -54,8 +60,12 @@ public interface Edges {
     /** At least the length of a list at any announced position. Cheap. */
     long degree(long account, Direction direction);
 
-    /** A shard's accounts with at least this many edges. Only a hint: it may lack one whose lists are stored in short pieces. */
-    default long[] busiest(int shard, int minEdges) {
-        return new long[0];
+    /** Begins a scan of both of an account's lists that goes in steps. It keeps their runs in memory while it is reachable. */
+    default Pass open(long account, long position) {
+        return (_, visitor) -> {
+            scan(account, Direction.IN, position, visitor);
+            scan(account, Direction.OUT, position, visitor);
+            return false;
+        };
     }
 }

@@ -40,6 +40,20 @@ public final class CountedStores implements Edges, Facts {
     }
 
     @Override
+    public Pass open(long account, long position) {
+        var pass = edges.open(account, position);
+        return (most, visitor) -> {
+            long[] seen = {0};
+            boolean more = pass.advance(most, (other, amount, time, ref) -> {
+                seen[0]++;
+                return visitor.visit(other, amount, time, ref);
+            });
+            count(seen[0]);
+            return more;
+        };
+    }
+
+    @Override
     public long degree(long account, Direction direction) {
         return edges.degree(account, direction);
     }

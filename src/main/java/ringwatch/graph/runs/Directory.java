@@ -99,20 +99,6 @@ final class Directory {
         return atOrAbove;
     }
 
-    /** The slot whose lists hold the edge with this number. */
-    int slotOf(int edge) {
-        int atOrBelow = 0;
-        for (int above = slots; above - atOrBelow > 1; ) {
-            int middle = (atOrBelow + above) >>> 1;
-            if (start(middle, Direction.OUT) <= edge) {
-                atOrBelow = middle;
-            } else {
-                above = middle;
-            }
-        }
-        return atOrBelow;
-    }
-
     /** Where in the file a {@link #seek} starts. */
     long homeOffset(long key) {
         return offset + (long) Math.clamp(home(key, firstKey, scale), 0, slots) * SLOT_BYTES;

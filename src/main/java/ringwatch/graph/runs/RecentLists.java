@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
 import ringwatch.graph.Direction;
 
 /**
@@ -84,13 +83,6 @@ final class RecentLists implements Source {
     @Override
     public Accounts accountsFrom(long account) {
         return new Ascending(heads.accounts(account, arrivals.floor()));
-    }
-
-    @Override
-    public LongStream busiest(int minEdges) {
-        return blocks.keySet().stream()
-                .filter(list -> lengthAt(heads.get(list.account, list.direction)) >= minEdges)
-                .mapToLong(ListKey::account);
     }
 
     @Override

@@ -3,8 +3,6 @@ package ringwatch.graph.runs;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import ringwatch.graph.Damaged;
 import ringwatch.graph.Direction;
 import ringwatch.wire.Codec;
@@ -121,14 +119,6 @@ final class Run extends SortedEdges implements Source {
     @Override
     public Accounts accountsFrom(long account) {
         return new Slots(account);
-    }
-
-    @Override
-    public LongStream busiest(int minEdges) {
-        return IntStream.range(0, Math.ceilDiv(size(), minEdges))
-                .map(step -> directory.slotOf(step * minEdges))
-                .filter(slot -> directory.end(slot, Direction.IN) - directory.start(slot, Direction.OUT) >= minEdges)
-                .mapToLong(directory::key);
     }
 
     @Override

@@ -77,11 +77,12 @@ public final class RunEdgeStore implements EdgeStore {
     }
 
     @Override
-    public long[] busiest(int shard, int minEdges) {
-        return shards.get(shard).sources().stream()
-                .flatMapToLong(source -> source.busiest(minEdges))
-                .distinct()
-                .toArray();
+    public Pass open(long account, long position) {
+        var pass = new ListPass(lastRefOf(position));
+        for (var direction : Direction.values()) {
+            shardOf(account).find(account, direction, lastRefOf(position), pass);
+        }
+        return pass;
     }
 
     @Override

@@ -1,7 +1,6 @@
 package ringwatch.graph.runs;
 
 import java.util.List;
-import java.util.stream.LongStream;
 import ringwatch.graph.Direction;
 
 /** Holds some of a shard's edges: a run, or lists in memory. */
@@ -26,9 +25,6 @@ sealed interface Source permits Run, RecentLists {
     void find(long account, Direction direction, Parts parts);
 
     Accounts accountsFrom(long account);
-
-    /** Accounts with at least this many edges here, perhaps repeated. It looks at few others. */
-    LongStream busiest(int minEdges);
 
     Bounds bounds();
 

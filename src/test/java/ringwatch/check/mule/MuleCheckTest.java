@@ -380,7 +380,7 @@ class MuleCheckTest {
         manyPay("HUB");
         pay("HUB7", "P");
         flag("HUB", Flag.MULE);
-        shard.dropUnderNext(LeavingShard.Read.SLICE);
+        shard.dropUnderNext(LeavingShard.Read.SCAN);
         graph.settle();
         assertThat(shard.isDropped()).isTrue();
 

@@ -64,17 +64,24 @@ class RunEdgeStoreTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void theBusiestAccountsAreFoundWhereverTheirListsStart(boolean sealed) {
-        for (long account = 1; account <= 120; account++) {
-            for (int edge = 0; edge < account; edge++) {
-                store.add(account << 40, account % 2 == 0 ? IN : OUT, edge, 1, edge, Ref.of(++position, 0));
-            }
+    void aPassGivesEachEdgeOnceThoughTheListsGrowAndAreSealedUnderIt(boolean sealed) {
+        for (int time = 1; time <= 1_000; time++) {
+            add(time % 2 == 0 ? IN : OUT, time, time);
         }
         announce(sealed);
+        var pass = store.open(HUB, position);
+        var amounts = new ArrayList<Long>();
 
-        assertThat(store.busiest(0, 100))
-                .containsExactlyInAnyOrder(
-                        LongStream.rangeClosed(100, 120).map(n -> n << 40).toArray());
+        int steps = 1;
+        for (; pass.advance(100, (_, amount, _, _) -> amounts.add(amount)); steps++) {
+            add(IN, 5_000, 5_000);
+            announce(true);
+        }
+
+        assertThat(steps).isEqualTo(10);
+        assertThat(amounts)
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.rangeClosed(1, 1_000).boxed().toList());
     }
 
     @Test

@@ -103,7 +103,7 @@ public final class LoadServer {
     }
 
     private Load.Refs edgesOf(Load.MuleEdges q) {
-        long degree = EdgePage.degree(edges, q.mule());
+        long degree = edges.degree(q.mule(), Direction.IN) + edges.degree(q.mule(), Direction.OUT);
         if (degree > limits.muleEdges()) {
             return new Load.Refs(new long[0], Sketch.wordsFor(degree));
         }
@@ -119,9 +119,9 @@ public final class LoadServer {
                 new Scan(q.hub(), q.words()),
                 q.since(),
                 q.position(),
-                () -> new SketchScan(q.hub(), q.words(), q.position()),
+                () -> new SketchScan(edges.open(q.hub(), q.position()), q.words()),
                 _ -> q.words() / Long.SIZE);
-        return new Load.Words(scan.advance(edges, Limits.LONG_STEP * limits.sliceEdges())
+        return new Load.Words(scan.advance(Limits.LONG_STEP * limits.sliceEdges())
                 .map(sketch -> sketch.page(q.page(), limits))
                 .orElse(new long[0]));
     }

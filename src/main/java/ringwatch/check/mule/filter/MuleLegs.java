@@ -37,6 +37,9 @@ public final class MuleLegs {
 
     static final int KINDS = 12;
 
+    /** So many pages of a sketch are asked for at once, which bounds the size of a reply. */
+    private static final int PAGES_AT_ONCE = 16;
+
     private final LinkGraph.Context context;
     private final Keys keys;
     private final LinkGraph graph;
@@ -143,7 +146,7 @@ public final class MuleLegs {
         int pages = sketch.pages(context.limits());
         int[] missing = {pages};
         graph.rootStage().slowDown();
-        for (int page = 0; page < pages; page++) {
+        for (int page = 0; page < Math.min(pages, PAGES_AT_ONCE); page++) {
             fetch(hub, sketch, page, since, () -> {
                 if (--missing[0] == 0) {
                     put(hub);
@@ -168,6 +171,9 @@ public final class MuleLegs {
                                 fetch(hub, sketch, page, since, done);
                             } else {
                                 sketch.setPage(page, found.words(), context.limits());
+                                if (page + PAGES_AT_ONCE < sketch.pages(context.limits())) {
+                                    fetch(hub, sketch, page + PAGES_AT_ONCE, since, done);
+                                }
                                 done.run();
                             }
                         });

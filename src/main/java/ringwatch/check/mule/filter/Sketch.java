@@ -5,12 +5,13 @@ import java.util.Arrays;
 
 /**
  * A Bloom filter of the keys at the far ends of a hub's edges. At three bytes an edge, it lets about one wrong key
- * in 30,000 through. Pages from different scans fit together, if each has all the keys needed.
+ * in 15,000 through. Pages from different scans fit together, if each has all the keys needed.
  */
 final class Sketch {
     private static final int BYTES_FOR_AN_EDGE = 3;
-    private static final int WORDS_FOR_A_KEY = 3;
-    private static final int BITS_IN_A_WORD = 5;
+    /** A key sets two bits in each word of one block, so it costs one cache miss. */
+    private static final int BLOCK_WORDS = 8;
+
     private static final int BIT_NUMBER_WIDTH = 6;
     private static final int SIZE_BITS = 3;
 
@@ -23,7 +24,7 @@ final class Sketch {
     /** Rounded up to a few bits, so that nodes that see slightly different degrees ask for the same sketch. */
     static int wordsFor(long edges) {
         long words = 1 + edges * BYTES_FOR_AN_EDGE / Long.BYTES;
-        long step = Math.max(1, Long.highestOneBit(words) >> SIZE_BITS);
+        long step = Math.max(BLOCK_WORDS, Long.highestOneBit(words) >> SIZE_BITS);
         return Math.toIntExact(Math.ceilDiv(words, step) * step);
     }
 
@@ -45,35 +46,34 @@ final class Sketch {
     }
 
     void add(long key) {
-        for (int round = 0; round < WORDS_FOR_A_KEY; round++) {
-            long hash = HashCommon.murmurHash3(key + round);
-            words[wordOf(hash)] |= bitsOf(hash);
+        int block = blockOf(key);
+        long one = HashCommon.murmurHash3(key + 1);
+        long other = HashCommon.murmurHash3(key + 2);
+        for (int i = 0; i < BLOCK_WORDS; i++) {
+            words[block + i] |= bitOf(one, i) | bitOf(other, i);
         }
     }
 
     boolean mayHave(long key) {
-        for (int round = 0; round < WORDS_FOR_A_KEY; round++) {
-            long hash = HashCommon.murmurHash3(key + round);
-            if ((~words[wordOf(hash)] & bitsOf(hash)) != 0) {
-                return false;
-            }
+        int block = blockOf(key);
+        long one = HashCommon.murmurHash3(key + 1);
+        long other = HashCommon.murmurHash3(key + 2);
+        long lacking = 0;
+        for (int i = 0; i < BLOCK_WORDS; i++) {
+            lacking |= ~words[block + i] & (bitOf(one, i) | bitOf(other, i));
         }
-        return true;
+        return lacking == 0;
     }
 
     private static int pageWords(Limits limits) {
         return Limits.LONG_STEP * limits.sliceEdges();
     }
 
-    private int wordOf(long hash) {
-        return (int) Math.unsignedMultiplyHigh(hash, words.length);
+    private int blockOf(long key) {
+        return BLOCK_WORDS * (int) Math.unsignedMultiplyHigh(HashCommon.murmurHash3(key), words.length / BLOCK_WORDS);
     }
 
-    private static long bitsOf(long hash) {
-        long bits = 0;
-        for (int i = 0; i < BITS_IN_A_WORD; i++) {
-            bits |= 1L << (hash >>> (i * BIT_NUMBER_WIDTH));
-        }
-        return bits;
+    private static long bitOf(long hash, int word) {
+        return 1L << (hash >>> (word * BIT_NUMBER_WIDTH));
     }
 }

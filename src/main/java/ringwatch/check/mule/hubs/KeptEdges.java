@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import ringwatch.check.mule.filter.EdgePage;
 import ringwatch.check.mule.filter.EntryLog;
 import ringwatch.check.mule.filter.WantedKeys;
 import ringwatch.graph.Edges;
