@@ -31,14 +31,20 @@ final class RocksSettings implements AutoCloseable {
     private static final long MIB = 1 << 20;
     private static final int FILTER_BITS_PER_KEY = 10;
 
-    /** Each new id is put to about eight filters, and the writer waits for the disk whenever one of them errs. */
+    /** Each new id is put to about a dozen filters, and the writer waits for the disk whenever one of them errs. */
     private static final int FILTER_BITS_PER_ID = 14;
 
     /** A random key is rewritten about half this many times at each level. */
     private static final int RANDOM_KEYS_FANOUT = 5;
 
-    /** Each merge of level 0 rewrites all the next level. */
-    private static final int ID_FILES_TO_MERGE = 8;
+    /** Each merge of level 0 rewrites all the next level, and a checkpoint's flush is small beside that. */
+    private static final int FILTERED_FILES_TO_MERGE = 16;
+
+    /** Each of these costs a read of an old transfer one cached block. */
+    private static final int SEQUENCE_FILES_TO_MERGE = 12;
+
+    /** Files that never overlap need no level between the first and the last, and each move costs milliseconds. */
+    private static final int SEQUENCES_FANOUT = 1000;
 
     private static final double MEMTABLE_FILTER_SHARE = 0.02;
 
@@ -99,7 +105,7 @@ final class RocksSettings implements AutoCloseable {
     private ColumnFamilyOptions ids() {
         return common(new ColumnFamilyOptions())
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setLevel0FileNumCompactionTrigger(ID_FILES_TO_MERGE)
+                .setLevel0FileNumCompactionTrigger(FILTERED_FILES_TO_MERGE)
                 .setMergeOperator(own(new StringAppendOperator("")))
                 .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
@@ -114,7 +120,13 @@ final class RocksSettings implements AutoCloseable {
                 // Level 0 is soon rewritten.
                 .setCompressionPerLevel(List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
                 .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(HEADER_BYTES)))
-                .setMaxBytesForLevelBase(64 * MIB)
+                .setLevel0FileNumCompactionTrigger(SEQUENCE_FILES_TO_MERGE)
+                // Each file grows in the first level. With less room they would leave it by the thousand, and tiny.
+                .setMaxBytesForLevelBase(256 * MIB)
+                .setMaxBytesForLevelMultiplier(SEQUENCES_FANOUT)
+                // RocksDB's estimate of its debt takes every move for a rewrite of the last level.
+                .setSoftPendingCompactionBytesLimit(0)
+                .setHardPendingCompactionBytesLimit(0)
                 .setTableFormatConfig(blocks(16 << 10, 64));
     }
 
@@ -129,6 +141,7 @@ final class RocksSettings implements AutoCloseable {
         return common(new ColumnFamilyOptions())
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
+                .setLevel0FileNumCompactionTrigger(FILTERED_FILES_TO_MERGE)
                 .useCappedPrefixExtractor(FILTERED_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
                 .setTableFormatConfig(blocks(4 << 10, 16)
