@@ -15,7 +15,12 @@ final class Sketch {
     private static final int BIT_NUMBER_WIDTH = 6;
     private static final int SIZE_BITS = 3;
 
+    private static final int OVERLAPPED = 64;
+
     private final long[] words;
+
+    @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
+    private long touched;
 
     Sketch(int words) {
         this.words = new long[words];
@@ -43,6 +48,22 @@ final class Sketch {
 
     void setPage(int page, long[] pageWords, Limits limits) {
         System.arraycopy(pageWords, 0, words, page * pageWords(limits), pageWords.length);
+    }
+
+    /** It first reads a word of each key's block, in a loop so short that the cache misses overlap. */
+    void addAll(long[] keys, int count) {
+        for (int from = 0; from < count; from += OVERLAPPED) {
+            int to = Math.min(count, from + OVERLAPPED);
+            long seen = 0;
+            for (int i = from; i < to; i++) {
+                int block = blockOf(keys[i]);
+                seen += words[block] + words[block + BLOCK_WORDS - 1];
+            }
+            touched = seen;
+            for (int i = from; i < to; i++) {
+                add(keys[i]);
+            }
+        }
     }
 
     void add(long key) {

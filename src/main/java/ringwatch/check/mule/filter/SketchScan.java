@@ -1,5 +1,6 @@
 package ringwatch.check.mule.filter;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import ringwatch.graph.Edges;
@@ -16,14 +17,11 @@ final class SketchScan {
 
     /** Reads one more slice if any is left, and gives the sketch once it is whole. */
     synchronized Optional<Sketch> advance(int sliceEdges) {
-        if (unread != null && !unread.advance(sliceEdges, this::take)) {
-            unread = null;
+        if (unread != null) {
+            var others = new LongArrayList(sliceEdges);
+            unread = unread.advance(sliceEdges, (other, _, _, _) -> others.add(other)) ? unread : null;
+            sketch.addAll(others.elements(), others.size());
         }
         return unread == null ? Optional.of(sketch) : Optional.empty();
-    }
-
-    private boolean take(long other, long amountMinor, long timeMicros, long ref) {
-        sketch.add(other);
-        return true;
     }
 }
