@@ -1,6 +1,5 @@
 package ringwatch.announce;
 
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.Resend;
@@ -32,7 +31,7 @@ public final class Reporter {
     }
 
     public void tick() {
-        if (unannounced().isPresent() && resend.isDue(loop.nowNanos(), uplink.leader())) {
+        if (unannounced() != null && resend.isDue(loop.nowNanos(), uplink.leader())) {
             wake();
         }
     }
@@ -44,12 +43,16 @@ public final class Reporter {
 
     private void offer() {
         if (isDue.getAndSet(false)) {
-            unannounced().ifPresent(uplink::offer);
+            var report = unannounced();
+            if (report != null) {
+                uplink.offer(report);
+            }
             resend.restart(loop.nowNanos(), uplink.leader());
         }
     }
 
-    private Optional<Uplink.Held> unannounced() {
-        return Optional.ofNullable(newest).filter(report -> report.through() > ledger.announcedThrough());
+    private Uplink.@Nullable Held unannounced() {
+        var report = newest;
+        return report != null && report.through() > ledger.announcedThrough() ? report : null;
     }
 }

@@ -1,9 +1,8 @@
 package ringwatch.cluster;
 
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import ringwatch.ledger.Ledger;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Loop;
@@ -174,10 +173,15 @@ final class FeedSource {
 
     private void ask(boolean isChoosy) {
         askedNanos = loop.nowNanos();
-        var members = members().stream()
-                .filter(node -> !isChoosy || (node != source && node != leader))
-                .toList();
-        mesh.send(members.get(Math.floorMod(turn++, members.size())), new FeedServer.Watch(through.getAsLong()));
+        var members = new IntArrayList(ledger.placement().seats());
+        if (askedInSilence > 0) {
+            // The ledger's seats may be long out of date on a node that was away, so those who claim one count too.
+            presence.statuses()
+                    .filter(status -> status.seated() && !members.contains(status.id()))
+                    .forEach(status -> members.add(status.id()));
+        }
+        members.removeIf(node -> node == mesh.self() || (isChoosy && (node == source || node == leader)));
+        mesh.send(members.getInt(Math.floorMod(turn++, members.size())), new FeedServer.Watch(through.getAsLong()));
     }
 
     private void onAhead(int from, FeedServer.Ahead ahead) {
@@ -242,15 +246,5 @@ final class FeedSource {
             return source;
         }
         return prompt.contains(first) ? first : prompt.get(mesh.self() / followers.size() % prompt.size());
-    }
-
-    /** The ledger's seats may be long out of date on a node that was away, so those who claim one count too. */
-    private List<Integer> members() {
-        return Stream.concat(
-                        ledger.placement().seats().stream(),
-                        presence.statuses().filter(NodeStatus::seated).map(NodeStatus::id))
-                .filter(node -> node != mesh.self())
-                .distinct()
-                .toList();
     }
 }

@@ -1,35 +1,48 @@
 package ringwatch.ledger;
 
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import ringwatch.loop.Nanos;
 
 /** Remembers how a rising number stood over the last few seconds, which tells the age of a position without a clock in the log. */
 public final class RecentPast {
     public static final long MEMORY_NANOS = Nanos.seconds(5);
 
-    private record Mark(long atNanos, long value) {}
+    /** When the number changed, oldest first, and to what. */
+    private final LongArrayList times = new LongArrayList();
 
-    private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+    private final LongArrayList values = new LongArrayList();
 
     public void note(long nowNanos, long value) {
-        if (marks.isEmpty() || marks.getLast().value != value) {
-            marks.add(new Mark(nowNanos, value));
+        if (!values.isEmpty() && values.getLong(values.size() - 1) == value) {
+            return;
         }
-        // One mark older than the memory stays, as it gives the value at the memory's edge.
-        var oldest = marks.removeFirst();
-        while (!marks.isEmpty() && nowNanos - marks.getFirst().atNanos > MEMORY_NANOS) {
-            oldest = marks.removeFirst();
+        times.add(nowNanos);
+        values.add(value);
+        if (nowNanos - times.getLong(0) > 2 * MEMORY_NANOS) {
+            // One mark older than the memory stays, as it gives the value at the memory's edge.
+            int old = marksBy(nowNanos - MEMORY_NANOS) - 1;
+            times.removeElements(0, old);
+            values.removeElements(0, old);
         }
-        marks.addFirst(oldest);
     }
 
     /** The value at a moment, or 0 if that is before the first note. */
     public long at(long thenNanos) {
-        for (var mark : marks.reversed()) {
-            if (mark.atNanos - thenNanos <= 0) {
-                return mark.value;
+        int marks = marksBy(thenNanos);
+        return marks == 0 ? 0 : values.getLong(marks - 1);
+    }
+
+    private int marksBy(long thenNanos) {
+        int low = 0;
+        int high = times.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (times.getLong(middle) - thenNanos <= 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
             }
         }
-        return 0;
+        return low;
     }
 }

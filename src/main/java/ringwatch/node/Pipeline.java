@@ -1,0 +1,104 @@
+package ringwatch.node;
+
+import java.util.List;
+import java.util.function.Consumer;
+import ringwatch.cluster.Job;
+import ringwatch.cluster.Reads;
+import ringwatch.ledger.Alerted;
+import ringwatch.ledger.Change;
+import ringwatch.ledger.Envelope;
+import ringwatch.ledger.Ledger;
+import ringwatch.ledger.Rows;
+import ringwatch.model.Saved;
+
+/**
+ * The stages of a transfer, in their order. Each begins when a committed entry shows that the one before has ended, and ends
+ * by offering something to the leader, whose {@code Sequencer} puts it in a later entry. Owned by the front loop.
+ *
+ * <ol>
+ *   <li>{@code Ingest} lets it in, and the {@code Outbox} offers its batch.
+ *   <li><b>Saved.</b> The {@code GraphWriter} enters it in this node's shards, and the {@code Reporter} says so. The leader's
+ *       {@code Announcer} makes a notice of the reports.
+ *   <li><b>Announced.</b> On the node that took it, the {@code Dispatcher} has a {@code Worker} check it, and the
+ *       {@code Recorder} offers the verdict or the timeout.
+ *   <li><b>Decided.</b> That node's {@code Replies} answers the sender, and the writers store the row and the alerts.
+ * </ol>
+ */
+final class Pipeline {
+    private final Parts parts;
+    private final Machine machine;
+    private final Ledger ledger;
+    private boolean isReplaying = true;
+
+    Pipeline(Parts parts) {
+        this.parts = parts;
+        this.machine = parts.machine;
+        this.ledger = parts.ledger;
+    }
+
+    /** From now on entries are news. */
+    void onCaughtUp() {
+        isReplaying = false;
+    }
+
+    void apply(Envelope.Opened entry) {
+        var changes = ledger.apply(entry);
+        parts.storage.queue.add(() -> {
+            parts.writer.write(entry.index(), changes);
+            parts.follower.release(entry);
+        });
+        observe(entry, changes);
+        for (var change : changes) {
+            switch (change) {
+                case Change.Accepted saved -> {
+                    parts.outbox.onAccepted(saved);
+                    parts.checks.forEach(check -> check.onSaved(saved.events()));
+                }
+                case Change.Announced notice -> {
+                    tellChecks(notice.through(), notice.events());
+                    parts.worker.onAnnounced();
+                    parts.dispatcher.onAnnounced(notice);
+                    parts.ingest.onAnnounced(notice);
+                }
+                case Rows rows -> answerOwn(rows);
+                case Alerted _ -> {} // Only the writer has work to do.
+                case Change.OutOfTurn(var batch) -> parts.outbox.onOutOfTurn(batch);
+                case Change.Placed placed -> onPlaced(placed);
+                case Change.Trimmed(long throughIndex) -> machine.log().trim(throughIndex);
+            }
+        }
+    }
+
+    /** Comes before any check that the notice allows. */
+    void tellChecks(long through, List<Saved> events) {
+        long index = ledger.index();
+        Consumer<Consumer<Reads>> background = work -> parts.shards.front().run(new Job(index), work);
+        parts.checks.forEach(check -> check.onNotice(through, events, background));
+    }
+
+    private void answerOwn(Rows rows) {
+        for (int i = 0; i < rows.size(); i++) {
+            if (parts.dispatcher.onDecided(rows.position(i), rows.reasons(i))) {
+                parts.ingest.onDecided(rows.get(i).row());
+            }
+        }
+    }
+
+    private void onPlaced(Change.Placed placed) {
+        machine.transport().meet(placed.placement().members());
+        if (!isReplaying) {
+            machine.log().seat(placed.placement().seatedMembers());
+        }
+    }
+
+    /** For the parts that only count entries, or pace themselves by them. */
+    private void observe(Envelope.Opened entry, List<Change> changes) {
+        parts.sequencer.onApplied(entry);
+        parts.steward.onApplied(entry);
+        parts.checkpointer.onLogTime(entry.wallMicros());
+        parts.pulse.onApplied(entry.wallMicros(), changes);
+        if (!isReplaying) {
+            parts.traffic.onChanges(changes);
+        }
+    }
+}
