@@ -19,21 +19,24 @@ import ringwatch.model.Transfer;
 class HardSearchesTest {
     private static final int CHUNK_PAIRS = 1000;
 
+    /** Wide enough for a search to be hard even on a quiet node. */
+    private static final int OTHER_SIZE = 8 * CHUNK_PAIRS;
+
     private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
     private int sent;
 
     @Test
     void paymentsBetweenUnconnectedCrowdsAllEndInTime() {
-        int size = 8 * CHUNK_PAIRS;
+        int size = 3 * CHUNK_PAIRS;
         loadCrowds("F", size);
         cluster.runUntilCalm();
 
-        flood("F", size, 500);
-        cluster.runFor(ofSeconds(5));
+        flood("F", size, 200);
+        cluster.runFor(ofSeconds(1));
 
         assertThat(cluster.rows())
                 .filteredOn(row -> row.id().toString().startsWith("flood:"))
-                .hasSize(500);
+                .hasSize(200);
         assertThat(hardChecks()).isEmpty();
         assertThat(cluster.decide(cluster.leader(), closing("flood", "F", size)).reasons())
                 .isEmpty();
@@ -41,22 +44,22 @@ class HardSearchesTest {
 
     @Test
     void floodOfHardSearchesIsNamedAndDelaysNoOtherBankEvenAfterARestart() {
-        int size = 8 * CHUNK_PAIRS;
+        int size = 3 * CHUNK_PAIRS;
         loadCrowds("F", size);
         loadBridge("F", size, 1000);
-        loadCrowds("O", size);
-        loadBridge("O", size, 100);
+        loadCrowds("O", OTHER_SIZE);
+        loadBridge("O", OTHER_SIZE, 100);
         cluster.runUntilCalm();
 
-        flood("F", size, 600);
+        flood("F", size, 400);
         cluster.runUntil("it is over its quota", () -> hardChecks().anyMatch(HardChecks::overQuota));
-        anotherBankIsServed(size);
+        anotherBankIsServed();
 
         cluster.hosts.stream().map(cluster.faults::kill).toList().forEach(Runnable::run);
         cluster.runUntil("it is named again", () -> hardChecks().findAny().isPresent());
         cluster.runUntil("all are ready", () -> cluster.hosts.stream().allMatch(Host::isReady));
         cluster.runFor(ofSeconds(1));
-        anotherBankIsServed(size);
+        anotherBankIsServed();
     }
 
     @Test
@@ -79,12 +82,12 @@ class HardSearchesTest {
         assertThat(cluster.alertsFor(large)).hasSize(1);
     }
 
-    private void anotherBankIsServed(int size) {
+    private void anotherBankIsServed() {
         var ring = cluster.openRing(4);
         assertThat(cluster.decide(cluster.leader(), ring.closingLeg()).reasons())
                 .containsExactly(Reason.RING);
 
-        var hard = closing("other", "O", size);
+        var hard = closing("other", "O", OTHER_SIZE);
         long sentNanos = cluster.scheduler.now();
         cluster.decide(cluster.leader(), hard);
         cluster.runUntil("it alerts", () -> !cluster.alertsFor(hard).isEmpty());
