@@ -25,6 +25,27 @@ final class RegionTest {
         assertThat(proofs).isGreaterThan(100_000);
     }
 
+    @Test
+    void mendingOneExitDoesNotCoverAnotherThatOpenedMeanwhile() {
+        var region = listed(Region.around(1, Heading.FORWARD, null, 10)).withBase(10);
+        region.follow(1, 2);
+        region.onAnnounced(11);
+        var mending = region.aroundExits(11);
+        region.follow(1, 9);
+        List.of(region, mending).forEach(each -> each.onAnnounced(12));
+
+        var mended = listed(mending).withBase(12);
+
+        assertThat(mended.rulesOut(new Ends(11, 9, 1))).isTrue();
+        assertThat(mended.rulesOut(new Ends(12, 9, 1))).isFalse();
+    }
+
+    /** Its one unlisted account turns out to have no legs. */
+    private static Region listed(Region region) {
+        region.absorb(region.nextRound(), List.of(Listed.NOTHING), _ -> false);
+        return region;
+    }
+
     private static long proofsIn(int seed) {
         var random = new SplittableRandom(seed);
         var keys = new Keys(seed, 4);
