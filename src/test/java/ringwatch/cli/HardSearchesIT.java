@@ -53,7 +53,7 @@ class HardSearchesIT {
             cross("C", "D", 1000, 500);
             allChecksEndInTime();
 
-            // It is too early to be in any ring, but from now on no region is closed.
+            // From now on no region is closed, though only a payment to D0 can close a ring.
             importHistory(scratch.resolve("back"), Stream.of(row("D0", "C0", 50, DAY.minusSeconds(1))));
             while (senders().noneMatch(NodeReport.HardChecks::overQuota)) {
                 assertThat(sent).isLessThan(50_000);

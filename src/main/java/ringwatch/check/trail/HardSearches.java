@@ -24,7 +24,7 @@ import ringwatch.model.Subject;
  * that allows it more work. Only seated searches hold trails, so seats bound the memory. One that outgrows its level moves
  * up, and forgets again unless a seat is free there. It never loses a seat in any other way, so every search ends. Seated
  * searches take one step at a time at a fixed pace: first the sender that has had least, and of its searches the one that
- * has done least. A sender's {@link Prover} gets up to half of its share.
+ * has done least. A sender's {@link Prover} gets more of its share the more searches it has.
  *
  * <p>For any thread. Steps run outside the lock, on the loop that {@link Reads#slowly} leads to.
  */
@@ -300,9 +300,9 @@ public final class HardSearches {
     private void stepOf(Share share) {
         var claim = share.nextReady();
         var prover = share.prover;
-        if (prover != null && latest != null && (claim == null || share.proverLeadNanos <= 0) && canProve(share)) {
+        if (prover != null && latest != null && (claim == null || share.isProversTurn()) && canProve(share)) {
             prover.step(latest, this, work -> {
-                share.proverLeadNanos = Math.max(0, share.proverLeadNanos) + charge(share, work, 0);
+                share.onProverStepped(charge(share, work, 0));
                 stepping.request();
             });
         } else if (claim != null) {
@@ -319,7 +319,7 @@ public final class HardSearches {
             synchronized (this) {
                 long work = Math.max(0, claim.work - claim.chargedWork);
                 claim.chargedWork += work;
-                claim.share.proverLeadNanos -= charge(claim.share, work, loop.nowNanos() - beganNanos);
+                claim.share.onSearchStepped(charge(claim.share, work, loop.nowNanos() - beganNanos));
             }
         });
     }

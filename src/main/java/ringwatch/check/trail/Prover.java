@@ -33,6 +33,10 @@ final class Prover {
         this.maxAccounts = maxAccounts;
     }
 
+    boolean isAsking() {
+        return asking;
+    }
+
     boolean hasProofs() {
         return !proven.isEmpty();
     }

@@ -19,6 +19,11 @@ final class Share {
 
     private static final long OLD_NANOS = Nanos.seconds(2);
 
+    /** One proof may end all of a sender's searches, so its prover gets as much as each of them, up to this many. */
+    private static final int MOST_PROVER_WEIGHT = 16;
+
+    private static final long MOST_PROVER_CREDIT_NANOS = Nanos.seconds(1);
+
     final String sender;
     final SequencedSet<Claim> claims = new LinkedHashSet<>();
     final List<Claim> seated = new ArrayList<>();
@@ -29,8 +34,8 @@ final class Share {
     /** The cost of its steps so far. The sender that has had least goes next. */
     long servedNanos;
 
-    /** How much more of that went to its prover than to its searches. */
-    long proverLeadNanos;
+    /** What its prover may spend before its searches go on. Their steps earn it. */
+    private long proverCreditNanos;
 
     @Nullable
     Prover prover;
@@ -56,6 +61,9 @@ final class Share {
     /** Of the searches that can take a step, the one that has done least. */
     @Nullable
     Claim nextReady() {
+        if (prover != null && prover.isAsking() && isProversTurn()) {
+            return null;
+        }
         Claim least = null;
         for (var claim : seated) {
             if (claim.nextStep != null && (least == null || claim.work < least.work)) {
@@ -63,6 +71,19 @@ final class Share {
             }
         }
         return least;
+    }
+
+    boolean isProversTurn() {
+        return proverCreditNanos >= 0;
+    }
+
+    void onProverStepped(long costNanos) {
+        proverCreditNanos -= costNanos;
+    }
+
+    void onSearchStepped(long costNanos) {
+        long earned = costNanos * Math.min(claims.size(), MOST_PROVER_WEIGHT);
+        proverCreditNanos = Math.min(proverCreditNanos + earned, MOST_PROVER_CREDIT_NANOS);
     }
 
     boolean hasHardSearches() {
