@@ -70,15 +70,16 @@ class HardSearchesTest {
         loadBridge("S", 3 * CHUNK_PAIRS, 100);
         var large = closing("bank", "L", 24 * CHUNK_PAIRS);
         cluster.runUntilCalm();
-        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(3)));
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(8)));
 
         assertThat(cluster.decide(cluster.leader(), large).reasons()).containsExactly(Reason.TIMEOUT);
+        cluster.runFor(ofSeconds(6));
         assertThat(cluster.decide(cluster.leader(), closing("bank", "S", 3 * CHUNK_PAIRS))
                         .reasons())
                 .containsExactly(Reason.RING);
         assertThat(cluster.alertsFor(large)).isEmpty();
 
-        cluster.runFor(ofSeconds(5));
+        cluster.runFor(ofSeconds(4));
         assertThat(cluster.alertsFor(large)).hasSize(1);
     }
 
