@@ -32,7 +32,7 @@ import ringwatch.node.Service;
 /** Serves a node's API over HTTP/1.1 and HTTP/2. */
 public final class ApiServer implements AutoCloseable {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
-    private static final int EVENT_LOOPS = Math.clamp(CORES / 2, 1, 4);
+    private static final int EVENT_LOOPS = Math.clamp(CORES / 8, 1, 4);
     private static final int WORKERS = Math.clamp(CORES / 2, 2, 4);
     private static final int ACCEPT_BACKLOG = 4096;
     private static final int DRAIN_SECONDS = 3;
@@ -156,6 +156,8 @@ public final class ApiServer implements AutoCloseable {
                 .setIdleTimeoutUnit(TimeUnit.MILLISECONDS)
                 .setMaxInitialLineLength(REQUEST_LINE_CHARS)
                 .setMaxChunkSize(Body.SMALL_BYTES)
+                // A cancelled request keeps its place in the budget until it is answered, so cancelling gains nothing.
+                .setHttp2RstFloodMaxRstFramePerWindow(Integer.MAX_VALUE)
                 .setPerFrameWebSocketCompressionSupported(false)
                 .setPerMessageWebSocketCompressionSupported(false);
         options.getInitialSettings()

@@ -1,7 +1,8 @@
 package ringwatch.api;
 
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Shares out the memory that open requests and their replies may hold. Nobody gets more than is then left free, so one
@@ -17,48 +18,51 @@ final class Budget {
 
     private record Holder(String name, Lane lane) {}
 
-    private final Map<Holder, Long> held = new HashMap<>();
-    private long freeBytes;
+    /** Only an admin can add names, so none is ever removed. */
+    private final Map<Holder, AtomicLong> held = new ConcurrentHashMap<>();
+
+    private final AtomicLong freeBytes;
 
     Budget(long bytes) {
-        this.freeBytes = bytes;
+        this.freeBytes = new AtomicLong(bytes);
     }
 
     Lease lease(String name, Lane lane) {
-        return new Lease(new Holder(name, lane));
+        return new Lease(held.computeIfAbsent(new Holder(name, lane), _ -> new AtomicLong()));
     }
 
-    synchronized long freeBytes() {
-        return freeBytes;
+    long freeBytes() {
+        return freeBytes.get();
     }
 
-    /** What one request holds. */
+    /** What one request holds. One thread at a time uses it. */
     final class Lease {
-        private final Holder holder;
+        private final AtomicLong holderBytes;
         private long bytes;
 
-        private Lease(Holder holder) {
-            this.holder = holder;
+        private Lease(AtomicLong holderBytes) {
+            this.holderBytes = holderBytes;
         }
 
+        long bytes() {
+            return bytes;
+        }
+
+        /** It takes first and looks then, so that threads which race cannot both pass the bound. */
         boolean tryGrow(long more) {
-            synchronized (Budget.this) {
-                boolean fits = held.getOrDefault(holder, 0L) + more <= freeBytes - more;
-                if (fits) {
-                    resize(bytes + more);
-                }
-                return fits;
+            bytes += more;
+            boolean fits = holderBytes.addAndGet(more) <= freeBytes.addAndGet(-more);
+            if (!fits) {
+                resize(bytes - more);
             }
+            return fits;
         }
 
         /** Never refuses: for what has to be held in any case. Zero gives all back. */
         void resize(long newBytes) {
-            synchronized (Budget.this) {
-                long change = newBytes - bytes;
-                if (held.merge(holder, change, Long::sum) == 0) {
-                    held.remove(holder);
-                }
-                freeBytes -= change;
+            if (newBytes != bytes) {
+                holderBytes.addAndGet(newBytes - bytes);
+                freeBytes.addAndGet(bytes - newBytes);
                 bytes = newBytes;
             }
         }

@@ -40,6 +40,8 @@ final class Exchange {
     private long stageBeganNanos = System.nanoTime();
     private String routeName = "none";
     private boolean bodyAskedFor;
+    private boolean endedUnidentified;
+    private boolean isLight;
 
     /** Set if this node took the token from its own state, which may have been behind. */
     private @Nullable String trustedTokenHash;
@@ -80,16 +82,14 @@ final class Exchange {
             admit(route, grant);
             return;
         }
+        // The body is read meanwhile, at the cost of all unknown tokens. Paused, it would queue where nothing counts
+        // it.
         claim(REQUEST_BYTES);
-        request.pause();
+        request.handler(this::onPiece);
+        request.endHandler(_ -> endedUnidentified = true);
         var _ = shared.gate()
                 .lookUp(tokenHash)
-                .thenAcceptAsync(read -> whileReading(() -> onLookUp(route, read)), listener);
-    }
-
-    private void onLookUp(Routes.Route route, Read<Grant> read) {
-        admit(route, inForce(read));
-        request.resume();
+                .thenAcceptAsync(read -> whileReading(() -> admit(route, inForce(read))), listener);
     }
 
     private void admit(Routes.Route route, Grant grant) {
@@ -110,13 +110,15 @@ final class Exchange {
         body.type().checkSize(length);
         boolean small = declared == null ? body.type() == BodyType.JSON : length <= Body.SMALL_BYTES;
         var lane = isRead() ? Budget.Lane.READS : small ? Budget.Lane.SMALL_WRITES : Budget.Lane.LARGE_WRITES;
+        long bytes = Math.max(REQUEST_BYTES, memory.bytes());
         memory.resize(0);
         memory = shared.budget().lease(grant == null ? ":anyone" : grant.name(), lane);
-        claim(REQUEST_BYTES);
-        request.handler(piece -> whileReading(() -> {
-            claim(PIECE_BYTES + (long) piece.length());
-            body.add(piece);
-        }));
+        claim(bytes);
+        if (endedUnidentified) {
+            handle(route, grant);
+            return;
+        }
+        request.handler(this::onPiece);
         request.endHandler(_ -> whileReading(() -> handle(route, grant)));
         if (waitsToSendBody()) {
             bodyAskedFor = true;
@@ -124,12 +126,23 @@ final class Exchange {
         }
     }
 
+    private void onPiece(Buffer piece) {
+        whileReading(() -> {
+            claim(PIECE_BYTES + (long) piece.length());
+            body.add(piece);
+        });
+    }
+
     private void handle(Routes.Route route, @Nullable Grant grant) {
         checkNotRevoked();
         enter(Stage.HANDLING);
-        boolean light = !isRead() && body.isSmall();
-        var call = new Call(request, route, grant, body, stageBeganNanos, memory, light ? listener : shared.workers());
-        CompletionStage<Reply> reply = light
+        isLight = !isRead() && body.isSmall();
+        if (isLight) {
+            listener.onLightWork();
+        }
+        var call =
+                new Call(request, route, grant, body, stageBeganNanos, memory, isLight ? listener : shared.workers());
+        CompletionStage<Reply> reply = isLight
                 ? route.handler().handle(call)
                 : CompletableFuture.supplyAsync(() -> route.handler().handle(call), shared.workers())
                         .thenCompose(started -> started);
@@ -138,7 +151,9 @@ final class Exchange {
 
     private void onHandled(@Nullable Reply reply, @Nullable Throwable failure) {
         try {
-            if (isRead()) {
+            if (isLight) {
+                listener.onLightWork();
+            } else if (isRead()) {
                 // The query brought this node up to date, so a revocation that it had missed shows now.
                 checkNotRevoked();
                 memory.resize(0);
@@ -164,7 +179,7 @@ final class Exchange {
             response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         }
         if (!request.isEnded()) {
-            request.handler(null).resume();
+            request.handler(null);
         }
         response.end(Buffer.buffer(reply.body())).onComplete(sent -> onSent(sent.succeeded(), hangUp));
     }

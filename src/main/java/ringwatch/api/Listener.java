@@ -1,5 +1,6 @@
 package ringwatch.api;
 
+import io.netty.channel.SingleThreadEventLoop;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
@@ -10,6 +11,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.time.Duration;
 import java.util.HashSet;
@@ -43,6 +45,7 @@ final class Listener extends VerticleBase implements Executor {
     private final Set<Exchange> open = new HashSet<>();
     private final Set<HttpConnection> connections = new HashSet<>();
     private volatile @Nullable HttpServer server;
+    private @Nullable Turns turns;
     private boolean closing;
 
     Listener(Shared shared, HttpServerOptions options) {
@@ -60,6 +63,7 @@ final class Listener extends VerticleBase implements Executor {
 
     @Override
     public Future<?> start() {
+        turns = new Turns((SingleThreadEventLoop) ((ContextInternal) context).nettyEventLoop());
         var patience = shared.limits().patience();
         vertx.setPeriodic(patience.toMillis() / SWEEPS_PER_PATIENCE, _ -> {
             long since = System.nanoTime() - patience.toNanos();
@@ -98,6 +102,11 @@ final class Listener extends VerticleBase implements Executor {
         } else {
             context.runOnContext(_ -> task.run());
         }
+    }
+
+    /** A small write has come or been answered. */
+    void onLightWork() {
+        Objects.requireNonNull(turns).onWork();
     }
 
     void forget(Exchange exchange) {

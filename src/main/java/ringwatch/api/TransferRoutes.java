@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import ringwatch.ingest.Outcome;
 import ringwatch.input.BadInput;
 import ringwatch.input.EventParser;
@@ -37,9 +38,12 @@ final class TransferRoutes {
             <IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt><DbtrAcct><Id><IBAN>A</IBAN></Id></DbtrAcct>
             <CdtrAcct><Id><IBAN>B</IBAN></Id></CdtrAcct></CdtTrfTxInf></FIToFICstmrCdtTrf>""";
 
+    private record Refusal(String cause, Reply reply) {}
+
     private final Service service;
     private final EventParser parser;
     private final Currency currency;
+    private volatile @Nullable Refusal lastRefusal;
 
     TransferRoutes(Service service, EventParser parser, Currency currency) {
         this.service = service;
@@ -65,6 +69,12 @@ final class TransferRoutes {
     }
 
     private CompletionStage<Reply> submit(Call call) {
+        // A large body may wait its turn instead.
+        var cause =
+                call.body().isSmall() ? service.intake().refusal(call.caller().name()) : null;
+        if (cause != null) {
+            return refusal(cause).now();
+        }
         var resends = new OldResends(parser, call.idPrefix());
         Function<Fields, Transfer> parse = resends::parse;
         if (call.body().type() == BodyType.XML) {
@@ -88,10 +98,20 @@ final class TransferRoutes {
         return call.after(decided, outcomes -> {
             if (outcomes.getFirst() instanceof Outcome.Refused(String cause)
                     && outcomes.stream().allMatch(Outcome.Refused.class::isInstance)) {
-                return Problem.refused(cause).reply();
+                return refusal(cause);
             }
             return reply.apply(outcomes);
         });
+    }
+
+    /** A flood gets the same answer again and again, so the last is kept. */
+    private Reply refusal(String cause) {
+        var last = lastRefusal;
+        if (last == null || !last.cause.equals(cause)) {
+            last = new Refusal(cause, Problem.refused(cause).reply());
+            lastRefusal = last;
+        }
+        return last.reply;
     }
 
     private CompletionStage<Reply> show(Call call) {

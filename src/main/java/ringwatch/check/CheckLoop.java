@@ -11,7 +11,7 @@ import ringwatch.loop.Nanos;
 
 /**
  * Begins checks on one loop. Those that can still be in time begin at once. Those that have timed out owe only their alerts,
- * so they begin a few at a time, each few from the back of the loop's queue, and use what the others leave. Begun all at
+ * so they begin a few at a time, when nothing else waits for the loop. Begun all at
  * once, the backlog of a stall would make the transfers behind it time out too.
  */
 final class CheckLoop {
@@ -31,6 +31,9 @@ final class CheckLoop {
 
     private static final long WAIT_FOR_PLACE_NANOS = Nanos.millis(2);
 
+    /** Late checks give way for this long at most, since their alerts are due. Then they take turns with the rest. */
+    private static final long GIVE_WAY_NANOS = Nanos.millis(1500);
+
     private final Router router;
     private final Loop loop;
     private final List<Check> checks;
@@ -42,6 +45,8 @@ final class CheckLoop {
     private final List<Run> lateUnderWay = new ArrayList<>();
     private final AtomicInteger waitingInTime = new AtomicInteger();
     private volatile long firstStepNanos;
+    private volatile boolean hasLate;
+    private long lateSinceNanos;
 
     /** {@code onEnded} is called from any thread. */
     CheckLoop(Router router, List<Check> checks, Consumer<Run> onEnded) {
@@ -65,26 +70,42 @@ final class CheckLoop {
         return Math.max(loop.queueDelayNanos(), waitingInTime.get() * checkNanos());
     }
 
+    boolean hasLate() {
+        return hasLate;
+    }
+
     void addInTime(List<Run> runs) {
+        long addedNanos = loop.nowNanos();
         waitingInTime.addAndGet(runs.size());
         loop.execute(() -> {
-            runs.forEach(this::begin);
+            if (loop.nowNanos() - addedNanos < Timeline.BUDGET_NANOS) {
+                runs.forEach(this::begin);
+            } else {
+                putOff(runs);
+            }
             waitingInTime.addAndGet(-runs.size());
         });
     }
 
     void addLate(List<Run> runs) {
-        loop.execute(() -> {
-            boolean wasIdle = late.isEmpty();
-            late.addAll(runs);
-            if (wasIdle) {
-                beginLate();
-            }
-        });
+        loop.execute(() -> putOff(runs));
+    }
+
+    private void putOff(List<Run> runs) {
+        late.addAll(runs);
+        if (!hasLate) {
+            hasLate = true;
+            lateSinceNanos = loop.nowNanos();
+            loop.execute(this::beginLate);
+        }
     }
 
     private void beginLate() {
         long now = loop.nowNanos();
+        if (loop.queueDelayNanos() > 0 && now - lateSinceNanos < GIVE_WAY_NANOS) {
+            loop.execute(this::beginLate);
+            return;
+        }
         lateUnderWay.removeIf(run -> run.verdict != null || now - run.begunNanos >= LATE_PLACE_NANOS);
         int most = Math.min(LATE_UNDER_WAY, lateUnderWay.size() + checksPerTurn());
         while (lateUnderWay.size() < most && !late.isEmpty()) {
@@ -94,7 +115,8 @@ final class CheckLoop {
                 begin(run);
             }
         }
-        if (!late.isEmpty()) {
+        hasLate = !late.isEmpty();
+        if (hasLate) {
             loop.after(lateUnderWay.size() < LATE_UNDER_WAY ? 0 : WAIT_FOR_PLACE_NANOS, this::beginLate);
         }
     }

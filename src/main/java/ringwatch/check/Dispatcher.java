@@ -23,6 +23,12 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     /** A check whose node has shown no progress for this long is given to one more node. */
     static final long HEDGE_NANOS = Nanos.millis(30);
 
+    /** Each check earns this part of a hedge. With more, hedges make the queues that call for them. */
+    private static final double HEDGE_SHARE = 0.05;
+
+    /** So many may be saved up, or enough for all that are under way. */
+    private static final int SAVED_HEDGES = 32;
+
     /** Hears what became of this node's own transfers. */
     public interface Observer {
         void onDecided(Timeline timeline);
@@ -41,6 +47,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     private final Long2ObjectLinkedOpenHashMap<Timeline> own = new Long2ObjectLinkedOpenHashMap<>();
 
     private final ArrayDeque<Timeline> unannounced = new ArrayDeque<>();
+    private double hedgesLeft = SAVED_HEDGES;
 
     public Dispatcher(Loop loop, int self, Worker worker, Helpers helpers, Recorder recorder, Observer observer) {
         this.loop = loop;
@@ -79,6 +86,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
                 (timeline.isJudged ? late : inTime).add(timeline);
             }
         }
+        hedgesLeft = Math.min(hedgesLeft + HEDGE_SHARE * inTime.size(), Math.max(SAVED_HEDGES, own.size()));
         give(inTime, false, now);
         give(late, true, now);
     }
@@ -161,7 +169,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
         } else if (node != self) {
             helpers.onSilent(node, now);
         }
-        for (int from = 0, size = worker.lotSize(); from < timelines.size(); from += size) {
+        for (int from = 0, size = worker.lotSize(); from < timelines.size() && hedgesLeft >= 1; from += size) {
             long ownNanos = worker.queueNanos();
             int other = helpers.choose(ownNanos, now);
             if (other == node || (other == self ? ownNanos : helpers.queueNanos(other, now)) >= HEDGE_NANOS / 2) {
@@ -169,6 +177,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
             }
             var lot = timelines.subList(from, Math.min(timelines.size(), from + size));
             lot.forEach(timeline -> timeline.isHedged = true);
+            hedgesLeft -= lot.size();
             giveTo(other, lot, false);
         }
     }

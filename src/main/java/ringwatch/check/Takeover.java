@@ -55,9 +55,11 @@ public final class Takeover {
         if (place < 0) {
             return;
         }
+        // Late checks are dealt out evenly, so while some wait here, the others are most likely waiting their turn too.
+        int extraSteps = worker.hasLateChecksWaiting() ? 1 : 0;
         var dueThrough = new long[IN_LINE];
         for (int rank = 0; rank < IN_LINE; rank++) {
-            dueThrough[rank] = announced.at(nowNanos - (rank + 1) * STEP_NANOS);
+            dueThrough[rank] = announced.at(nowNanos - (rank + 1 + extraSteps) * STEP_NANOS);
         }
         var hard = hardChecksBySender();
         var mine = new LongArrayList();

@@ -151,6 +151,10 @@ public final class Worker {
         return run != null && run.hasBegun ? OptionalLong.of(run.begunNanos) : OptionalLong.empty();
     }
 
+    boolean hasLateChecksWaiting() {
+        return loops.stream().anyMatch(CheckLoop::hasLate);
+    }
+
     boolean isRunningForItself(long position) {
         var run = runs.get(position);
         return run != null && run.asker == mesh.self();

@@ -1,199 +1,220 @@
 package ringwatch.ingest;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import ringwatch.cluster.Mesh;
+import ringwatch.ledger.Ledger;
+import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
 
 /**
- * Bounds the transfers that this node has under way, so that those it lets in are decided in time.
+ * The rule for overload. While no queue {@linkplain StandingQueue stands}, all is let in, up to a hard bound. While one does,
+ * and until nobody is refused any more, senders that are over their {@linkplain Shares share} get only the room that a {@link
+ * Window} leaves.
  *
- * <p>A steered window holds what the cluster has shown that it can decide. A calm node lets in more: a little on trust,
- * and its steady traffic even through a stall. A refusal or a standing queue makes it crowded, and then only the window
- * counts, until nobody is refused any more. Owned by the front loop.
+ * <p>Owned by the front loop. The threads that read requests apply the rule themselves, so a refusal costs that loop nothing.
  */
-final class Admission {
-    private static final int FLOOR = 8;
+public final class Admission {
+    /** What one node takes in a stall of a second at its top speed. */
+    static final int MAX_UNDER_WAY = 100_000;
 
-    /** What a stall leaves behind drains sooner than this. */
-    private static final int SLOW_PERIODS_TO_CROWD = 10;
+    /** How often the nodes report their load, and the windows are steered. */
+    static final long PERIOD_NANOS = Nanos.millis(50);
 
-    private static final double SLOW_MEDIAN_MILLIS = 105;
+    private static final int FLOOR = 4;
+    private static final long CALM_NANOS = Nanos.seconds(1);
+    private static final long HASTE_NANOS = Nanos.millis(150);
 
-    /** Longer than the second after which refused senders come back. */
-    private static final int PERIODS_TO_CALM = 12;
+    /** With this much queue delay, whatever is let in would time out. */
+    private static final long HOPELESS_NANOS = Nanos.millis(80);
 
-    private static final double UNUSED_DECAY = 0.98;
+    /** The part of the window that a sender may fill while it is ahead of the others. */
+    private static final double AHEAD_PART = 0.75;
 
-    /** A request that waits for room keeps this much of its deadline, beside what the last answer took. */
-    private static final long MARGIN_NANOS = Nanos.millis(35);
+    private static final double PEAK_KEPT = 0.95;
 
-    /** After a start of all, a crowd's bound rises from the first figure to the last in 6 s, and then only the window counts. */
-    private static final double FIRST_COLD_LIMIT = 2;
+    /** A node is ahead of its answers with more than this in the log: some on trust, and those of so many periods. */
+    private static final int TRUSTED = 40;
 
-    private static final double LAST_COLD_LIMIT = 40;
-    private static final double THAW = 1.05;
+    private static final double PERIODS_AHEAD = 2.5;
 
-    private final int assumed;
-    private final Senders senders = new Senders();
-    private final Steering steering = new Steering(FLOOR);
-    private final Allowance allowance;
+    private static final int OPEN = Integer.MAX_VALUE;
+
+    private final Mesh mesh;
+    private final Ledger ledger;
+    private final QueueDelay delay;
+    private final Shares shares = new Shares();
+    private final AnswerTimes answers = new AnswerTimes();
+    private final StandingQueue queue;
+    private final Window window = new Window(FLOOR, MAX_UNDER_WAY);
+    private final AtomicInteger underWay = new AtomicInteger();
+    private final AtomicInteger requests = new AtomicInteger();
+    private volatile int limit = OPEN;
+    private volatile boolean refused;
     private long periodStartNanos;
-    private boolean refused;
-    private boolean paused;
-    private boolean hasLetIn;
-    private double coldLimit = Double.POSITIVE_INFINITY;
-    private int underWay;
-    private int mostUnderWay;
-    private double trusted;
-    private double trustedInCluster;
-    private int unsaved;
-    private int savedInPeriod;
-    private double savedByAverageNode;
-    private long lastTookNanos;
-    private int slowPeriods;
-    private int crowdedPeriodsLeft;
+    private long overloadedUntilNanos;
+    private long reportsUntilNanos;
+    private long hasteUntilNanos;
+    private long silentSinceNanos;
+    private boolean hasAnswered;
+    private int inLog;
+    private int unreported;
+    private int inTime;
 
-    /** Until it has answers, the node assumes that the cluster can decide so many of its transfers within a deadline. */
-    Admission(int assumed, long nowNanos) {
-        this.assumed = assumed;
-        this.trusted = assumed;
-        this.allowance = new Allowance(nowNanos);
-        this.periodStartNanos = nowNanos;
+    /** The most that were decided in time in one of the last periods. */
+    private double mostInTime;
+
+    public Admission(Loop loop, Mesh mesh, Ledger ledger, QueueDelay delay) {
+        this.mesh = mesh;
+        this.ledger = ledger;
+        this.delay = delay;
+        periodStartNanos = loop.nowNanos();
+        queue = new StandingQueue(periodStartNanos);
+        silentSinceNanos = periodStartNanos;
+        overloadedUntilNanos = periodStartNanos;
+        reportsUntilNanos = periodStartNanos;
+        mesh.listen(Load.class, loop, (from, load) -> hear(from, load, loop.nowNanos()));
     }
 
-    /** The sooner the first answers can come, the less needs to be let in without them. */
-    void onLogTrip(long usualNanos) {
-        steering.usual().onLogTrip(usualNanos);
-        if (underWay == 0) {
-            trusted = assumed * Math.min(1, steering.usual().expectedMillis() / Steering.LATE_MILLIS);
-            lastTookNanos = Nanos.millis((long) steering.usual().expectedMillis());
+    /** From any thread. */
+    Sender sender(String name) {
+        return shares.sender(name);
+    }
+
+    /** From any thread. Threads that race may together pass the window by a few requests, which its steering absorbs. */
+    boolean hasRoomFor(Sender sender, int transfers) {
+        int all = underWay.get();
+        // Nobody gets more than is then left, so a newcomer finds room at the hard bound too.
+        if (sender.underWay.get() + all + 2 * transfers > MAX_UNDER_WAY) {
+            return false;
         }
-    }
-
-    /** While the others are quiet a node may use their trust too, which the checks owed in the ledger show. */
-    void onLedger(int checkers, int owed) {
-        steering.onOwed(owed);
-        boolean othersAreQuiet = owed - (underWay - unsaved) < trusted;
-        trustedInCluster = othersAreQuiet ? trusted * checkers - owed : 0;
-    }
-
-    /** How long work has lately waited for the threads of the average node. */
-    void onStrain(long meanNanos) {
-        steering.usual().onStrain(meanNanos);
-    }
-
-    /** The log shows so many more transfers for each node that checks, whoever let them in. */
-    void onSavedInCluster(double perNode) {
-        savedByAverageNode += perNode;
-    }
-
-    /** Whether a request of this age that finds no room should wait for answers to make some. */
-    boolean shouldWait(String sender, int transfers, long ageNanos) {
-        return !isCrowded()
-                && ageNanos + lastTookNanos + MARGIN_NANOS < Nanos.millis(Steering.LATE_MILLIS)
-                && !hasRoomFor(sender, transfers);
-    }
-
-    /** The request is refused otherwise. */
-    boolean admits(String sender, int transfers) {
-        boolean admits = hasRoomFor(sender, transfers);
-        senders.onAsked(sender, transfers);
-        if (!admits) {
+        int room = limit;
+        if (room == OPEN || sender.share == Sender.Share.WITHIN) {
+            return true;
+        }
+        double part = sender.share == Sender.Share.AHEAD ? AHEAD_PART : 1;
+        boolean fits = (all == 0 ? 0 : all + transfers / 2) < part * room;
+        if (!fits && !refused) {
             refused = true;
-            crowdedPeriodsLeft = isCrowded() ? crowdedPeriodsLeft : PERIODS_TO_CALM;
         }
-        return admits;
+        return fits;
     }
 
-    /** The cluster takes nothing for now. The quiet that follows is no sign that the crowd has gone. */
-    void onRefusedForWantOfHeadroom() {
-        paused = true;
+    /** From any thread. */
+    void onAdmitted(Sender sender, int transfers) {
+        underWay.addAndGet(transfers);
+        requests.incrementAndGet();
+        sender.underWay.addAndGet(transfers);
+        sender.admitted.addAndGet(transfers);
     }
 
-    /** Senders wait for a cluster that is starting. Its code is still slow, so they get in by degrees. */
-    void onRefusedWhileAllStart() {
-        if (!hasLetIn) {
-            coldLimit = FIRST_COLD_LIMIT;
-            crowdedPeriodsLeft = PERIODS_TO_CALM;
+    /** For admitted transfers that are refused after all. */
+    void onWithdrawn(Sender sender, int transfers) {
+        underWay.addAndGet(-transfers);
+        sender.underWay.addAndGet(-transfers);
+    }
+
+    /** An admitted transfer is on its way to the log. */
+    void onLetIn() {
+        inLog++;
+    }
+
+    boolean isAhead() {
+        return inLog >= TRUSTED + PERIODS_AHEAD * Math.max(inTime, mostInTime);
+    }
+
+    /** Whether it has over half an equal part of all that is under way. */
+    boolean isLarge(Sender sender) {
+        return 2L * sender.underWay.get() * shares.senders() > underWay.get();
+    }
+
+    void onAnswered(Sender sender, long tookNanos, boolean wasInTime) {
+        onWithdrawn(sender, 1);
+        inLog--;
+        hasAnswered = true;
+        answers.add(tookNanos);
+        if (wasInTime) {
+            inTime++;
+            unreported++;
         }
     }
 
-    void onLetIn(String sender, int transfers) {
-        hasLetIn = true;
-        underWay += transfers;
-        unsaved += transfers;
-        mostUnderWay = Math.max(mostUnderWay, underWay);
-        allowance.spend(transfers);
-        senders.addUnderWay(sender, transfers);
-        if (!isCrowded()) {
-            steering.keepWithin(Math.min(underWay, trusted), Double.MAX_VALUE);
-        }
+    long slowAnswerNanos() {
+        return answers.slowNanos();
     }
 
-    void onSaved() {
-        unsaved--;
-        savedInPeriod++;
+    /** From any thread. */
+    boolean isOverloaded() {
+        return limit != OPEN;
     }
 
-    /** The time leaves out any wait for room. */
-    void onAnswered(String sender, long tookNanos) {
-        underWay--;
-        lastTookNanos = tookNanos;
-        senders.addUnderWay(sender, -1);
-        steering.onAnswered(tookNanos, mostUnderWay);
+    /** Whether a sender's requests must fit the window. */
+    boolean isRationing(Sender sender) {
+        return limit != OPEN && sender.share != Sender.Share.WITHIN;
+    }
+
+    long queueDelayNanos() {
+        return delay.totalNanos();
     }
 
     void tick(long nowNanos) {
-        allowance.tick(nowNanos);
-        long elapsed = nowNanos - periodStartNanos;
-        if (elapsed < Steering.PERIOD_NANOS) {
-            return;
+        delay.measure(nowNanos, answers, isOverloaded());
+        queue.onSilence(nowNanos, nowNanos - silentSinceNanos);
+        silentSinceNanos = hasAnswered || underWay.get() == 0 ? nowNanos : silentSinceNanos;
+        hasAnswered = false;
+        boolean wasOverloaded = limit != OPEN;
+        if (queue.stands(nowNanos, delay.totalNanos(), delay.longestNanos()) || (wasOverloaded && refused)) {
+            overloadedUntilNanos = nowNanos + CALM_NANOS;
         }
-        steering.onShare(savedByAverageNode == 0 ? 1 : savedInPeriod / savedByAverageNode);
-        var period = steering.endPeriod(refused);
-        judgeCrowd(period, allowance.isStall(period, elapsed));
-        allowance.onPeriod(period, elapsed);
-        if (!isCrowded()) {
-            steering.keepWithin(
-                    steering.ampleFor(allowance.inTimePerMilli()),
-                    Math.max(2 * mostUnderWay, UNUSED_DECAY * steering.window()));
+        boolean isOverloaded = overloadedUntilNanos - nowNanos > 0;
+        if (isOverloaded && !wasOverloaded) {
+            // By Little's law, what is decided in a period or two is what fits in about that time.
+            window.resize(1.5 * mostInTime);
+            hasteUntilNanos = nowNanos + HASTE_NANOS;
+            shares.divide(true);
         }
-        senders.age();
-        if (hasLetIn) {
-            coldLimit = coldLimit < LAST_COLD_LIMIT ? coldLimit * THAW : Double.POSITIVE_INFINITY;
+        boolean isHopeless = delay.longestNanos() > HOPELESS_NANOS;
+        if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
+            if (isOverloaded) {
+                steer(nowNanos, isHopeless);
+            }
+            endPeriod(nowNanos);
+        } else if (!isOverloaded && delay.isRising()) {
+            report(nowNanos); // In a surge, each tick that the others lose costs timeouts.
         }
+        limit = !isOverloaded ? OPEN : isHopeless ? 0 : window.size();
+    }
+
+    private void steer(long nowNanos, boolean isHopeless) {
+        if (limit > 0) {
+            window.steer(delay.totalNanos(), refused);
+        }
+        shares.divide(isHopeless || hasteUntilNanos - nowNanos > 0);
+    }
+
+    private void endPeriod(long nowNanos) {
+        report(nowNanos);
+        answers.fade();
+        shares.fade(nowNanos - periodStartNanos);
         periodStartNanos = nowNanos;
-        mostUnderWay = underWay;
+        mostInTime = Math.max(inTime, PEAK_KEPT * mostInTime);
+        inTime = 0;
         refused = false;
-        paused = false;
-        savedInPeriod = 0;
-        savedByAverageNode = 0;
     }
 
-    boolean isCrowded() {
-        return crowdedPeriodsLeft > 0;
-    }
-
-    /** A quiet sender gets in even at the bound, so that one bank's flood cannot starve the others. */
-    private boolean hasRoomFor(String sender, int transfers) {
-        double limit = isCrowded() ? Math.min(steering.window(), coldLimit) : Math.max(steering.window(), trusted);
-        int half = transfers / 2;
-        return underWay == 0
-                || underWay + half < limit
-                || (!isCrowded()
-                        && (allowance.covers(underWay) || unsaved + half < Math.min(trusted, trustedInCluster)))
-                || (senders.isLight(sender, transfers, limit) && underWay <= 2 * Math.max(limit, Intake.MAX_UNPACED));
-    }
-
-    /** A crowded node refuses during a stall at any load, so that keeps it crowded no longer than the stall lasts. */
-    private void judgeCrowd(Steering.Period period, boolean isStall) {
-        if (!period.isEmpty()) {
-            slowPeriods = period.medianMillis() > SLOW_MEDIAN_MILLIS ? slowPeriods + 1 : 0;
+    private void report(long nowNanos) {
+        var load = new Load(delay.own(), unreported, requests.getAndSet(0), shares.takeDemands());
+        unreported = 0;
+        if (!load.demands().isEmpty() || reportsUntilNanos - nowNanos > 0) {
+            ledger.placement().members().forEach(member -> mesh.send(member.id(), load));
         }
-        boolean queueStands =
-                slowPeriods >= SLOW_PERIODS_TO_CROWD || steering.lateness().callsForRefusals();
-        if ((!period.isEmpty() && queueStands) || (refused && !isStall)) {
-            crowdedPeriodsLeft = PERIODS_TO_CALM;
-        } else if (isCrowded() && !refused && !paused) {
-            crowdedPeriodsLeft--;
+    }
+
+    private void hear(int from, Load load, long nowNanos) {
+        delay.hear(from, load.waits());
+        shares.hear(load);
+        queue.onAdmitted(load.demands().stream().mapToInt(Load.Demand::admitted).sum(), load.requests());
+        if (!load.demands().isEmpty()) {
+            reportsUntilNanos = nowNanos + CALM_NANOS;
         }
     }
 }

@@ -1,11 +1,11 @@
 package ringwatch.ingest;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.cluster.HardChecks;
-import ringwatch.cluster.Intermission;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.cluster.Outbox;
 import ringwatch.cluster.Presence;
@@ -13,19 +13,23 @@ import ringwatch.ledger.Ledger;
 import ringwatch.ledger.Placement;
 import ringwatch.ledger.RecentPast;
 import ringwatch.loop.Nanos;
+import ringwatch.model.Event;
+import ringwatch.model.Transfer;
 
-/** Says when the cluster must take nothing more, whatever this node has under way. Owned by the front loop. */
+/** Says when the cluster must take nothing more, whatever this node has under way. Owned by the front loop, but any thread may ask about a sender. */
 public final class Headroom {
-    /** Alerts are due within five seconds. Work that is this old is a warning that they may not be. */
-    private static final long OVERDUE_NANOS = Nanos.seconds(1);
+    /** The one shortage that stops the operator too. */
+    public static final String DISKS_FULL = "Disks are nearly full";
 
-    /** A stall's checks may be put off, so only older ones show that checks have backed up. */
-    private static final long BACKED_UP_NANOS = Nanos.millis(2500);
+    private static final String HEAP_FULL = "Memory is nearly full";
 
-    private static final int MAX_OVERDUE_CHECKS = 256;
+    private static final long RECENT_NANOS = Nanos.seconds(1);
 
-    /** Large searches queue apart from other checks, so they stop the banks only when they are far more. */
-    private static final int MAX_LARGE_SEARCHES = 10_000;
+    /** Alerts are due within five seconds. What a stall of a second leaves is checked sooner than this. */
+    private static final long OVERDUE_NANOS = Nanos.seconds(3);
+
+    /** Counting the overdue checks takes time when they are many. */
+    private static final long BACKLOGS_EVERY_NANOS = Nanos.millis(100);
 
     private static final long MAX_UNSAVED_BYTES = 16 << 20;
 
@@ -35,7 +39,6 @@ public final class Headroom {
     private final Ledger ledger;
     private final Presence presence;
     private final Outbox outbox;
-    private final Intermission intermission;
     private final int self;
 
     /** With no live traffic to spare, imports allow what a backlog can hold: among many writers one is nearly always behind. */
@@ -45,8 +48,9 @@ public final class Headroom {
     private long heapRoomNanos;
     private final RecentPast saved = new RecentPast();
     private final RecentPast live = new RecentPast();
-    private @Nullable String refusal = "This node is starting";
-    private boolean areAllStarting;
+    private volatile @Nullable String refusal = "This node is starting";
+    private volatile Backlogs backlogs = Backlogs.NONE;
+    private long backlogsNanos;
     private boolean hasLiveTraffic;
 
     public Headroom(
@@ -54,11 +58,9 @@ public final class Headroom {
             Ledger ledger,
             Presence presence,
             Outbox outbox,
-            Intermission intermission,
             long maxBacklogBytes,
             BooleanSupplier isHeapNearlyFull) {
         this.loneImportLagNanos = maxBacklogBytes * NANOS_PER_LOG_BYTE;
-        this.intermission = intermission;
         this.isHeapNearlyFull = isHeapNearlyFull;
         this.self = self;
         this.ledger = ledger;
@@ -73,29 +75,45 @@ public final class Headroom {
                 : Optional.ofNullable(refusal);
     }
 
-    /** The one refusal that holds even for an event that makes room. */
-    Optional<String> unreadiness() {
-        return presence.lastStatus(self).filter(own -> !own.ready()).map(NodeStatus::problem);
+    /** From any thread. The same for one sender's next request, as of the last tick. */
+    @Nullable
+    String refusalOf(String sender) {
+        var cause = refusal;
+        return cause != null ? cause : backlogs.cause(sender);
     }
 
-    boolean areAllStarting() {
-        return areAllStarting;
+    /** From any thread. */
+    @Nullable
+    String refusalOf(String sender, List<Transfer> transfers) {
+        var cause = refusal;
+        return cause != null ? cause : backlogs.cause(sender, transfers);
     }
 
-    /** A node that has heard from only a few cannot tell. */
-    private boolean hearsAllStart() {
-        var heard = presence.statuses().toList();
-        return heard.size() > Placement.COPIES
-                && heard.stream().noneMatch(NodeStatus::ready)
-                && heard.stream().anyMatch(NodeStatus::rehearsing);
+    /** From any thread. */
+    boolean isRefusing() {
+        return refusal != null || !backlogs.causes().isEmpty();
     }
 
-    long meanStrainNanos() {
-        return (long) presence.strainsNanos().average().orElse(0);
+    @Nullable
+    String backlogOf(Submission submission) {
+        return backlogs.cause(submission.sender.name, submission.transfers);
     }
 
-    boolean isLeadPassing() {
-        return intermission.isOn();
+    /**
+     * Only lack of nodes or of disk stops an operator, and a change of the retention, which frees disks, only the first. Rows of
+     * accounts and identifiers come in bulk, so they need memory too.
+     */
+    Optional<String> refusalOfEvents(List<Event> events) {
+        var own = presence.lastStatus(self).orElseThrow();
+        if (!own.ready()) {
+            return Optional.of(own.problem());
+        } else if (events.stream().allMatch(Event.RetentionChanged.class::isInstance)) {
+            return Optional.empty();
+        } else if (events.stream()
+                .anyMatch(event -> event instanceof Event.Account || event instanceof Event.Identifier)) {
+            return HEAP_FULL.equals(refusal) ? Optional.of(HEAP_FULL) : shortage(own, cause -> !cause.isEmpty());
+        }
+        return shortage(own, DISKS_FULL::equals);
     }
 
     long loneImportLagNanos() {
@@ -113,47 +131,39 @@ public final class Headroom {
     void tick(long nowNanos) {
         saved.note(nowNanos, ledger.lastPosition());
         live.note(nowNanos, ledger.owed().liveTransfers());
-        hasLiveTraffic = live.at(nowNanos - OVERDUE_NANOS) != ledger.owed().liveTransfers();
-        areAllStarting = hearsAllStart();
+        hasLiveTraffic = live.at(nowNanos - RECENT_NANOS) != ledger.owed().liveTransfers();
         heapRoomNanos = isHeapNearlyFull.getAsBoolean() ? heapRoomNanos : nowNanos;
-        // A heap is often nearly full just before a collection, so it counts only if it stays so.
-        refusal = nowNanos - heapRoomNanos > OVERDUE_NANOS ? "Memory is nearly full" : findRefusal(nowNanos);
+        refusal = findRefusal(nowNanos);
+        if (Math.abs(nowNanos - backlogsNanos) >= BACKLOGS_EVERY_NANOS) {
+            backlogsNanos = nowNanos;
+            var hard = presence.statuses()
+                    .flatMap(status -> status.hardChecks().stream())
+                    .toList();
+            backlogs = Backlogs.of(hard, ledger.owed(), saved.at(nowNanos - OVERDUE_NANOS));
+        }
     }
 
     private @Nullable String findRefusal(long nowNanos) {
         var own = presence.lastStatus(self).orElseThrow();
-        if (!own.ready()) {
+        if (nowNanos - heapRoomNanos > RECENT_NANOS) {
+            // A heap is often nearly full just before a collection, so it counts only if it stays so.
+            return HEAP_FULL;
+        } else if (!own.ready()) {
             return own.problem();
-        } else if (isLow(own)) {
-            return own.shortage();
-        } else if (presence.statuses().filter(Headroom::isLow).count() >= Placement.COPIES) {
-            return presence.statuses()
-                    .filter(Headroom::isLow)
-                    .findFirst()
-                    .map(NodeStatus::shortage)
-                    .orElse(null);
-        } else if (ledger.announcedThrough() < saved.at(nowNanos - OVERDUE_NANOS)) {
-            return "Every copy of some shard is behind";
-        } else if (ledger.owed()
-                .through(saved.at(nowNanos - BACKED_UP_NANOS))
-                .skip(MAX_OVERDUE_CHECKS + largeSearchesWaiting())
-                .findAny()
-                .isPresent()) {
-            return "Unfinished checks have backed up";
         }
-        return null;
+        boolean isBehind = ledger.announcedThrough() < saved.at(nowNanos - StandingQueue.STALL_NANOS);
+        return shortage(own, cause -> !cause.isEmpty()).orElse(isBehind ? "Every copy of some shard is behind" : null);
     }
 
-    private int largeSearchesWaiting() {
-        return Math.min(
-                MAX_LARGE_SEARCHES,
-                presence.statuses()
-                        .flatMap(status -> status.hardChecks().stream())
-                        .mapToInt(HardChecks::count)
-                        .sum());
-    }
-
-    private static boolean isLow(NodeStatus status) {
-        return !status.shortage().isEmpty();
+    /** This node's, or that of as many nodes as a shard has copies. */
+    private Optional<String> shortage(NodeStatus own, Predicate<String> counts) {
+        if (counts.test(own.shortage())) {
+            return Optional.of(own.shortage());
+        }
+        return presence.statuses()
+                .map(NodeStatus::shortage)
+                .filter(counts)
+                .skip(Placement.COPIES - 1)
+                .findFirst();
     }
 }

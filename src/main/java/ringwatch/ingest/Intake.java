@@ -2,6 +2,7 @@ package ringwatch.ingest;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import ringwatch.model.Chunk;
 import ringwatch.model.Event;
 import ringwatch.model.Transfer;
@@ -13,6 +14,10 @@ public interface Intake {
     /** A request of up to this many transfers is let in or refused whole. A larger one is let in as fast as it can be decided. */
     int MAX_UNPACED = 100;
 
+    /** Why the sender's next request would be refused, if so. It then counts as refused, and need not be read. */
+    @Nullable
+    String refusal(String sender);
+
     /**
      * Saves live transfers in order and waits for their decisions.
      *
@@ -21,7 +26,7 @@ public interface Intake {
      */
     CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long arrivedNanos);
 
-    /** Saves reference data, rules or tokens. They go in one entry of the log, so they must pack into 2 MB, as must a chunk. */
+    /** Saves reference data, rules or tokens. They go in one entry of the log, so they must pack into 2 MB, as must a chunk. No load of transfers refuses them. */
     CompletableFuture<Receipt> save(List<Event> events);
 
     /** Saves a chunk of reference data or history unless it was saved before, at a pace that spares live traffic. */

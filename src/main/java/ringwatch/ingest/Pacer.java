@@ -1,68 +1,98 @@
 package ringwatch.ingest;
 
 import java.util.ArrayDeque;
-import java.util.function.BiConsumer;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 import ringwatch.loop.Nanos;
 
 /**
- * Lets the lines of large requests in only as fast as they are decided. They share one window, which starts small and is
- * steered to stay well inside the deadline. Requests take turns. Owned by the front loop.
+ * Lets the lines of large requests in only as fast as they are decided. They share one {@link Window}, in which the senders
+ * take turns. Owned by the front loop.
  */
 final class Pacer {
-    private static final int FLOOR = 16;
-    private static final int MAX_WINDOW = 2048;
+    /** A request is refused if the lines ahead of it would take longer. */
+    private static final long MAX_WAIT_NANOS = Nanos.seconds(2);
+
+    /** Lines that wait sit out a spell of this length in which the cluster takes nothing. */
     private static final long PATIENCE_NANOS = Nanos.seconds(5);
+
+    private static final int FLOOR = 16;
+    private static final int CEILING = 2048;
     private static final int LINES_PER_TURN = 64;
-    private static final int MAX_WAITING_PER_SENDER = 10 * Intake.MAX_EVENTS;
 
-    /** Waiting lines lose nothing, so past this the window shrinks however slow the machines usually are. */
-    private static final double MAX_TAIL_MILLIS = 95;
+    /** Waiting costs a line nothing, so the window also shrinks whenever slow answers take this long. */
+    private static final long SLOW_NANOS = Nanos.millis(95);
 
-    /** After this many periods without an answer, the window says nothing about the cluster any more. */
-    private static final int IDLE_PERIODS = 10;
+    private static final double SLOW_CUT = 0.8;
 
-    private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
-    private final Steering steering = new Steering(FLOOR);
+    /** An unused window halves in a second, since it says less and less about the cluster. */
+    private static final double IDLE_DECAY = 0.966;
+
+    private static final double FIRST_LINES_PER_SECOND = 5000;
+    private static final long RATE_MEMORY_NANOS = Nanos.seconds(1);
+
+    private final Admission admission;
+    private final SequencedMap<String, ArrayDeque<Submission>> waiting = new LinkedHashMap<>();
+    private final Window window = new Window(FLOOR, CEILING);
+    private double linesPerNano = FIRST_LINES_PER_SECOND / Nanos.seconds(1);
     private int underWay;
-    private int idlePeriods;
-    private long headroomNanos;
+    private int answers;
+    private boolean wasFull;
     private boolean isStopping;
+    private long headroomNanos;
     private long periodStartNanos;
 
-    Pacer(long nowNanos) {
+    Pacer(Admission admission, long nowNanos) {
+        this.admission = admission;
         periodStartNanos = nowNanos;
     }
 
-    /** Returns false if the sender has too much waiting already. */
+    /** Ahead of a request wait its sender's earlier lines, and as many of each other sender, who take turns with those. */
     boolean add(Submission submission) {
-        int own = waiting.stream()
-                .filter(other -> other.sender.equals(submission.sender))
-                .mapToInt(Submission::waiting)
+        var own = waiting.computeIfAbsent(submission.sender.name, _ -> new ArrayDeque<>());
+        long ownLines = lines(own);
+        long ahead = waiting.values().stream()
+                .mapToLong(requests -> Math.min(ownLines, lines(requests)))
                 .sum();
-        return own < MAX_WAITING_PER_SENDER && waiting.add(submission);
+        return (double) ahead <= linesPerNano * MAX_WAIT_NANOS && own.add(submission);
     }
 
     boolean canLetIn() {
-        return underWay < window() && !waiting.isEmpty();
+        return underWay < window.size() && !waiting.isEmpty();
     }
 
-    void letIn(long nowNanos, BiConsumer<Submission, Integer> lines) {
+    void letIn(long nowNanos, ObjIntConsumer<Submission> lines) {
         headroomNanos = nowNanos;
-        while (canLetIn()) {
-            var next = waiting.remove();
-            int count = Math.min(next.waiting(), Math.min(LINES_PER_TURN, window() - underWay));
-            underWay += count;
-            lines.accept(next, count);
-            if (next.waiting() > 0) {
-                waiting.add(next);
+        for (int passes = 0; canLetIn() && passes < waiting.size(); ) {
+            var turn = waiting.pollFirstEntry();
+            var requests = turn.getValue();
+            var next = requests.element();
+            int count = Math.min(next.waiting(), Math.min(LINES_PER_TURN, window.size() - underWay));
+            if (count > 0 && !admission.hasRoomFor(next.sender, 1)) {
+                passes++;
+            } else if (count > 0) {
+                underWay += count;
+                next.sender.offered.addAndGet(count);
+                admission.onAdmitted(next.sender, count);
+                lines.accept(next, count);
+            }
+            if (next.waiting() == 0) {
+                requests.remove();
+            }
+            if (!requests.isEmpty()) {
+                waiting.put(turn.getKey(), requests);
             }
         }
+        wasFull |= underWay >= window.size();
     }
 
-    /** Lines that wait lose nothing by sitting out a short spell in which the cluster takes nothing. */
     void onNoHeadroom(String cause, long nowNanos) {
         if (isStopping || nowNanos - headroomNanos > PATIENCE_NANOS) {
-            waiting.forEach(submission -> submission.refuseRest(cause));
+            waiting.values().forEach(requests -> requests.forEach(submission -> submission.refuseRest(cause)));
             waiting.clear();
         }
     }
@@ -71,30 +101,38 @@ final class Pacer {
         isStopping = true;
     }
 
-    void onAnswered(long tookNanos) {
-        steering.onAnswered(tookNanos, waiting.isEmpty() ? 0 : window());
+    void onAnswered() {
         underWay--;
+        answers++;
     }
 
-    void onLogTrip(long usualNanos) {
-        steering.usual().onLogTrip(usualNanos);
-    }
-
-    void tick(long nowNanos) {
-        if (nowNanos - periodStartNanos < Steering.PERIOD_NANOS) {
+    /** {@code backlog} says why a request's sender must be refused, if so. */
+    void tick(long nowNanos, Function<Submission, @Nullable String> backlog) {
+        long elapsedNanos = nowNanos - periodStartNanos;
+        if (elapsedNanos < Admission.PERIOD_NANOS) {
             return;
         }
-        int before = window();
-        // At its floor the window makes no queue, so answers then show what is usual.
-        var period = steering.endPeriod(before > FLOOR);
-        idlePeriods = period.isEmpty() ? Math.min(idlePeriods + 1, IDLE_PERIODS) : 0;
-        double most =
-                period.tailMillis() > MAX_TAIL_MILLIS ? before * MAX_TAIL_MILLIS / period.tailMillis() : MAX_WINDOW;
-        steering.keepWithin(FLOOR, idlePeriods == IDLE_PERIODS ? FLOOR : most);
+        for (var requests : waiting.values()) {
+            requests.forEach(
+                    submission -> Optional.ofNullable(backlog.apply(submission)).ifPresent(submission::refuseRest));
+        }
+        if (admission.slowAnswerNanos() > SLOW_NANOS) {
+            window.resize(SLOW_CUT * window.size());
+        } else if (underWay + answers == 0) {
+            window.resize(IDLE_DECAY * window.size());
+        } else {
+            window.steer(admission.queueDelayNanos(), wasFull && answers > 0);
+        }
+        if (!waiting.isEmpty()) {
+            double weight = Math.min(1, (double) elapsedNanos / RATE_MEMORY_NANOS);
+            linesPerNano += weight * ((double) answers / (double) elapsedNanos - linesPerNano);
+        }
         periodStartNanos = nowNanos;
+        answers = 0;
+        wasFull = false;
     }
 
-    private int window() {
-        return (int) Math.min(steering.window(), MAX_WINDOW);
+    private static long lines(ArrayDeque<Submission> requests) {
+        return requests.stream().mapToLong(Submission::waiting).sum();
     }
 }

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import ringwatch.cluster.NodeStatus;
 import ringwatch.cluster.Presence;
+import ringwatch.ingest.Ingest;
 import ringwatch.ledger.Ledger;
 import ringwatch.ledger.Placement;
 import ringwatch.ledger.RecentPast;
@@ -48,6 +49,17 @@ public final class Gauges {
                 "memory_hours_left",
                 "Until the edges outgrow memory, at the last hour's pace",
                 () -> outlook.get().hoursToFullMemory());
+    }
+
+    public void watch(Ingest ingest) {
+        add(
+                "refusing",
+                "1 if this node refuses or rations the transfers of some sender",
+                () -> ingest.isRefusing() ? 1 : 0);
+        add(
+                "transfer_queue_delay_seconds",
+                "How long a transfer that this node took now would wait in all the queues on its way",
+                () -> Unit.nanosToSeconds(ingest.queueDelayNanos()));
     }
 
     /** On the front loop, which owns the ledger. */

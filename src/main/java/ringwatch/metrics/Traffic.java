@@ -4,6 +4,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import ringwatch.ingest.Intake;
 import ringwatch.ingest.Outcome;
 import ringwatch.ingest.Receipt;
@@ -73,6 +74,16 @@ public final class Traffic {
     /** The same way in, with its answers counted. */
     public Intake watch(Intake intake) {
         return new Intake() {
+            @Override
+            public @Nullable String refusal(String sender) {
+                var cause = intake.refusal(sender);
+                if (cause != null) {
+                    answers.add(Answer.REFUSED);
+                    refusals.labelValues(cause).inc();
+                }
+                return cause;
+            }
+
             @Override
             public CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long arrivedNanos) {
                 return intake.submit(sender, transfers, arrivedNanos)

@@ -83,6 +83,10 @@ public final class Node implements Service {
         return parts.backtester;
     }
 
+    public boolean isRefusing() {
+        return parts.ingest.isRefusing();
+    }
+
     public Mishaps mishaps() {
         return parts.shards.mishaps();
     }

@@ -32,7 +32,6 @@ import ringwatch.check.trail.LoreFiles;
 import ringwatch.check.trail.RingCheck;
 import ringwatch.cluster.FeedServer;
 import ringwatch.cluster.Follower;
-import ringwatch.cluster.Intermission;
 import ringwatch.cluster.Leadership;
 import ringwatch.cluster.Mesh;
 import ringwatch.cluster.NodeStatus;
@@ -42,9 +41,11 @@ import ringwatch.cluster.Questions;
 import ringwatch.cluster.Shards;
 import ringwatch.cluster.Uplink;
 import ringwatch.config.ClusterConfig;
+import ringwatch.ingest.Admission;
 import ringwatch.ingest.Headroom;
 import ringwatch.ingest.Ingest;
 import ringwatch.ingest.Intake;
+import ringwatch.ingest.QueueDelay;
 import ringwatch.ledger.Ledger;
 import ringwatch.loop.Loop;
 import ringwatch.metrics.Failures;
@@ -167,7 +168,6 @@ final class Parts {
         worker.setListener(dispatcher);
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
         sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros, machine.entriesUnderWay());
-        var intermission = new Intermission(front, mesh, ledger);
         follower =
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
         var poll = new LeaderPoll(front, mesh, ledger, leadership, outbox);
@@ -199,16 +199,13 @@ final class Parts {
                 front,
                 ledger,
                 outbox,
-                new Headroom(
-                        id,
+                new Headroom(id, ledger, presence, outbox, machine.maxBacklogBytes(), machine::isHeapNearlyFull),
+                new Admission(
+                        front,
+                        mesh,
                         ledger,
-                        presence,
-                        outbox,
-                        intermission,
-                        machine.maxBacklogBytes(),
-                        machine::isHeapNearlyFull),
-                lookup,
-                machine.checkLoops());
+                        new QueueDelay(id, front, quickLoops, storage.queue::lagNanos, ledger, leadership)),
+                lookup);
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         queries = new Queries(keys, inquiries, lookup, accounts);
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
@@ -219,6 +216,7 @@ final class Parts {
         HardCheckMetrics.show(metrics, hardSearches::status, hardSearches::totals);
         ReadMetrics.show(metrics, shards);
         machine.showCosts(metrics);
+        gauges.watch(ingest);
         Failures.show(metrics, shards.mishaps());
         intake = traffic.watch(ingest);
         var holds = new Holds(front, mesh, ledger, checkpointer.eraser());

@@ -1,6 +1,7 @@
 package ringwatch.node;
 
 import ringwatch.graph.EdgeStore;
+import ringwatch.ingest.Headroom;
 import ringwatch.metrics.Forecast;
 import ringwatch.metrics.Outlook;
 
@@ -38,7 +39,7 @@ final class Room {
     /** Empty while there is room. */
     String shortage() {
         if (disk.freeBytes() <= 0) {
-            return "Disks are nearly full";
+            return Headroom.DISKS_FULL;
         }
         return memory.freeBytes() <= 0 ? "Memory is nearly full of edges" : "";
     }

@@ -52,18 +52,6 @@ class ConnectionsTest {
         return new Served(new FakeService(), Optional.empty(), new Limits(memoryBytes, connections, patience, LONG));
     }
 
-    /** The scrape holds a little itself. */
-    private static long heldBytes(Served served, long memoryBytes) {
-        var line = served.admin
-                .get("/metrics")
-                .body()
-                .lines()
-                .filter(sample -> sample.startsWith("ringwatch_http_free_memory_bytes"))
-                .findFirst()
-                .orElseThrow();
-        return memoryBytes - 4096 - (long) Double.parseDouble(line.substring(line.indexOf(' ')));
-    }
-
     private static ClusterFolder withTls(Path dir) {
         var folder = new ClusterFolder(dir);
         folder.create(new Blueprint(
@@ -180,8 +168,8 @@ class ConnectionsTest {
             served.node.alerts = Collections.nCopies(10_000, alert);
             try (var writer = Served.open(served.admin, "POST /v1/transfers", "Content-Length: 99\r\n\r\n{");
                     var reader = Served.open(served.admin, "GET /v1/alerts", "\r\n")) {
-                Served.await(() -> heldBytes(served, MEMORY_BYTES) > 10 << 20);
-                Served.await(() -> heldBytes(served, MEMORY_BYTES) == 0);
+                Served.await(() -> served.heldBytes(MEMORY_BYTES) > 10 << 20);
+                Served.await(() -> served.heldBytes(MEMORY_BYTES) == 0);
 
                 assertThat(writer.getInputStream().read()).isEqualTo(-1);
                 assertThat(reader.getInputStream().readAllBytes().length).isLessThan(10 << 20);
@@ -198,7 +186,7 @@ class ConnectionsTest {
             var unfinished =
                     "Content-Type: application/x-ndjson\r\nContent-Length: 9000000\r\n\r\n" + " ".repeat(1_800_000);
             try (var _ = Served.open(greedy, "POST /v1/transfers", unfinished)) {
-                Served.await(() -> heldBytes(served, memoryBytes) > 1_800_000);
+                Served.await(() -> served.heldBytes(memoryBytes) > 1_800_000);
 
                 greedy.submitLines(large).isProblem(429, "too much");
                 greedy.submit(transfer("T")).ok();
@@ -206,7 +194,7 @@ class ConnectionsTest {
                         .submitLines(large)
                         .ok();
             }
-            Served.await(() -> heldBytes(served, memoryBytes) == 0);
+            Served.await(() -> served.heldBytes(memoryBytes) == 0);
         }
     }
 

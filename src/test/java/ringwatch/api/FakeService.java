@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import ringwatch.audit.Totals;
 import ringwatch.backtest.Backtests;
 import ringwatch.casework.Casework;
@@ -46,6 +47,7 @@ class FakeService implements Service, Intake, Results {
     volatile Supplier<CompletableFuture<Read<List<Grant>>>> grants = () -> found(inForce);
     volatile Read<Stored> stored = new Read.Missing<>();
     volatile List<Alert> alerts = List.of();
+    volatile @Nullable String refusal;
     volatile String problem = "";
     volatile long peerAnnouncedThrough = Long.MAX_VALUE;
     volatile boolean inTouch = true;
@@ -88,6 +90,11 @@ class FakeService implements Service, Intake, Results {
     @Override
     public Casework casework() {
         throw new UnsupportedOperationException("Casework is tested on real stores");
+    }
+
+    @Override
+    public @Nullable String refusal(String sender) {
+        return refusal;
     }
 
     @Override

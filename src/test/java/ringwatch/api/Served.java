@@ -75,6 +75,17 @@ final class Served implements AutoCloseable {
         }
     }
 
+    /** Of a budget of this size. The scrape holds a little itself. */
+    long heldBytes(long memoryBytes) {
+        var line = admin.get("/metrics")
+                .body()
+                .lines()
+                .filter(sample -> sample.startsWith("ringwatch_http_free_memory_bytes"))
+                .findFirst()
+                .orElseThrow();
+        return memoryBytes - 4096 - (long) Double.parseDouble(line.substring(line.indexOf(' ')));
+    }
+
     @Override
     public void close() {
         server.close();

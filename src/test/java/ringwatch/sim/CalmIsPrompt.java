@@ -9,7 +9,6 @@ import ringwatch.model.Row;
 
 /**
  * While nothing is wrong but one stalled writer, every transfer is decided within 150 ms, with no timeout or refusal.
- * A leader that was told to leave may cause one spell of refusals, no longer than that, while it drains.
  */
 final class CalmIsPrompt implements Checker {
     private static final long DEADLINE_NANOS = Nanos.millis(150);
@@ -17,7 +16,6 @@ final class CalmIsPrompt implements Checker {
     private final Scheduler scheduler;
     private final Witness witness;
     private final Health health;
-    private long refusingSince = Long.MIN_VALUE;
 
     CalmIsPrompt(Scheduler scheduler, Witness witness, Health health) {
         this.scheduler = scheduler;
@@ -51,17 +49,8 @@ final class CalmIsPrompt implements Checker {
             case Outcome.Unknown _ ->
                 witness.usesSince(answered.sentNanos(), answered.transfer().id())
                         .anyMatch(witness::isForgotten);
-            case Outcome.Refused _ -> isDraining();
-            case Outcome.Undecided _ -> false;
+            case Outcome.Refused _, Outcome.Undecided _ -> false;
         };
-    }
-
-    /** The spell begins with the first refusal of this calm, and the next term ends the calm. */
-    private boolean isDraining() {
-        if (refusingSince < health.calmSince()) {
-            refusingSince = scheduler.now();
-        }
-        return health.leaderIsLeaving() && scheduler.now() - refusingSince <= DEADLINE_NANOS;
     }
 
     private long savedAtNanos(Row row) {

@@ -69,8 +69,11 @@ final class Clients {
 
     /** The node has read the request, and then been held up for so long. */
     void submitOnce(Host host, List<Transfer> transfers, long heldUpNanos, Consumer<List<Transfer>> then) {
+        submitOnce("bank" + scheduler.between(1, 2), host, transfers, heldUpNanos, then);
+    }
+
+    void submitOnce(String bank, Host host, List<Transfer> transfers, long heldUpNanos, Consumer<List<Transfer>> then) {
         long sentNanos = scheduler.now();
-        var bank = "bank" + scheduler.between(1, 2);
         begin(transfers.stream().<Event>map(Event.Live::new).toList(), null);
         host.call(
                 node -> {

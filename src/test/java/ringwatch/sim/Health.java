@@ -15,19 +15,18 @@ final class Health {
     private final List<Host> hosts;
     private final SimulatedNetwork network;
     private final SimulatedLog log;
-    private final Witness witness;
     private final long[] upSince;
     private long servingSince = NEVER;
     private long calmSince = NEVER;
     private long term;
     private long floodedUntil;
+    private boolean isTroubled;
 
-    Health(Scheduler scheduler, List<Host> hosts, SimulatedNetwork network, SimulatedLog log, Witness witness) {
+    Health(Scheduler scheduler, List<Host> hosts, SimulatedNetwork network, SimulatedLog log) {
         this.scheduler = scheduler;
         this.hosts = hosts;
         this.network = network;
         this.log = log;
-        this.witness = witness;
         this.upSince = hosts.stream().mapToLong(_ -> NEVER).toArray();
     }
 
@@ -46,9 +45,9 @@ final class Health {
         return calmSince;
     }
 
-    /** Whether the leader has been told to leave, and so has to pass the lead on. */
-    boolean leaderIsLeaving() {
-        return witness.placement().retired().contains(log.leader());
+    /** Whether some fault or flood is at work now, as opposed to its aftermath. */
+    boolean isTroubled() {
+        return isTroubled;
     }
 
     void onFlood(long untilNanos) {
@@ -79,6 +78,10 @@ final class Health {
         servingSince = sound && down + stalledWriters <= 2 ? Math.min(servingSince, now) : NEVER;
         calmSince = calm ? Math.min(calmSince, now + AFTERMATH_NANOS) : NEVER;
         term = log.term();
+        isTroubled = !sound
+                || now < floodedUntil
+                || hosts.stream()
+                        .anyMatch(host -> isImpaired(host) || host.isCold || now < host.writerStalledUntilNanos);
     }
 
     private boolean isImpaired(Host host) {

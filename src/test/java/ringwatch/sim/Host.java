@@ -181,6 +181,10 @@ final class Host {
         return machine.isRunning() && service != null && service.status().ready();
     }
 
+    boolean isRefusing() {
+        return service != null && service.isRefusing();
+    }
+
     long wallMicros() {
         return EPOCH_MICROS + scheduler.now() / 1000 + wallSkewMicros;
     }

@@ -62,7 +62,7 @@ final class SimulatedCluster {
                 .mapToObj(id -> new Host(id, scheduler, shape, config, network, log))
                 .toList();
         hosts.forEach(host -> host.observer = this::onSeen);
-        health = new Health(scheduler, hosts, network, log, witness);
+        health = new Health(scheduler, hosts, network, log);
         faults = new Faults(scheduler, hosts, network, log, health);
         world = new World(scheduler, backup == null ? "" : "new-");
         clients = new Clients(scheduler, hosts, this::onSeen);
@@ -79,6 +79,7 @@ final class SimulatedCluster {
                 new ThreeDisksHoldEachShard(witness, hosts, config),
                 new NoWorkFails(hosts),
                 new CalmIsPrompt(scheduler, witness, health),
+                new ReturnsToNormal(scheduler, health, hosts),
                 new ForgetsWhatIsDue(scheduler, witness, health, hosts, config.shards()),
                 new CopiesAgree(witness, hosts, new Keys(config.keySeed(), config.shards())),
                 new RecordsAreReadable(scheduler, witness, hosts));
@@ -140,7 +141,7 @@ final class SimulatedCluster {
 
     /** Sends harmless transfers in the background, in requests of twenty, and never again. Gives all that it will send. */
     List<Transfer> flood(int perSecond, Duration duration) {
-        health.onFlood(scheduler.now() + 2 * duration.toNanos());
+        onFlood(duration);
         var all = new ArrayList<Transfer>();
         for (long at = 0; at < duration.toNanos(); at += Nanos.seconds(20) / perSecond) {
             var request = Stream.generate(world::harmless).limit(20).toList();
@@ -148,6 +149,11 @@ final class SimulatedCluster {
             all.addAll(request);
         }
         return all;
+    }
+
+    /** The cluster need not be prompt during a flood, or for as long again, up to 2 s with the usual aftermath. */
+    void onFlood(Duration duration) {
+        health.onFlood(scheduler.now() + duration.toNanos() + Math.min(duration.toNanos(), Nanos.millis(1500)));
     }
 
     /** Sends transfers through any node until they are acknowledged. */

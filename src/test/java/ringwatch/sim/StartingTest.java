@@ -26,7 +26,7 @@ class StartingTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aLoadIsLetInByDegreesOnlyIfSendersWaitedForTheStart(boolean waited) {
+    void aLoadThatMeetsTheStartIsNotTimedOutWhetherOrNotItsSendersWaited(boolean waited) {
         startAllWithOneCold();
         if (waited) {
             cluster.flood(4000, ofMillis(200));
@@ -38,8 +38,7 @@ class StartingTest {
         var sent = cluster.flood(4000, ofMillis(500));
         cluster.runFor(ofSeconds(1));
 
-        assertThat(cluster.rows()).isNotEmpty().noneMatch(Row::timedOut);
-        assertThat(cluster.rows().size() < sent.size()).as("some were refused").isEqualTo(waited);
+        assertThat(cluster.rows()).hasSameSizeAs(sent).noneMatch(Row::timedOut);
     }
 
     @Test

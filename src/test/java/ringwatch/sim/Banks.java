@@ -1,0 +1,122 @@
+package ringwatch.sim;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import ringwatch.ingest.Outcome;
+import ringwatch.loop.Nanos;
+import ringwatch.model.Transfer;
+
+/**
+ * Forty banks that send at random moments, whatever the cluster answers. They ignore {@code Retry-After}: what is refused
+ * goes again after 10 ms, and then after twice as long each time, seven times in all.
+ */
+final class Banks {
+    static final List<String> ALL =
+            IntStream.range(0, 40).mapToObj(bank -> "bank" + bank).toList();
+
+    private static final int TRIES = 7;
+    private static final long DEADLINE_NANOS = Nanos.millis(150);
+
+    /** One transfer in one request, and what came of it. */
+    record Try(String bank, long sentNanos, long tookNanos, Outcome outcome) {
+        boolean isRefused() {
+            return outcome instanceof Outcome.Refused;
+        }
+
+        boolean timedOut() {
+            return outcome instanceof Outcome.Decided(var row) && row.timedOut();
+        }
+
+        boolean isInTime() {
+            return outcome instanceof Outcome.Decided && !timedOut() && tookNanos <= DEADLINE_NANOS;
+        }
+    }
+
+    /** Of the tries in some span of time. */
+    record Tally(long inTime, long timeouts, long refused, long tries) {
+        double timeoutShare() {
+            return (double) timeouts / (double) Math.max(1, inTime + timeouts);
+        }
+    }
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final long startNanos;
+    private final List<Try> tries = new ArrayList<>();
+
+    /** The nodes that they send to. */
+    List<Host> nodes;
+
+    int linesPerRequest = 1;
+
+    /** Its clock starts now. */
+    Banks(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.scheduler = cluster.scheduler;
+        this.startNanos = scheduler.now();
+        this.nodes = cluster.hosts;
+    }
+
+    /** All banks send equally, and the time passes. */
+    void send(int perSecond, Duration duration) {
+        begin(ALL, perSecond, duration);
+        cluster.runFor(duration);
+    }
+
+    /** These banks send so many together, in the background. */
+    void begin(List<String> banks, int perSecond, Duration duration) {
+        cluster.onFlood(duration);
+        int lines = linesPerRequest;
+        double gapNanos = (double) Nanos.seconds(lines) / perSecond;
+        for (double at = 0; at < duration.toNanos(); at += gapNanos * scheduler.random.nextExponential()) {
+            scheduler.after((long) at, () -> {
+                var request = Stream.generate(cluster.world::harmless).limit(lines);
+                send(scheduler.pick(banks), request.toList(), 1);
+            });
+        }
+    }
+
+    /** By when they were sent, on this clock. */
+    Tally between(double fromSecond, double toSecond) {
+        return between(fromSecond, toSecond, ALL);
+    }
+
+    Tally between(double fromSecond, double toSecond, List<String> banks) {
+        var chosen = tries.stream()
+                .filter(each -> each.sentNanos >= fromSecond * 1e9 && each.sentNanos < toSecond * 1e9)
+                .filter(each -> banks.contains(each.bank))
+                .toList();
+        return new Tally(
+                count(chosen, Try::isInTime),
+                count(chosen, Try::timedOut),
+                count(chosen, Try::isRefused),
+                chosen.size());
+    }
+
+    Tally all() {
+        return between(0, Double.POSITIVE_INFINITY);
+    }
+
+    private void send(String bank, List<Transfer> request, int attempt) {
+        long sentNanos = scheduler.now();
+        cluster.clients.submitOnce(bank, scheduler.pick(nodes), request, 0, settled -> {
+            for (var transfer : request) {
+                var outcome = cluster.clients.outcomes(transfer.id()).getLast();
+                tries.add(new Try(bank, sentNanos - startNanos, scheduler.now() - sentNanos, outcome));
+            }
+            if (settled.isEmpty() && attempt < TRIES) {
+                long waitNanos = Nanos.millis(10L << (attempt - 1));
+                scheduler.after(
+                        scheduler.between(waitNanos, waitNanos * 3 / 2), () -> send(bank, request, attempt + 1));
+            }
+        });
+    }
+
+    private static long count(List<Try> tries, Predicate<Try> which) {
+        return tries.stream().filter(which).count();
+    }
+}
