@@ -63,7 +63,7 @@ makes the leader read a whole segment back, and the cache holds 64 MB. We did no
 One wake-up in ten on a follower is Ratis passing its answer through a pool. Only overwriting a private field would save it, and we did not.
 The rest of the cost goes with the number of entries, so fewer entries are the saving that is left.
 
-## Three more faults of the same layer
+## More faults of the same layer
 
 **A follower acknowledged entries that were in no file.** Ratis completes a write at once if its index is at most the highest that it ever synced, and cutting off
 disputed entries does not lower that mark. We now ignore its match index, and answer with the flush index. A heartbeat acknowledges nothing while writes
@@ -75,3 +75,6 @@ fail just before Ratis's time is up, which makes it a follower again.
 **A newly seated node with an empty disk once exited**, because Ratis had closed it though its log listed it. Three tries on real nodes did not bring that back.
 By our reading, Ratis closes a member that times out before its log lists it, and the entry that seats it can arrive during the close. Such a member now never stands.
 `SeatsTest` shows that it is no longer closed. **That this was the cause of the exit is an inference.**
+
+**A node died in its warm-up**, on one of five real machines. The drill had closed its leader, and Ratis closes its log without waiting for the thread that
+commits. That thread threw, and a node halts at any uncaught exception. Ratis's threads now have a group of their own, where a failure is fatal only while the server runs.

@@ -25,8 +25,7 @@ final class KernelCounts implements MultiCollector {
         var waiting = new TreeMap<String, Double>();
         var turns = new TreeMap<String, Double>();
         for (var task : Objects.requireNonNullElse(new File("/proc/self/task").list(), new String[0])) {
-            var pool =
-                    String.join(" ", words("/proc/self/task/" + task + "/comm")).replaceAll("[-#:]?\\d+$", "");
+            var pool = pool(String.join(" ", words("/proc/self/task/" + task + "/comm")));
             var counts = words("/proc/self/task/" + task + "/schedstat");
             running.merge(pool, number(counts, 0) / 1e9, Double::sum);
             waiting.merge(pool, number(counts, 1) / 1e9, Double::sum);
@@ -50,6 +49,11 @@ final class KernelCounts implements MultiCollector {
                         "Time that the machine's cores were busy, or taken by its host",
                         "mode",
                         Map.of("busy", busy / TICKS_PER_SECOND, "steal", number(machine, 8) / TICKS_PER_SECOND)));
+    }
+
+    /** Ratis begins the names of its threads with the member's number, and the kernel keeps too little to tell them apart. */
+    private static String pool(String thread) {
+        return thread.matches("\\d+[@-].*") ? "log-ratis" : thread.replaceAll("[-#:\\d]+$", "");
     }
 
     private static CounterSnapshot counter(String name, String help, String label, Map<String, Double> values) {

@@ -26,10 +26,10 @@ final class LogLoop implements Executor, AutoCloseable {
     private final EventLoop loop;
     private final Consumer<Throwable> onFailure;
 
-    LogLoop(int node, Consumer<Throwable> onFailure) {
+    LogLoop(Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
         group = new MultiThreadIoEventLoopGroup(
-                1, new DefaultThreadFactory("log-loop-" + node, true), EpollIoHandler.newFactory());
+                1, new DefaultThreadFactory("log-loop", true), EpollIoHandler.newFactory());
         loop = group.next();
     }
 

@@ -33,7 +33,7 @@ final class Proposals {
             }
         } catch (IOException e) {
             context.logger().debug("A proposal was refused", e);
-        } catch (IllegalStateException e) {
+        } catch (RuntimeException e) {
             if (replica.info().isAlive()) {
                 throw e;
             }

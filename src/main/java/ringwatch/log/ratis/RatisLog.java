@@ -64,7 +64,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 node,
                 folder,
                 tls.map(MutualTls::of),
-                new LogLoop(node, this::fail),
+                new LogLoop(this::fail),
                 founding,
                 hazards,
                 new Vigil(System.nanoTime()),
@@ -79,7 +79,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         succession = new Succession(context, gate, peers);
         proposals = new Proposals(context);
         keeping = Thread.ofPlatform()
-                .name("log-keeper-" + node)
+                .name("log-keeper")
                 .daemon()
                 .uncaughtExceptionHandler((_, e) -> fail(e))
                 .unstarted(this::keep);
@@ -245,8 +245,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             if (running != null && !stopped.get() && running.log().isOpened()) {
                 step.accept(running);
             }
-        } catch (IllegalStateException e) {
-            if (running == null || running.log().isOpened()) {
+        } catch (RuntimeException e) {
+            if (running == null || running.info().isAlive()) {
                 throw e;
             }
         }

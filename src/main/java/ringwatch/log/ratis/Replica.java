@@ -46,7 +46,9 @@ final class Replica implements AutoCloseable {
         // A spare starts with no members, and learns them from the log.
         var members = first.holds(self.node()) ? first.current() : List.<Seat>of();
         var trimPoint = new TrimPoint(context.folder().trimPoints());
+        var threads = new RatisThreads(context);
         var server = RaftServer.newBuilder()
+                .setThreadGroup(threads)
                 .setServerId(Seat.id(self.node()))
                 .setGroup(RaftGroup.valueOf(
                         context.group(), members.stream().map(Seat::peer).toList()))
@@ -56,6 +58,7 @@ final class Replica implements AutoCloseable {
                 .setStateMachine(new Hooks(context, trimPoint))
                 .build();
         try {
+            threads.runWhile(server.getDivision(context.group()).getInfo()::isAlive);
             server.start();
             return new Replica(context, server);
         } catch (IOException | RuntimeException e) {

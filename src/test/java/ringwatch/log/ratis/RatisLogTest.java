@@ -132,6 +132,41 @@ class RatisLogTest extends OnMembers {
         assertThat(members.texts(b)).endsWith("kept", "saved", "later", "last");
     }
 
+    /** The node halts at any exception that reaches the default handler, and the drill closes five servers at each start. */
+    @Test
+    void aThreadOfRatisThatDiesIsFatalOnlyWhileItsServerRuns() throws InterruptedException {
+        var escaped = new CopyOnWriteArrayList<Throwable>();
+        var usual = Thread.getDefaultUncaughtExceptionHandler();
+        var ofClosed = ratisThreadsOf(c);
+        var ofRunning = ratisThreadsOf(d);
+        members.stop(c);
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> escaped.add(failure));
+        try {
+            for (var group : List.of(ofClosed, ofRunning)) {
+                Thread.ofPlatform()
+                        .group(group)
+                        .start(() -> {
+                            throw new IllegalStateException(group.equals(ofClosed) ? "closed" : "running");
+                        })
+                        .join();
+            }
+        } finally {
+            Thread.setDefaultUncaughtExceptionHandler(usual);
+        }
+
+        assertThat(escaped).isEmpty();
+        assertThat(members.failures()).extracting(Throwable::getMessage).containsExactly("running");
+        members.failures().clear();
+    }
+
+    private static ThreadGroup ratisThreadsOf(int node) {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().matches(node + "@.*StateMachineUpdater"))
+                .findFirst()
+                .orElseThrow()
+                .getThreadGroup();
+    }
+
     @Test
     void theListenerHearsOfCommitsAndOfAHandOver() {
         var heard = new CopyOnWriteArrayList<ReplicatedLog.State>();

@@ -22,7 +22,7 @@ final class Script implements AutoCloseable {
     private final RaftRpcRequestProto header;
 
     Script(ClusterConfig config, int from, int to) {
-        loop = new LogLoop(from, failure -> {
+        loop = new LogLoop(failure -> {
             throw new AssertionError(failure);
         });
         var hello = new Message.Hello(config.id().toString(), from, to);
