@@ -10,6 +10,7 @@ from pathlib import Path
 
 from machines import CORES
 from record import Call, CallLog
+from senders import enrol
 from wire import Connection, Target, Wire
 
 FLOOD_CONNECTIONS = 600
@@ -27,18 +28,21 @@ BATCH = "".join(
 )
 
 
-def flood(cluster: Path, folder: Path, prefix: str, seconds: float) -> None:
+def flood(cluster: Path, folder: Path, prefix: str, seconds: float, banks: int) -> None:
     """Keeps 60,000 transfers in flight and ignores Retry-After. Each 100 hold a ring.
 
     The pause after a refusal shrinks as far as it takes to offer twelve times what the cluster accepts.
+    With no banks, the flood has the stories' token. Banks share it out, and their pauses begin at 10 ms and double.
 
     A reply that waits for a busy sender counts as the cluster's latency. So several processes share the connections,
     write their records only afterwards, and say how late their own timers ran.
     """
     together = multiprocessing.Barrier(FLOOD_PROCESSES, timeout=START_SECONDS)
     name = f"{prefix}F{time.time_ns() % 10**6}"
+    names = [f"{name}B{number}" for number in range(banks)]
+    tokens = {bank: asyncio.run(enrol(Target(cluster), bank)) for bank in names}
     senders = [
-        multiprocessing.Process(target=_send, args=(cluster, folder, name, share, seconds, together))
+        multiprocessing.Process(target=_send, args=(cluster, folder, name, share, seconds, together, tokens))
         for share in range(FLOOD_PROCESSES)
     ]
     for sender in senders:
@@ -49,28 +53,33 @@ def flood(cluster: Path, folder: Path, prefix: str, seconds: float) -> None:
         raise SystemExit("a sender of the flood failed")
 
 
-def _send(cluster: Path, folder: Path, prefix: str, share: int, seconds: float, together: Barrier) -> None:
+def _send(
+    cluster: Path, folder: Path, prefix: str, share: int, seconds: float, together: Barrier, tokens: dict[str, str]
+) -> None:
     calls: list[Call] = []
     wire = Wire(Target(cluster), calls.append)
     batches = (BATCH.replace("@", f"{prefix}N{number}X") for number in itertools.count(share, FLOOD_PROCESSES))
     nodes = sorted(itertools.islice(itertools.cycle(wire.nodes), FLOOD_CONNECTIONS))[share::FLOOD_PROCESSES]
 
+    wires = itertools.cycle([wire.signed(*bank) for bank in tokens.items()] or [wire])
     behind = 0
 
-    async def press(node: int, until: float) -> None:
+    async def press(wire: Wire, node: int, until: float) -> None:
         nonlocal behind
         while time.monotonic() < until:
-            body = next(batches)
+            body, pause = next(batches), SHORTEST_PAUSE if tokens else LONGEST_PAUSE
             while (await wire.call(node, "/v1/transfers", body)).status != 200 and time.monotonic() < until:
                 behind = max(behind - 1, 0)
-                await asyncio.sleep(max(LONGEST_PAUSE / (1 + behind / len(nodes)), SHORTEST_PAUSE))
+                pause = min(pause, max(LONGEST_PAUSE / (1 + behind / len(nodes)), SHORTEST_PAUSE))
+                await asyncio.sleep(pause)
+                pause = 2 * pause if tokens else LONGEST_PAUSE
             behind += FLOOD_TIMES - 1
 
     async def run() -> None:
         await asyncio.gather(*(wire.call(node, "/healthz") for node in nodes))
         together.wait()
         until = time.monotonic() + seconds
-        await asyncio.gather(_report_own_lag(until), *(press(node, until) for node in nodes))
+        await asyncio.gather(_report_own_lag(until), *(press(next(wires), node, until) for node in nodes))
         wire.close()
 
     asyncio.run(run())

@@ -6,9 +6,10 @@ from dataclasses import replace
 
 import beat
 import safety
+import service
 import timing
 from history import History
-from record import NO_REPLY, NOT_SENT, Call, Fault, Json, Record
+from record import CALM, NO_REPLY, NOT_SENT, STAFF, Call, Fault, Json, Kind, Record
 
 Lie = Callable[[History], Record]
 
@@ -33,7 +34,7 @@ def _alter(history: History, path: str, victim: Json, **fields: object) -> Recor
 
 
 def _ring_alert(history: History, index: int = 0) -> Json:
-    return [alert for alert in history.alerts if alert["kind"] == "ring"][index]
+    return [alert for alert in history.alerts if alert["kind"] == "ring" and CALM not in alert["id"]][index]
 
 
 def _ring_row(history: History) -> Json:
@@ -118,6 +119,33 @@ def _weak_flood(history: History) -> Record:
     return replace(history.record, calls=history.record.calls + calls, faults=[flood])
 
 
+def _approved_after_a_stall(history: History) -> Record:
+    """A true approval, sent a second before its node could save anything."""
+    call = next(a.call for a in history.decided if a.is_calm and "timeout" not in a.answer["reasons"])
+    early = call._replace(began=call.began - 1)
+    awake = Call(call.node, "/healthz", "", call.began - 0.9, call.began - 0.8, 200, "{}")
+    stall = Fault("made up", "outage", [], early.began - 0.1, early.began - 0.1, call.began, call.ended, [call.node])
+    calls = [awake, *(early if other is call else other for other in history.record.calls)]
+    return replace(history.record, calls=calls, faults=[stall])
+
+
+def _overtaken(history: History) -> Record:
+    call = next(a.call for a in reversed(history.decided) if a.is_calm and "timeout" not in a.answer["reasons"])
+    return replace(history.record, calls=[c._replace(began=0) if c is call else c for c in history.record.calls])
+
+
+def _during(kind: Kind, nodes: list[int], after_seconds: float, call: Call, times: int = 1) -> Lie:
+    """The call is made so long after a fault began, which lasts 20 s."""
+
+    def lie(history: History) -> Record:
+        now = history.record.calls[-1].ended + 10
+        fault = Fault("made up", kind, nodes, now, now, now + 20, now + 20)
+        made = call._replace(began=now + after_seconds, ended=now + after_seconds)
+        return replace(history.record, calls=history.record.calls + [made] * times, faults=[fault], swept_from=now + 30)
+
+    return lie
+
+
 def _early_end(feed: str) -> Lie:
     return lambda history: _with_call(history, f"/v1/{feed}?limit=1", 200, {"items": [], "next": ""})
 
@@ -126,12 +154,18 @@ def _one_node_differs(history: History) -> Record:
     return _rewrite(history, "/v1/alerts", lambda call, alert: call.node == 1 and alert.update(made_at="never"))
 
 
+REFUSED = Call(0, "/v1/transfers", "{}", 0, 0, 429, "")
+STAFF_REFUSED = REFUSED._replace(path="/v1/flags", sender=STAFF)
+UNREADABLE = Call(0, "/v1/alerts?limit=1", "", 0, 0, 503, "")
+TIMED_OUT = _decision("late", 0, 0, "timeout")
+
 LIES: dict[safety.Check, Lie] = {
     safety.saved_is_never_lost: lambda h: _alter(h, "/v1/decisions", _ring_row(h), id="gone"),
     safety.saved_accounts_are_never_lost: lambda h: _rewrite(
         h, "/v1/accounts/", lambda _, row: row.update(country="X")
     ),
     safety.saved_needs_three_nodes: _three_down,
+    safety.a_check_begun_after_its_deadline_times_out: _approved_after_a_stall,
     safety.refused_is_not_saved: _all_refused,
     safety.one_row_that_never_changes: lambda h: _alter(h, "/v1/transfers", _ring_row(h), decided_at="later"),
     safety.an_id_has_one_content: _rival_accepted,
@@ -156,6 +190,7 @@ LIES: dict[safety.Check, Lie] = {
     safety.statuses_are_the_documented_ones: lambda h: _with_call(h, "/v1/committed", 500, {}),
     safety.errors_say_why: lambda h: _with_call(h, "/v1/committed", 503, {}),
     safety.two_nodes_down_stop_nothing: _silent_fault,
+    safety.no_load_locks_out_staff_or_readers: _during("overload", [], 1, STAFF_REFUSED, times=5),
     safety.every_kind_of_answer_was_seen: lambda h: replace(h.record, calls=[]),
     timing.decisions_take_150_ms_at_p99: _slow_replies,
     timing.timeouts_are_one_in_a_thousand: _many_timeouts,
@@ -164,9 +199,19 @@ LIES: dict[safety.Check, Lie] = {
     timing.a_rolling_restart_times_out_nothing: _timeout_after_restart,
     timing.a_node_just_ready_times_out_nothing: _timeout_after_restart,
     timing.a_flood_is_ten_times_too_much: _weak_flood,
+    service.one_node_down_refuses_nothing: _during("tolerated", [1], 0.1, REFUSED),
+    service.a_bank_within_its_share_is_never_refused: _during("overload", [], 1, REFUSED._replace(sender=CALM)),
+    service.admins_and_analysts_can_act: _during("overload", [], 1, STAFF_REFUSED),
+    service.feeds_can_be_read_while_all_nodes_run: _during("degraded", [], 1, UNREADABLE),
+    service.all_is_normal_again_soon: _during("degraded", [1], 11, TIMED_OUT),
+    service.a_transfer_saved_late_times_out: _overtaken,
+    service.stalls_and_hard_searches_did_occur: lambda h: _with_call(h, "/metrics", 200, {}),
 }
-# These two must also see through the beat.
 MORE_LIES: dict[safety.Check, list[Lie]] = {
+    safety.no_load_locks_out_staff_or_readers: [_during("degraded", [], 1, UNREADABLE, times=5)],
+    service.one_node_down_refuses_nothing: [_during("degraded", [1], 11, REFUSED), _during("outage", [], 23, REFUSED)],
+    service.all_is_normal_again_soon: [_during("outage", [], 23, TIMED_OUT), _during("tolerated", [1], 3, TIMED_OUT)],
+    # These two must also see through the beat.
     safety.two_nodes_down_stop_nothing: [_only_the_beat(200, 2)],
     timing.failover_is_quick: [_only_the_beat(*end) for end in ((200, 2), (202, 2), (NO_REPLY, 15), (429, 0.001))],
 }

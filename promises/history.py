@@ -12,9 +12,10 @@ from urllib.parse import parse_qs, unquote, urlsplit
 import beat
 from bank import answers
 from judge import Change, World, leg_of
-from record import NOT_SENT, Call, Json, Record
+from record import CALM, HARD, NOT_SENT, STAFF, Call, Json, Record
 
 ROW_FIELDS = ("id", "position", "decision", "reasons", "decided_at", "rules_version")
+FLOOD_LINES = 100
 
 
 class Attempt(NamedTuple):
@@ -27,6 +28,14 @@ class Attempt(NamedTuple):
     @property
     def acknowledged(self) -> bool:
         return self.answer["status"] in (200, 202)
+
+    @property
+    def is_calm(self) -> bool:
+        return self.call.sender.endswith(CALM)
+
+    @property
+    def is_hard(self) -> bool:
+        return self.call.sender.endswith(HARD)
 
 
 class Page(NamedTuple):
@@ -120,6 +129,21 @@ class History:
     def is_beat(self, attempt: Attempt) -> bool:
         return bool(attempt.sent["id"].startswith(beat.id_start(self.record.prefix)))
 
+    def is_story(self, attempt: Attempt) -> bool:
+        """The beat and the calm banks are too easy to count with the stories, and hard searches may time out."""
+        return not (self.is_beat(attempt) or attempt.is_calm or attempt.is_hard)
+
+    def may_have_saved(self, id: str) -> list[Attempt]:
+        first = self.acknowledged.get(id)
+        return [a for a in self.attempts.get(id, []) if not first or a.call.began <= first.call.ended]
+
+    @cached_property
+    def flood_ends(self) -> dict[float, float]:
+        """When each flood, known by its beginning, sent its last request."""
+        floods = [fault for fault in self.record.faults if fault.kind == "overload"]
+        large = [call for call in self.record.calls if call.sent.count("\n") >= FLOOD_LINES]
+        return {f.begun: max((c.began for c in large if f.overlaps(c)), default=f.recovered) for f in floods}
+
     def decided_between(self, start: float, end: float) -> list[Attempt]:
         return self.decided[bisect_right(self.decided, start, key=_end) : bisect_left(self.decided, end, key=_end)]
 
@@ -142,8 +166,12 @@ class History:
 
     def _sort(self, call: Call) -> None:
         route = urlsplit(call.path).path.split("/")[2:]
+        if call.sender.endswith(STAFF):
+            return
         if call.sent and call.status not in (NOT_SENT, 429):
             for sent, answer in zip(_lines(call.sent), answers(call), strict=False):
+                if call.sender:
+                    sent, answer = _as_the_hub_knows(sent, call.sender), _as_the_hub_knows(answer, call.sender)
                 if answer["status"] != 429:
                     tries = self.attempts[sent["id"]] if route == ["transfers"] else self.references[call.sent]
                     tries.append(Attempt(call, sent, answer))
@@ -153,6 +181,10 @@ class History:
             )
         elif route and route[0] in self.feeds and call.status == 200:
             self.feeds[route[0]].add(call)
+
+
+def _as_the_hub_knows(line: Json, bank: str) -> Json:
+    return line | {"id": f"{bank}:{line['id']}"} if "id" in line else line
 
 
 def _end(attempt: Attempt) -> float:

@@ -4,6 +4,7 @@ The launcher script has put this program into private namespaces, so its routes 
 network namespace is the router between the nodes, and the clients live there.
 """
 
+import itertools
 import json
 import os
 import shutil
@@ -15,6 +16,7 @@ import urllib.request
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
+import harm
 from record import NO_REPLY, Json
 from wire import Target
 
@@ -36,7 +38,7 @@ class Machines:
         self.cluster = folder / "cluster"
         # Nodes that ended by themselves, with their exit status. They are started again, as the systemd unit would.
         self.exits: list[tuple[int, int]] = []
-        self._launcher, self._folder, self._gentle = launcher, folder, gentle
+        self.launcher, self._folder, self._gentle = launcher, folder, gentle
         self._running: dict[int, subprocess.Popen[bytes]] = {}
         self._cuts: list[str] = []
         hosts = ",".join(map(_address, self.nodes))
@@ -58,7 +60,7 @@ class Machines:
     def start(self, *nodes: int) -> None:
         for node in nodes:
             enter = ["nsenter", "--net", "--target", str(self._networks[node].pid)]
-            run = [str(self._launcher), "node", f"--dir={self.cluster}", f"--id={node}", f"--data={self.data(node)}"]
+            run = [str(self.launcher), "node", f"--dir={self.cluster}", f"--id={node}", f"--data={self.data(node)}"]
             with (self._folder / f"node-{node}.log").open("ab") as log:
                 self._running[node] = subprocess.Popen(enter + run, stdout=log, stderr=log, env=self._share())
 
@@ -76,24 +78,25 @@ class Machines:
         for node in nodes:
             self._running[node].send_signal(number)
 
+    def pid(self, node: int) -> int:
+        return self._running[node].pid
+
     def cut(self, senders: Iterable[int], receivers: list[int]) -> None:
         """Silently drops the packets that go one way. Clients still reach every node."""
-        rules = [f"from {_address(a)} to {_address(b)} blackhole" for a in senders for b in receivers if a != b]
-        self._cuts += rules
-        _ip_batch(f"rule add {rule}" for rule in rules)
+        self._drop([f"from {_address(a)} to {_address(b)}" for a in senders for b in receivers if a != b])
 
-    def cut_message_port(self, node: int) -> None:
-        """Drops all that the node and the others say to each other, except on the log's port."""
-        for other in set(self.nodes) - {node}:
-            for a, b in (node, other), (other, node):
-                between = f"from {_address(a)} to {_address(b)} ipproto tcp"
-                ports = [f"sport {self._target.addresses[a][1] + 1}", f"dport {self._target.addresses[b][1] + 1}"]
-                rules = [f"{between} {port} blackhole" for port in ports]
-                self._cuts += rules
-                _ip_batch(f"rule add {rule}" for rule in rules)
+    def block_messages(self, callers: Iterable[int], listeners: list[int]) -> None:
+        """Drops the connections to the listeners' port for messages, and leaves the log's alone."""
+        addresses = self._target.addresses
+        for caller, listener in itertools.product(callers, listeners):
+            self._drop(harm.connections(addresses[caller], addresses[listener], harm.MESSAGE_PORT))
+
+    def _drop(self, packets: list[str]) -> None:
+        self._cuts += packets
+        harm.route("add", packets)
 
     def heal(self) -> None:
-        _ip_batch(f"rule del {rule}" for rule in self._cuts)
+        harm.route("del", self._cuts)
         self._cuts = []
 
     def fill(self, node: int) -> None:
@@ -161,10 +164,6 @@ class Machines:
 
 def _address(node: int) -> str:
     return f"10.0.{node}.2"
-
-
-def _ip_batch(commands: Iterable[str]) -> None:
-    subprocess.run(["ip", "-batch", "-"], input="".join(f"{c}\n" for c in commands), text=True, check=True)
 
 
 def _plug_in(node: int) -> subprocess.Popen[bytes]:

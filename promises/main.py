@@ -10,9 +10,11 @@ import sys
 import tempfile
 from pathlib import Path
 
+import burdens
 import crush
 import recorder
 import scenarios
+import timetable
 from machines import CORES, Machines
 from suite import Load, Report, Suite
 
@@ -21,6 +23,13 @@ PLANS: dict[str, list[tuple[int, list[str], list[scenarios.Scenario]]]] = {
     "rebuild": [(7, ["--rebuild-after=PT20S"], scenarios.REBUILD)],
 }
 PLANS["long"] = [(5, [], scenarios.LONG), *PLANS["rebuild"]]
+NEEDS = dict.fromkeys(["record", "flood", "hubs", "hard"], "dir record") | {
+    "stall": "dir",
+    "conduct": "dir record at",
+    "strike": "dir id at start",
+    "note": "dir record mark",
+    "check": "record",
+}
 STRICT_CORES = 8
 RATE, CALM_RATE = 15, 25
 
@@ -28,22 +37,28 @@ RATE, CALM_RATE = 15, 25
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="promises/run", description=__doc__)
     add = parser.add_argument
-    add("command", nargs="?", default="short", choices=[*PLANS, "record", "flood", "stall", "check"])
+    add("command", nargs="?", default="short", choices=[*PLANS, *NEEDS])
     add("--timed", action="store_true", help="fail on the promises about time too; for dedicated machines")
     add("--seed", type=int, default=1, help="picks the stories and the victims (default: 1)")
     add("--rate", type=float, help=f"stories a second, of about 7 transfers each (default: {RATE})")
     add("--only", type=re.compile, default="", metavar="REGEX", help="play only the faults whose name has a match")
     add("--launcher", type=Path, default=Path(__file__).resolve().parent.parent / "ringwatch")
     add("--record", type=Path, metavar="FOLDER", help="where the record is kept; a new folder, except for check")
-    add("--dir", type=Path, help="record, flood, stall: the folder of a running cluster")
-    add("--seconds", type=float, default=60, help="record, flood, stall: for how long (default: 60)")
+    add("--dir", type=Path, help="the folder of a running cluster")
+    add("--seconds", type=float, default=60, help="for how long clients run (default: 60)")
     add("--no-beat", action="store_true", help="record: send only the stories, whose lulls then count as pauses")
-    add("--prefix", default=f"R{random.getrandbits(32):X}", type=str.upper, help="record, flood: starts every id")
+    add("--prefix", default=f"R{random.getrandbits(32):X}", type=str.upper, help="starts every id")
+    add("--banks", type=int, default=0, help="flood: how many banks share it (default: the stories' token sends it)")
+    add("--size", choices=burdens.GROUPS, default="small", help="hubs, hard: which import to use (default: small)")
+    add("--way-back", action="store_true", help="hard: first pay once in the other direction")
+    add("--at", type=float, metavar="UNIX_TIME", help="conduct, strike: when the timetable begins")
+    add("--id", type=int, help="strike: the node on this machine")
+    add("--start", metavar="COMMAND", help="strike: a shell command that starts that node")
+    add("--mark", nargs="+", metavar="WORD", help="note: `begun NAME KIND [NODE ...]`, `applied` or `lifted`")
     options = parser.parse_args()
-    if options.command in ("record", "flood", "stall") and not options.dir:
-        parser.error(f"{options.command} needs --dir")
-    if options.command in ("record", "flood", "check") and not options.record:
-        parser.error(f"{options.command} needs --record")
+    for name in NEEDS.get(options.command, "").split():
+        if getattr(options, name) is None:
+            parser.error(f"{options.command} needs --{name}")
     return options
 
 
@@ -75,7 +90,18 @@ def main() -> int:
             load = options.seed, options.rate or RATE, options.seconds, not options.no_beat
             asyncio.run(recorder.record(options.dir, options.record, options.prefix, *load))
         case "flood":
-            crush.flood(options.dir, options.record, options.prefix, options.seconds)
+            crush.flood(options.dir, options.record, options.prefix, options.seconds, options.banks)
+        case "hubs":
+            asyncio.run(burdens.use_hubs(options.dir, options.record, options.prefix, options.size, options.seconds))
+        case "hard":
+            how = options.size, options.seconds, options.way_back
+            asyncio.run(burdens.search_hard(options.dir, options.record, options.prefix, *how))
+        case "conduct":
+            timetable.conduct(options.launcher, options.dir, options.record, options.prefix, options.at)
+        case "strike":
+            timetable.strike(options.dir, options.id, options.at, options.start)
+        case "note":
+            timetable.note(options.dir, options.record, options.mark)
         case "stall":
             asyncio.run(crush.stall(options.dir, options.seconds))
         case command:

@@ -3,15 +3,18 @@
 import gzip
 import json
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
 Json = dict[str, Any]
-Kind = Literal["restart", "tolerated", "outage", "overload"]
+Kind = Literal["restart", "tolerated", "degraded", "outage", "overload"]
 
 FORMAT = 1
-OWES_SERVICE = ("restart", "tolerated")
+OWES_SERVICE = ("restart", "tolerated", "degraded")
+# How the names of tokens end: a bank within its share, one whose searches are hard, and an admin or analyst.
+CALM, HARD, STAFF = "CALM", "HARD", "STAFF"
 NOT_SENT = -1
 NO_REPLY = 0
 
@@ -26,13 +29,15 @@ class Call(NamedTuple):
     ended: float
     status: int
     reply: str
+    # The name of the token, or none for the cluster's first.
+    sender: str = ""
 
 
 class Fault(NamedTuple):
     """Surely in force from `applied` to `lifted`; possibly felt from `begun` to `recovered`.
 
     A `tolerated` fault leaves the cluster owing full service, and an orderly `restart` may not even cause a timeout.
-    In an `outage` it may refuse or wait.
+    A `degraded` cluster has ten seconds to find its way around the fault. In an `outage` it may refuse or wait.
     """
 
     name: str
@@ -42,6 +47,15 @@ class Fault(NamedTuple):
     applied: float
     lifted: float
     recovered: float
+    # Nodes that run and read requests, but can get nothing saved while the fault is in force.
+    stalled: Sequence[int] = ()
+
+    @property
+    def settling_seconds(self) -> float:
+        return 10 if self.kind == "degraded" else 1
+
+    def overlaps(self, call: Call) -> bool:
+        return self.begun <= call.ended and call.began <= self.recovered
 
 
 @dataclass(frozen=True)

@@ -12,6 +12,7 @@ from urllib.parse import quote
 import beat
 from bank import Bank
 from record import CallLog, write_summary
+from senders import Bystanders
 from stories import WEIGHTS, Stage
 from tasks import Tasks
 from wire import Target, Wire
@@ -21,6 +22,7 @@ OPEN_STORIES = 400
 OPEN_PROBES = 100
 DRAIN_SECONDS = 120
 SWEPT_LOOKUPS = 2000
+BANK_REQUESTS_PER_STORY = 2.5
 
 
 class Recorder:
@@ -32,15 +34,21 @@ class Recorder:
         self._rng = random.Random(seed)
         self._bank = Bank(wire, self._rng)
         self._stage = Stage(self._bank, prefix, self._rng)
+        self.ready = self._bank.ready
         self._cursors = dict.fromkeys(FEEDS, "")
         self._probes = Tasks(OPEN_PROBES * len(wire.nodes))
 
-    async def drive(self, seconds: float, stop: asyncio.Event, beat_wire: Wire | None) -> None:
-        """The beat has connections of its own, so that it takes none from the stories."""
+    async def drive(
+        self, seconds: float, stop: asyncio.Event, beat_wire: Wire | None, others: Bystanders, started: Path
+    ) -> None:
+        """The beat and the bystanders have connections of their own, so that they take none from the stories."""
         readers = [asyncio.create_task(self._read(node)) for node in self._wire.nodes]
         stories = Tasks(OPEN_STORIES)
         await asyncio.wait_for(self._stage.set_up(), DRAIN_SECONDS)
+        await asyncio.wait_for(others.set_up(), DRAIN_SECONDS)
+        banks = asyncio.create_task(others.keep(BANK_REQUESTS_PER_STORY / self._story_seconds, stop))
         beating = asyncio.create_task(beat.keep(beat_wire, self._stage.prefix, stop)) if beat_wire else None
+        started.touch()
         for story in list(WEIGHTS) * 3:
             stories.start(story(self._stage))
         due = time.monotonic()
@@ -51,6 +59,7 @@ class Recorder:
             due += self._story_seconds
             await asyncio.sleep(due - time.monotonic())
         await stories.finish(DRAIN_SECONDS)
+        await banks
         if beating:
             await beating
         with suppress(TimeoutError):
@@ -131,9 +140,11 @@ async def record(cluster: Path, folder: Path, prefix: str, seed: int, rate: floa
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     log = CallLog(folder, "clients")
-    wire = Wire(Target(cluster), log.add)
+    target = Target(cluster)
+    wire = Wire(target, log.add)
     recorder = Recorder(wire, prefix, seed, rate)
-    await recorder.drive(seconds, stop, Wire(Target(cluster), log.add) if beats else None)
+    others = Bystanders(target, Wire(target, log.add), prefix, recorder.ready, random.Random(seed))
+    await recorder.drive(seconds, stop, Wire(target, log.add) if beats else None, others, folder / "started")
     swept_from = time.monotonic()
     await recorder.sweep()
     wire.close()

@@ -11,9 +11,14 @@ from bank import answers
 from evidence import is_sound
 from history import HighWater, History, describe, row_of
 from judge import decision_for, micros
-from record import NO_REPLY, NOT_SENT, OWES_SERVICE
+from record import NO_REPLY, NOT_SENT, OWES_SERVICE, STAFF, Call, Fault, Json
 
 Check = Callable[[History], Iterator[str]]
+
+DEADLINE_SECONDS = 0.150
+# A node that answers a later call has surely read a request by this time after it was sent.
+SURELY_READ_SECONDS = 0.35
+FAIR_TRIES = 5
 
 
 def saved_is_never_lost(history: History) -> Iterator[str]:
@@ -26,7 +31,7 @@ def saved_accounts_are_never_lost(history: History) -> Iterator[str]:
     """They are read at the end, when all their rows and flags are saved. No story gives an account two rows."""
     saved = {a.sent["account"]: a.sent for tries in history.references.values() for a in tries if "account" in a.sent}
     for call in history.record.calls:
-        if call.path.startswith("/v1/accounts/") and call.status in (200, 404):
+        if call.path.startswith("/v1/accounts/") and not call.sent and call.status in (200, 404):
             row, shown = saved[call.path.split("/")[-1]], json.loads(call.reply)
             flags = [
                 {flag for flag in ("mule", "exempt") if world.flagged(row["account"], flag, sys.maxsize)}
@@ -39,10 +44,31 @@ def saved_accounts_are_never_lost(history: History) -> Iterator[str]:
 
 def saved_needs_three_nodes(history: History) -> Iterator[str]:
     for fault in history.record.faults:
-        if fault.kind == "outage" and history.record.nodes - len(fault.nodes) < 3:
+        too_few = fault.kind == "outage" and history.record.nodes - len(fault.nodes) < 3
+        if too_few or fault.stalled:
             for id, first in history.acknowledged.items():
                 if fault.applied < min(a.call.began for a in history.attempts[id]) and first.call.ended < fault.lifted:
-                    yield f"{id} was acknowledged during '{fault.name}' by {describe(first.call)}"
+                    if too_few or first.call.node in fault.stalled:
+                        yield f"{id} was acknowledged during '{fault.name}' by {describe(first.call)}"
+
+
+def a_check_begun_after_its_deadline_times_out(history: History) -> Iterator[str]:
+    for fault, call, row in stalled_transfers(history):
+        if "timeout" not in row["reasons"]:
+            yield f"{row} could not be saved for {fault.lifted - call.began:.2f} s of '{fault.name}': {describe(call)}"
+
+
+def stalled_transfers(history: History) -> Iterator[tuple[Fault, Call, Json]]:
+    """Those that a stalled node had read a whole deadline before anything could be saved, with their last call."""
+    for fault in (fault for fault in history.record.faults if fault.stalled):
+        due, awake = fault.lifted - DEADLINE_SECONDS, dict.fromkeys(fault.stalled, 0.0)
+        for call in history.record.calls:
+            if call.node in awake and call.status > 0 and call.ended < due:
+                awake[call.node] = max(awake[call.node], min(call.began, due - SURELY_READ_SECONDS))
+        for id, row in history.rows.items():
+            calls = [attempt.call for attempt in history.may_have_saved(id)]
+            if calls and all(fault.applied < call.began < awake.get(call.node, 0) for call in calls):
+                yield fault, calls[-1], row
 
 
 def refused_is_not_saved(history: History) -> Iterator[str]:
@@ -212,8 +238,10 @@ def lookups_are_never_wrong(history: History) -> Iterator[str]:
 
 def statuses_are_the_documented_ones(history: History) -> Iterator[str]:
     for call in history.record.calls:
-        allowed = (200, 202, 400, 409, 429, 503, 504) if call.sent else (200, 202, 404, 503)
-        if call.status not in (NOT_SENT, NO_REPLY, *allowed):
+        writes = call.sent or call.path.startswith("/v1/tokens/")
+        allowed = (200, 202, 400, 409, 429, 503, 504) if writes else (200, 202, 404, 503)
+        unknown_account = call.status == 404 and call.path.endswith("/actions")
+        if call.status not in (NOT_SENT, NO_REPLY, *allowed) and not unknown_account:
             yield f"{describe(call)}: {call.reply}"
         elif call.sent and call.status == 200 and len(answers(call)) != len(call.sent.splitlines()):
             yield f"{describe(call)} did not answer each line once"
@@ -231,11 +259,26 @@ def errors_say_why(history: History) -> Iterator[str]:
 
 
 def two_nodes_down_stop_nothing(history: History) -> Iterator[str]:
-    """The beat's transfers are too easy to count."""
-    decided = [a.call for a in history.decided if "timeout" not in a.answer["reasons"] and not history.is_beat(a)]
+    decided = [a.call for a in history.decided if "timeout" not in a.answer["reasons"] and history.is_story(a)]
     for fault in history.record.faults:
         if fault.kind in OWES_SERVICE and not any(fault.applied < c.began and c.ended < fault.lifted for c in decided):
             yield f"nothing was decided in the {fault.lifted - fault.applied:.1f} s of '{fault.name}'"
+
+
+def no_load_locks_out_staff_or_readers(history: History) -> Iterator[str]:
+    """While no node fails, those who try often enough get through."""
+    for fault in history.record.faults:
+        if not fault.nodes and fault.kind != "outage":
+            tries = defaultdict(list)
+            for call in history.record.calls:
+                if fault.applied < call.began < fault.lifted:
+                    if call.sender.endswith(STAFF) and call.sent:
+                        tries[f"{call.sender} could not act"].append(call.status)
+                    elif call.path.startswith("/v1/alerts?"):
+                        tries[f"node {call.node} showed no alerts"].append(call.status)
+            for failure, statuses in tries.items():
+                if len(statuses) >= FAIR_TRIES and 200 not in statuses:
+                    yield f"{failure} in '{fault.name}': {dict(Counter(statuses))}"
 
 
 def every_kind_of_answer_was_seen(history: History) -> Iterator[str]:
@@ -243,7 +286,10 @@ def every_kind_of_answer_was_seen(history: History) -> Iterator[str]:
     seen = {alert["kind"] for alert in history.alerts} | {a.answer["status"] for a in history.writes()}
     seen |= {"lookup"} if history.lookups else set()
     seen |= {"committed"} if history.replies("/v1/committed") else set()
-    for missing in {"ring", "mule", "near_mule", "high_risk_flow", 200, 400, 409, "lookup", "committed"} - seen:
+    seen |= {"bank"} if any(attempt.is_calm for attempt in history.decided) else set()
+    seen |= {"staff"} if any(c.sender.endswith(STAFF) and c.status == 200 for c in history.record.calls) else set()
+    kinds = {"ring", "mule", "near_mule", "high_risk_flow", 200, 400, 409, "lookup", "committed", "bank", "staff"}
+    for missing in kinds - seen:
         yield f"the record has no {missing}"
 
 
@@ -251,6 +297,7 @@ CHECKS: list[Check] = [
     saved_is_never_lost,
     saved_accounts_are_never_lost,
     saved_needs_three_nodes,
+    a_check_begun_after_its_deadline_times_out,
     refused_is_not_saved,
     one_row_that_never_changes,
     an_id_has_one_content,
@@ -269,5 +316,6 @@ CHECKS: list[Check] = [
     statuses_are_the_documented_ones,
     errors_say_why,
     two_nodes_down_stop_nothing,
+    no_load_locks_out_staff_or_readers,
     every_kind_of_answer_was_seen,
 ]

@@ -4,14 +4,15 @@ import random
 import signal
 import subprocess
 import sys
-import threading
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
+import burdens
 import disks
+import harm
 from machines import Machines
 from record import Kind
 
@@ -36,6 +37,10 @@ class Scenario(NamedTuple):
     seconds: float = 3
     # A node may stop itself when its disk fails it.
     may_exit: bool = False
+    # Who runs on, but can get nothing saved.
+    stalls: Literal["nobody", "victims", "others"] = "nobody"
+    # Calm seconds afterwards. Without them the next fault meets a cluster that has only just recovered.
+    rest_seconds: float = 0
 
 
 def pick(machines: Machines, victims: str, rng: random.Random) -> list[int]:
@@ -89,50 +94,48 @@ def cut_one_link(scene: Scene) -> Iterator[None]:
     scene.machines.heal()
 
 
-def cut_message_port(scene: Scene) -> Iterator[None]:
-    scene.machines.cut_message_port(scene.victims[0])
-    _await_another_leader(scene)
+def block_messages(scene: Scene, outward: bool = True) -> Iterator[None]:
+    rest = [node for node in scene.machines.nodes if node not in scene.victims]
+    scene.machines.block_messages(rest, scene.victims)
+    scene.machines.block_messages(scene.victims if outward else [], rest)
     yield
     scene.machines.heal()
 
 
 def bridge(scene: Scene) -> Iterator[None]:
-    """The leader keeps its majority, and the two that it cannot reach still reach the rest."""
-    leader, *others = scene.victims
-    scene.machines.cut([leader], others)
-    scene.machines.cut(others, [leader])
-    _await_another_leader(scene)
+    """The victim keeps its quorum through two nodes, which also reach all the others."""
+    far = [node for node in scene.machines.nodes if node not in scene.victims][2:]
+    scene.machines.cut(scene.victims, far)
+    scene.machines.cut(far, scene.victims)
+    yield
+    scene.machines.heal()
+
+
+def split(scene: Scene) -> Iterator[None]:
+    """Two victims on each side, and only the node that is left reaches all."""
+    scene.machines.cut(scene.victims[:2], scene.victims[2:])
+    scene.machines.cut(scene.victims[2:], scene.victims[:2])
     yield
     scene.machines.heal()
 
 
 def starve(scene: Scene) -> Iterator[None]:
-    """Lets the victim run for 10 ms of every 30."""
-    ended = threading.Event()
-
-    def throttle() -> None:
-        while not ended.wait(0.01):
-            scene.machines.signal(signal.SIGSTOP, *scene.victims)
-            time.sleep(0.02)
-            scene.machines.signal(signal.SIGCONT, *scene.victims)
-
-    threading.Thread(target=throttle, daemon=True).start()
-    try:
-        _await_another_leader(scene)
+    with harm.starved(scene.machines.pid(scene.victims[0])):
         yield
-    finally:
-        ended.set()
 
 
-def _await_another_leader(scene: Scene) -> None:
+def unseat(scene: Scene, fault: Callable[[Scene], Iterator[None]]) -> Iterator[None]:
+    """The fault counts as applied once it has cost its victim the lead."""
     machines, begun = scene.machines, time.monotonic()
-    others = [node for node in machines.nodes if node != scene.victims[0]]
-    machines.wait(
-        "another leader",
-        LOSES_THE_LEAD_SECONDS,
-        lambda: any(machines.ask(node, "/v1/status").get("leader") == node for node in others),
-    )
-    print(f"Node {scene.victims[0]} had lost the lead after {time.monotonic() - begun:.1f} s", flush=True)
+    others = [node for node in machines.nodes if node not in scene.victims]
+    for _ in fault(scene):
+        machines.wait(
+            "another leader",
+            LOSES_THE_LEAD_SECONDS,
+            lambda: any(machines.ask(node, "/v1/status").get("leader") == node for node in others),
+        )
+        print(f"Node {scene.victims[0]} had lost the lead after {time.monotonic() - begun:.1f} s", flush=True)
+        yield
 
 
 def swap_disks(scene: Scene, disks_after: str) -> Iterator[None]:
@@ -183,10 +186,21 @@ def fill(scene: Scene, count: int) -> Iterator[None]:
 
 def misbehave(scene: Scene, how: str, seconds: int) -> Iterator[None]:
     places = [f"--dir={scene.machines.cluster}", f"--record={scene.record}", f"--prefix={scene.prefix}"]
-    with subprocess.Popen([*MAIN, how, *places, f"--seconds={seconds}"]) as clients:
+    with subprocess.Popen([*MAIN, *how.split(), *places, f"--seconds={seconds}"]) as clients:
         yield
     if clients.returncode:
         raise subprocess.CalledProcessError(clients.returncode, clients.args)
+
+
+def load(scene: Scene, size: str, hub_edges: int, seconds: int) -> Iterator[None]:
+    burdens.load(scene.machines.launcher, scene.machines.cluster, scene.prefix, size, hub_edges)
+    yield from misbehave(scene, f"hubs --size={size}", seconds)
+
+
+def kill_amid(scene: Scene, how: str) -> Iterator[None]:
+    """The clients' last checks are still owed when the nodes start again."""
+    list(misbehave(scene, how, 3))
+    yield from kill(scene)
 
 
 def replace_two_more(scene: Scene) -> Iterator[None]:
@@ -219,12 +233,30 @@ def _swapped(name: str, victims: str, disks_after: str) -> Scenario:
     return Scenario(name, kind, victims, partial(swap_disks, disks_after=disks_after))
 
 
+def _import(size: str, hub_edges: int, seconds: int) -> Scenario:
+    fault = partial(load, size=size, hub_edges=hub_edges, seconds=seconds)
+    return Scenario(f"import hubs, and {size} groups for hard searches", "degraded", "", fault, seconds)
+
+
+def _clients(name: str, kind: Kind, how: str, seconds: int, rest_seconds: int = 0) -> Scenario:
+    return Scenario(name, kind, "", partial(misbehave, how=how, seconds=seconds), seconds, rest_seconds=rest_seconds)
+
+
+def _degraded(name: str, victims: str, fault: Callable[[Scene], Iterator[None]]) -> Scenario:
+    return Scenario(name, "degraded", victims, fault, 15, rest_seconds=5)
+
+
 SHORT = [
     Scenario("freeze a follower", "tolerated", "follower", freeze, 2),
     Scenario("freeze the leader and a follower", "tolerated", "leader follower", freeze),
-    Scenario("cut off the leader and a follower", "tolerated", "leader follower", cut),
+    Scenario("cut off the leader and a follower", "tolerated", "leader follower", cut, stalls="victims"),
     Scenario("the leader is not heard", "tolerated", "leader", partial(cut, inward=False)),
-    Scenario("freeze three", "outage", "follower follower follower", freeze),
+    Scenario("freeze three", "outage", "follower follower follower", freeze, stalls="others"),
+    Scenario("pause the log for a second", "outage", "leader follower follower", freeze, 1, stalls="others"),
+    Scenario("cut off a follower for a second", "tolerated", "follower", cut, 1, stalls="victims"),
+    Scenario("block the leader's messages", "degraded", "leader", block_messages, 6),
+    _import("small", 2_000, 2),
+    _clients("one bank's hard searches", "tolerated", "hard --size=small", 3),
     Scenario("slow and stuck clients", "tolerated", "", partial(misbehave, how="stall", seconds=3)),
     _swapped("kill the leader and a follower; the leader loses its disk", "leader follower", "empty"),
     Scenario("a full disk", "outage", "", partial(fill, count=1), may_exit=True),
@@ -241,16 +273,29 @@ LONG = [
     Scenario("kill two followers", "tolerated", "follower follower", kill),
     Scenario("freeze the leader", "tolerated", "leader", freeze),
     Scenario("freeze two followers", "tolerated", "follower follower", freeze, 8),
-    Scenario("cut off a follower", "tolerated", "follower", cut, 8),
-    Scenario("cut off the leader", "tolerated", "leader", cut, 8),
+    Scenario("cut off a follower", "tolerated", "follower", cut, 8, stalls="victims"),
+    Scenario("cut off the leader", "tolerated", "leader", cut, 8, stalls="victims"),
     Scenario("the leader hears nothing", "tolerated", "leader", partial(cut, outward=False)),
     Scenario("two followers hear nothing", "tolerated", "follower follower", partial(cut, outward=False)),
     Scenario("two followers are not heard", "tolerated", "follower follower", partial(cut, inward=False)),
     Scenario("cut the link from the leader to a follower", "tolerated", "leader follower", cut_one_link, 8),
     Scenario("cut the link between two followers", "tolerated", "follower follower", cut_one_link, 8),
-    Scenario("unfit leader: its message port is cut", "tolerated", "leader", cut_message_port, 8),
-    Scenario("unfit leader: a bridged partition", "tolerated", "leader follower follower", bridge, 8),
-    Scenario("unfit leader: a third of its processor", "tolerated", "leader", starve, 8),
+    Scenario("pause the log behind its leader", "outage", "follower follower follower", freeze, 1, stalls="others"),
+    Scenario("cut off the leader for a second", "tolerated", "leader", cut, 1, stalls="victims"),
+    Scenario("unfit leader: its messages are blocked", "tolerated", "leader", partial(unseat, fault=block_messages), 8),
+    Scenario("unfit leader: a bridged partition", "tolerated", "leader", partial(unseat, fault=bridge), 8),
+    Scenario("unfit leader: a third of its processor", "tolerated", "leader", partial(unseat, fault=starve), 8),
+    _degraded("block the leader's port for messages", "leader", partial(block_messages, outward=False)),
+    _degraded("block a follower's messages", "follower", block_messages),
+    _degraded("two and two, with a bridge of one", "leader follower follower follower", split),
+    _degraded("starve a follower", "follower", starve),
+    _import("tenfold", 200_000, 15),
+    _clients("tenfold hard searches", "tolerated", "hard --size=tenfold", 15, rest_seconds=5),
+    _clients("hard searches with a way back", "tolerated", "hard --size=small --way-back", 15, rest_seconds=5),
+    Scenario(
+        "kill all amid hard searches", "outage", "all", partial(kill_amid, how="hard --size=tenfold"), rest_seconds=15
+    ),
+    _clients("three banks flood", "overload", "flood --banks=3", 10, rest_seconds=8),
     Scenario("kill three", "outage", "leader follower follower", kill, 8),
     Scenario("kill all", "outage", "all", kill),
     Scenario("two away for three checkpoints", "tolerated", "leader follower", kill, 3 * CHECKPOINT_SECONDS),

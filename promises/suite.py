@@ -12,13 +12,15 @@ import record
 import retention
 import safety
 import scenarios
+import service
 import timing
 from history import History
 from machines import Machines, Stuck
 from scenarios import MAIN, Scenario, Scene
 
-EXAMPLES_SHOWN = 5
+EXAMPLES_SHOWN = 8
 SERVICE_SECONDS = 60
+CHECKS = safety.CHECKS + timing.CHECKS + service.CHECKS
 
 
 class Load(NamedTuple):
@@ -49,13 +51,13 @@ class Report:
     def check(self, folder: Path) -> None:
         history = History(record.load(folder))
         print("", *timing.figures(history), "", sep="\n")
-        for check in safety.CHECKS + timing.CHECKS:
+        for check in CHECKS:
             self.add(_title(check), list(check(history)), binding=self._timed or check in safety.CHECKS)
 
     def doctor(self, folder: Path) -> None:
         history = History(record.load(folder))
         self.add("every promise holds without faults", [found for check in safety.CHECKS for found in check(history)])
-        missed = [_title(check) for check in safety.CHECKS + timing.CHECKS if not doctor.is_caught(check, history)]
+        missed = [_title(check) for check in CHECKS if not doctor.is_caught(check, history)]
         self.add(f"each of the {len(doctor.LIES)} checks fails on a doctored record", missed)
 
 
@@ -82,6 +84,7 @@ class Suite:
         faulty.mkdir()
         with self._record(faulty, "F", self._load.rate, 7200, beats=self._load.timed) as recorder:
             try:
+                machines.wait("the clients to start", 300, (faulty / "started").exists)
                 time.sleep(2)
                 fit = all(self._play(scenario, faulty) for scenario in plan)
                 time.sleep(3)
@@ -128,9 +131,11 @@ class Suite:
             problems = {node: machines.ask(node, "/v1/status").get("problem") for node in machines.nodes}
             self._report.add(f"recovers: {scenario.name} {victims}", [f"{stuck}; the nodes say {problems}"])
             return False
-        record.add_fault(
-            folder, record.Fault(scenario.name, scenario.kind, victims, begun, applied, lifted, time.time())
-        )
+        others = [node for node in machines.nodes if node not in victims]
+        stalled = {"nobody": [], "victims": victims, "others": others}[scenario.stalls]
+        times = begun, applied, lifted, time.time()
+        record.add_fault(folder, record.Fault(scenario.name, scenario.kind, victims, *times, stalled))
+        time.sleep(scenario.rest_seconds)
         if scenario.may_exit:
             self._excused.update(victims)
         excused = machines.fillable if scenario.may_exit and not victims else self._excused

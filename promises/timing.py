@@ -7,7 +7,7 @@ from itertools import pairwise
 import beat
 from bank import SETTLED, answers
 from history import Attempt, History
-from record import NOT_SENT, OWES_SERVICE, Call, Fault
+from record import CALM, HARD, NOT_SENT, Call, Fault
 from safety import Check
 
 P99_SECONDS = 0.150
@@ -41,14 +41,14 @@ def alerts_take_five_seconds(history: History) -> Iterator[str]:
 def failover_is_quick(history: History) -> Iterator[str]:
     for fault in history.record.faults:
         limit = LEADER_GAP_SECONDS if _hits_leader(history, fault) else FOLLOWER_GAP_SECONDS
-        if fault.kind in OWES_SERVICE and (gap := _gap(history, fault)) > limit:
+        if fault.kind in ("restart", "tolerated") and (gap := _gap(history, fault)) > limit:
             yield f"'{fault.name}' stopped decisions for {gap:.2f} s, over {limit} s"
 
 
 def a_rolling_restart_times_out_nothing(history: History) -> Iterator[str]:
     for fault in history.record.faults:
         if fault.kind == "restart":
-            during = [attempt for attempt in history.decided if _overlaps(attempt.call, fault)]
+            during = [attempt for attempt in history.decided if fault.overlaps(attempt.call)]
             if _timeouts(during):
                 yield f"{_timeouts(during)} of {len(during)} timed out in '{fault.name}'"
 
@@ -88,14 +88,14 @@ def figures(history: History) -> Iterator[str]:
 
     The beat shows only in the gaps and in its own line.
     """
-    delays, decided = _alert_delays(history).values(), [a for a in history.decided if not history.is_beat(a)]
+    delays, decided = _alert_delays(history).values(), [a for a in history.decided if history.is_story(a)]
     yield f"{'':58} {'decided':>8} {'p99 ms':>7} {'timeouts':>8} {'gap s':>6} {'alert s':>7} {'ready s':>7}"
     for fault in history.record.faults:
-        during = [a for a in decided if _overlaps(a.call, fault) and a.call.node not in fault.nodes]
+        during = [a for a in decided if fault.overlaps(a.call) and a.call.node not in fault.nodes]
         slowest = max([0, *(delay for saved, delay in delays if fault.begun - 1 <= saved <= fault.recovered)])
         recovery = fault.recovered - fault.lifted
         yield f"{_line(fault.name, during)} {_gap(history, fault):6.2f} {slowest:7.1f} {recovery:7.1f}"
-    yield _line("between faults", [a for a in decided if not any(_overlaps(a.call, f) for f in history.record.faults)])
+    yield _line("between faults", [a for a in decided if not any(f.overlaps(a.call) for f in history.record.faults)])
     yield from (_line(f"judged: {name}", attempts) for name, attempts in _owed_speed(history).items())
     yield _line("all", decided)
     for fault, offered, times in _floods(history):
@@ -111,29 +111,28 @@ def _floods(history: History) -> Iterator[tuple[Fault, int, float]]:
     """How many transfers were offered in each, and how many times that is of those decided."""
     for fault in history.record.faults:
         if fault.kind == "overload":
-            calls = [call for call in history.record.calls if call.sent and _overlaps(call, fault)]
+            calls = [call for call in history.record.calls if call.sent and fault.overlaps(call)]
             offered = sum(call.sent.count("\n") or 1 for call in calls if call.status != NOT_SENT)
-            yield fault, offered, offered / max(sum(_overlaps(a.call, fault) for a in history.decided), 1)
-
-
-def _overlaps(call: Call, fault: Fault) -> bool:
-    return fault.begun <= call.ended and call.began <= fault.recovered
+            yield fault, offered, offered / max(sum(fault.overlaps(a.call) for a in history.decided), 1)
 
 
 def _owed_speed(history: History) -> dict[str, list[Attempt]]:
-    """Leaves out outages, calls to a stricken node, and a fault's first second, for which the gap has its own limit.
+    """Leaves out outages, calls to a stricken node, hard searches, and a fault's first second or ten.
 
-    The beat is judged apart, since its easy transfers would dilute the others.
+    The beat and the calm banks are judged apart, since their easy transfers would dilute the others.
     """
     groups: dict[str, list[Attempt]] = {"ordinary load": [], "overload": [], "the beat": []}
-    for attempt in history.decided:
+    groups |= {"calm banks": [], "calm banks in a flood": []}
+    for attempt in (attempt for attempt in history.decided if not attempt.is_hard):
         call = attempt.call
-        faults = [fault for fault in history.record.faults if _overlaps(call, fault)]
+        faults = [fault for fault in history.record.faults if fault.overlaps(call)]
         if any(fault.kind == "overload" for fault in faults):
             if not history.is_beat(attempt):
-                groups["overload"].append(attempt)
-        elif not any(f.kind == "outage" or call.node in f.nodes or call.began < f.applied + 1 for f in faults):
-            groups["the beat" if history.is_beat(attempt) else "ordinary load"].append(attempt)
+                groups["calm banks in a flood" if attempt.is_calm else "overload"].append(attempt)
+        elif not any(f.kind == "outage" or call.node in f.nodes for f in faults):
+            if all(call.began >= fault.applied + fault.settling_seconds for fault in faults):
+                easy = "calm banks" if attempt.is_calm else "the beat"
+                groups["ordinary load" if history.is_story(attempt) else easy].append(attempt)
     return groups
 
 
@@ -149,11 +148,12 @@ def _timeouts(attempts: list[Attempt]) -> int:
 def _gap(history: History, fault: Fault) -> float:
     """The longest time in which no client was given a new decision, or a story waited and only the beat was."""
     decided = history.decided_between(fault.begun, fault.recovered)
-    stories = [attempt for attempt in decided if not history.is_beat(attempt)]
+    stories = [attempt for attempt in decided if history.is_story(attempt)]
     gap = max(end - start for start, end in _silences(decided, fault))
     beats = beat.id_start(history.record.prefix)
-    calls = [call for call in history.record.calls if call.path == "/v1/transfers" and _overlaps(call, fault)]
+    calls = [call for call in history.record.calls if call.path == "/v1/transfers" and fault.overlaps(call)]
     owed = [call for call in calls if call.node not in fault.nodes and beats not in call.sent]
+    owed = [call for call in owed if not call.sender.endswith((CALM, HARD))]
     for start, end in _silences(stories, fault):
         if end - start > gap:
             gap = max([gap, *(_wait(call, start, end) for call in owed if start < call.ended and call.began < end)])

@@ -1,6 +1,7 @@
 """HTTP/1.1 to a cluster's nodes. Nothing is retried here, and every exchange is recorded."""
 
 import asyncio
+import copy
 import json
 import ssl
 import time
@@ -32,20 +33,29 @@ class Wire:
         self._target = target
         self._record = record
         self._idle: list[list[Connection]] = [[] for _ in self.nodes]
+        self._sender, self._token = "", target.token
 
-    async def call(self, node: int, path: str, body: str = "", patience: float = REPLY_SECONDS) -> Call:
+    def signed(self, sender: str, token: str) -> "Wire":
+        """Calls with another token, over the same connections."""
+        wire = copy.copy(self)
+        wire._sender, wire._token = sender, token
+        return wire
+
+    async def call(
+        self, node: int, path: str, body: str = "", patience: float = REPLY_SECONDS, method: str = ""
+    ) -> Call:
         """A body makes it a POST, and a final newline NDJSON. The connection is dropped when patience runs out."""
         began, status, reply, connection = time.monotonic(), NOT_SENT, "", None
         try:
             connection = self._reuse(node) or await self.connect(node)
             began, status = time.monotonic(), NO_REPLY
-            connection[1].write(self.request(node, path, body))
+            connection[1].write(self.request(node, path, body, method))
             async with asyncio.timeout(patience):
                 status, reply = await _read_reply(connection[0])
         except (OSError, EOFError) as error:
             reply = repr(error)
         finally:
-            call = Call(node, path, body, began, time.monotonic(), status, reply)
+            call = Call(node, path, body, began, time.monotonic(), status, reply, self._sender)
             self._record(call)
             if connection and status > 0 and len(self._idle[node]) < IDLE_CONNECTIONS:
                 self._idle[node].append(connection)
@@ -57,10 +67,10 @@ class Wire:
         async with asyncio.timeout(CONNECT_SECONDS):
             return await asyncio.open_connection(*self._target.addresses[node], ssl=self._target.tls)
 
-    def request(self, node: int, path: str, body: str = "") -> bytes:
+    def request(self, node: int, path: str, body: str = "", method: str = "") -> bytes:
         host, port = self._target.addresses[node]
-        head = f"{'POST' if body else 'GET'} {path} HTTP/1.1\r\nHost: {host}:{port}\r\n"
-        head += f"Authorization: Bearer {self._target.token}\r\n"
+        head = f"{method or ('POST' if body else 'GET')} {path} HTTP/1.1\r\nHost: {host}:{port}\r\n"
+        head += f"Authorization: Bearer {self._token}\r\n"
         if body:
             form = "x-ndjson" if body.endswith("\n") else "json"
             head += f"Content-Type: application/{form}\r\nContent-Length: {len(body.encode())}\r\n"
