@@ -1,6 +1,7 @@
 """The promises that nobody is refused without cause, and that trouble ends. They need a machine to themselves."""
 
-from collections.abc import Iterator
+import math
+from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 from bank import answers
@@ -10,7 +11,7 @@ from safety import DEADLINE_SECONDS, Check, stalled_transfers
 
 NORMAL_SECONDS = 2.0
 STAFF_SECONDS = 2.0
-# What the network and a busy node may take until a request is read.
+# How much later than another socket a busy node may read one.
 READING_SECONDS = 0.05
 
 
@@ -60,16 +61,20 @@ def all_is_normal_again_soon(history: History) -> Iterator[str]:
 
 
 def a_transfer_saved_late_times_out(history: History) -> Iterator[str]:
-    """It cannot have been saved before one with a lower position was sent. A stricken or flooded node may read late."""
+    """It cannot have been saved before one with a lower position was sent.
+
+    It counts as read once its node has answered a later call. A flooded node may leave one socket unread for longer.
+    """
     sent = {id: min(a.call.began for a in history.attempts[id]) for id in history.rows if history.content(id)}
     latest = HighWater([(history.rows[id]["position"], round(began * 10**6)) for id, began in sent.items()])
+    read_by = _first_reply_since(history)
+    floods = [fault for fault in history.record.faults if fault.kind == "overload"]
     for id in sent:
         row, calls = history.rows[id], [attempt.call for attempt in history.may_have_saved(id)]
-        waited = latest.before(row["position"]) / 10**6 - max(call.began for call in calls)
+        waited = latest.before(row["position"]) / 10**6 - max(map(read_by, calls))
         if "timeout" not in row["reasons"] and waited > DEADLINE_SECONDS + READING_SECONDS:
-            faults = [(call, fault) for call in calls for fault in history.record.faults if fault.overlaps(call)]
-            if not any(fault.kind == "overload" or call.node in fault.nodes for call, fault in faults):
-                yield f"{row} was saved at least {waited:.3f} s after {describe(calls[-1])}"
+            if not any(flood.overlaps(call) for flood in floods for call in calls):
+                yield f"{row} was saved at least {waited:.3f} s after {describe(calls[-1])} was read"
 
 
 def stalls_and_hard_searches_did_occur(history: History) -> Iterator[str]:
@@ -90,6 +95,17 @@ CHECKS: list[Check] = [
     a_transfer_saved_late_times_out,
     stalls_and_hard_searches_did_occur,
 ]
+
+
+def _first_reply_since(history: History) -> Callable[[Call], float]:
+    """When a call's node first answered one that began no earlier."""
+    first: dict[tuple[int, float], float] = {}
+    soonest = dict.fromkeys(range(history.record.nodes), math.inf)
+    for call in sorted(history.record.calls, key=lambda call: -call.began):
+        if call.status > 0:
+            soonest[call.node] = min(soonest[call.node], call.ended)
+        first[call.node, call.began] = soonest[call.node]
+    return lambda call: first[call.node, call.began]
 
 
 def _is_refused(call: Call) -> bool:
@@ -130,7 +146,7 @@ def _over(history: History, fault: Fault) -> float:
 
 def _by_fault(history: History, calls: list[Call]) -> Iterator[str]:
     """One line for each fault, with what came until the next."""
-    starts = [(0.0, "the start"), *((f.begun, f"'{f.name}'") for f in history.record.faults), (float("inf"), "")]
+    starts = [(0.0, "the start"), *((f.begun, f"'{f.name}'") for f in history.record.faults), (math.inf, "")]
     for (start, name), (end, _) in pairwise(starts):
         if found := [call for call in calls if start <= call.ended < end]:
             first, nodes = found[0], sorted({call.node for call in found})
