@@ -1,7 +1,6 @@
 package ringwatch.graph;
 
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
 import java.util.OptionalLong;
 import ringwatch.model.Cutoff;
 import ringwatch.model.Digests;
@@ -18,13 +17,11 @@ public final class Ids {
     /** The generation and the digest. */
     public static final int STEM_BYTES = Integer.BYTES + DIGEST_BYTES;
 
-    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Digests::sha256);
-
     private Ids() {}
 
     /** It is cryptographic, so that a sender cannot make many ids share one. */
     public static byte[] digest(Name id) {
-        return SHA_256.get().digest(id.packed());
+        return Digests.sha256(id.packed());
     }
 
     /** Where an id that is saved under this cutoff goes. */

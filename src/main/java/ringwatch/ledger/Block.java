@@ -3,6 +3,7 @@ package ringwatch.ledger;
 import java.util.List;
 import ringwatch.model.Event;
 import ringwatch.model.Keys;
+import ringwatch.model.Name;
 import ringwatch.model.Policy;
 import ringwatch.model.Subject;
 import ringwatch.model.Transfer;
@@ -20,6 +21,12 @@ record Block(long firstPosition, SavedEvents.Batch batch, Policy policy) {
 
     Transfer transfer(long position) {
         return ((Event.Live) batch.events.get(indexOf(position))).transfer();
+    }
+
+    Name id(long position) {
+        return batch.events instanceof Events.Live live
+                ? LiveBatches.unpackId(live.packed(), live.offsets()[indexOf(position)])
+                : transfer(position).id();
     }
 
     Subject subject(long position) {

@@ -4,6 +4,7 @@ import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
 import java.util.List;
 import ringwatch.model.Keys;
+import ringwatch.model.Name;
 import ringwatch.model.Transfer;
 import ringwatch.wire.Codec;
 
@@ -49,6 +50,11 @@ final class LiveBatches {
 
     static Transfer unpack(byte[] packed, int offset) {
         return TRANSFER.read(new Input(packed, offset, packed.length - offset));
+    }
+
+    static Name unpackId(byte[] packed, int offset) {
+        var in = new Input(packed, offset, packed.length - offset);
+        return new Name(in.readBytes(in.readVarInt(true)));
     }
 
     /** The keys of each transfer's {@link #NAMES}. */

@@ -42,7 +42,7 @@ public final class Rows implements Change {
 
     static Row row(Block block, long position, int reasons, long atMicros) {
         return new Row(
-                block.transfer(position).id(),
+                block.id(position),
                 position,
                 reasonsOf(reasons),
                 atMicros,

@@ -2,9 +2,9 @@ package ringwatch.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * The one alert for a transfer and a reason.
@@ -42,7 +42,9 @@ public record Alert(
     }
 
     private static String digest(List<Name> accounts) {
-        var text = accounts.stream().map(Name::toString).sorted().collect(Collectors.joining("\n"));
-        return HexFormat.of().formatHex(Digests.sha256().digest(text.getBytes(UTF_8)), 0, CASE_ID_BYTES);
+        var names = new String[accounts.size()];
+        Arrays.setAll(names, i -> accounts.get(i).toString());
+        Arrays.sort(names);
+        return HexFormat.of().formatHex(Digests.sha256(String.join("\n", names).getBytes(UTF_8)), 0, CASE_ID_BYTES);
     }
 }

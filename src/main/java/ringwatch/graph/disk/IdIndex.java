@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 import ringwatch.graph.FactKey;
 import ringwatch.graph.FactStore.Fact;
 import ringwatch.graph.Facts.Visitor;
@@ -121,15 +120,11 @@ final class IdIndex extends Stage<IdIndex.Buffer> {
             positions[count] = entry.getLongValue();
         }
         LongArrays.radixSort(places, positions);
-        for (int from = 0; from < count; from += SLICE_FACTS) {
-            try (var slice = new WriteBatch()) {
-                for (int i = from; i < Math.min(from + SLICE_FACTS, count); i++) {
-                    slice.merge(
-                            column.family(), storedKey(buffer.generation, places[i]), POSITION.encode(positions[i]));
-                }
-                column.write(slice);
-            }
+        var out = new SliceWriter(column);
+        for (int i = 0; i < count; i++) {
+            out.merge(storedKey(buffer.generation, places[i]), POSITION.encode(positions[i]));
         }
+        out.flush();
     }
 
     /** A replay appends a position a second time. */

@@ -12,9 +12,6 @@ import org.rocksdb.RocksDBException;
  * @param <B> a buffer of facts. The buffers are guarded by this object's lock, but one that is draining never changes
  */
 abstract class Stage<B> {
-    /** Others' writes wait for one slice at most. */
-    static final int SLICE_FACTS = 256;
-
     /** How many more facts may gather while the other thread is busy, if the limit itself is less. */
     private static final int LEAST_SLACK = 32_768;
 

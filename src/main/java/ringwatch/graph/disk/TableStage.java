@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 import ringwatch.graph.FactKey;
 import ringwatch.graph.FactStore.Fact;
 
@@ -92,16 +91,11 @@ final class TableStage extends Stage<TableStage.Buffer> {
         var sorted = new Put[buffer.facts.size()];
         Arrays.setAll(sorted, i -> Put.of(buffer.facts.get(i)));
         Arrays.sort(sorted);
-        try (var slice = new WriteBatch()) {
-            for (int from = 0; from < sorted.length; from += SLICE_FACTS) {
-                for (int i = from; i < Math.min(from + SLICE_FACTS, sorted.length); i++) {
-                    var fact = sorted[i].fact;
-                    slice.put(column.family(), StoredKeys.stored(fact.shard(), fact.table(), fact.key()), fact.value());
-                }
-                column.write(slice);
-                slice.clear();
-            }
+        var out = new SliceWriter(column);
+        for (var put : sorted) {
+            out.put(StoredKeys.stored(put.fact.shard(), put.fact.table(), put.fact.key()), put.fact.value());
         }
+        out.flush();
     }
 
     private synchronized byte @Nullable [] staged(int shard, byte[] key) {
