@@ -63,6 +63,11 @@ public interface EdgeStore extends Edges {
     /** Any thread. The memory taken by entries that are in no run yet. */
     long recentBytes();
 
+    /** On the slow thread: of the files that merges have replaced, but which stay on disk until the next checkpoint. */
+    default long replacedBytes() {
+        return 0;
+    }
+
     /** Whether merges have fallen so far behind that reads suffer. */
     default boolean hasTooManyRuns() {
         return false;

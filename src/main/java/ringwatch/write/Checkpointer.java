@@ -26,6 +26,9 @@ public final class Checkpointer {
 
     private static final long RECENT_BYTES_TO_HURRY = 3 * RECENT_BYTES_TO_SEAL / 2;
 
+    /** Merges wait for a checkpoint to delete what they have replaced, before that fills the disk. */
+    private static final long MAX_REPLACED_BYTES = 512 << 20;
+
     private static final long SOON_NANOS = Nanos.seconds(2);
 
     /** With no live transfer for this long, there is no check to spare. */
@@ -210,7 +213,11 @@ public final class Checkpointer {
     }
 
     private void merge() {
-        if (!hasTurn && hasTime() && !stores.edges().hasTooManyRuns()) {
+        if (stores.edges().replacedBytes() >= MAX_REPLACED_BYTES) {
+            if (quiet && stores.edges().recentBytes() == 0) {
+                wantedSoon = true;
+            }
+        } else if (!hasTurn && hasTime() && !stores.edges().hasTooManyRuns()) {
             mergeWaits = true;
         } else if (stores.edges().compact()) {
             merging.request();

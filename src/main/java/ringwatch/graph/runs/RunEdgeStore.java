@@ -166,6 +166,11 @@ public final class RunEdgeStore implements EdgeStore {
         return shards.all().stream().anyMatch(shard -> shard.runs().length > MergePolicy.MOST_USUAL_RUNS);
     }
 
+    @Override
+    public long replacedBytes() {
+        return keeper.replacedBytes();
+    }
+
     private Shard shardOf(long account) {
         return shards.get(keys.shard(account));
     }

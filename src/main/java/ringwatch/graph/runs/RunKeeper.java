@@ -33,6 +33,7 @@ final class RunKeeper {
     /** Edges with lower refs are to be erased. */
     private long minRef;
 
+    private long replacedBytes;
     private MergePolicy policy = MergePolicy.BUSY;
 
     RunKeeper(Disk disk, Shards shards, Manifest manifest) {
@@ -72,9 +73,14 @@ final class RunKeeper {
     }
 
     void onCheckpointed() {
+        replacedBytes = 0;
         promised.clear();
         promised.addAll(latest.files());
         deleteUnneeded();
+    }
+
+    long replacedBytes() {
+        return replacedBytes;
     }
 
     void eraseThrough(long position) {
@@ -158,6 +164,10 @@ final class RunKeeper {
     }
 
     private void setRuns(int shard, int epoch, List<Run> runs) {
+        replacedBytes += Stream.of(shards.get(shard).runs())
+                .filter(run -> promised.contains(run.name()) && !runs.contains(run))
+                .mapToLong(Run::byteSize)
+                .sum();
         shards.updateIn(epoch, shard, 0, state -> state.withRuns(runs));
         deleteUnneeded();
     }

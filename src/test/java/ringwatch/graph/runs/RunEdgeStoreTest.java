@@ -223,6 +223,25 @@ class RunEdgeStoreTest {
         model.checkList(copy, HUB, IN, 900);
     }
 
+    @Test
+    void whatAMergeReplacesCountsUntilACheckpointDeletesIt() {
+        for (int time = 1; time <= 2; time++) {
+            add(OUT, 100, time);
+            announce(true);
+            store.onCheckpointed();
+        }
+        long bytes = store.runBytes();
+
+        assertThat(store.compact()).isTrue();
+        assertThat(store.replacedBytes()).isEqualTo(bytes);
+        assertThat(disk.list()).hasSize(3);
+
+        announce(true);
+        store.onCheckpointed();
+        assertThat(store.replacedBytes()).isZero();
+        assertThat(disk.list()).hasSize(1);
+    }
+
     private void add(Direction direction, long amount, long time) {
         position++;
         var edge = new Edge(HUB, direction, -position, amount, time, Ref.of(position, 0));
