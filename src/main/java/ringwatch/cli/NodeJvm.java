@@ -21,11 +21,10 @@ public final class NodeJvm {
     private static final int LEAST_HEAP_DIVISOR = 4;
 
     /**
-     * A node that has its machine to itself takes its heap at the start, and keeps it. Growing later would wait for the
-     * kernel to clear huge pages out of a full page cache. Unlike -Xms, this gives way to an operator's smaller -Xmx.
+     * A node that has its machine to itself takes its whole heap at the start. Growing later would wait for the kernel to
+     * clear huge pages out of a full page cache.
      */
-    private static final List<String> WHOLE_HEAP = List.of(
-            "-XX:InitialRAMPercentage=" + 100 / HEAP_SHARE_DIVISOR, "-XX:MaxHeapFreeRatio=100", "-XX:+AlwaysPreTouch");
+    private static final String TOUCHED_HEAP = "-XX:+AlwaysPreTouch";
 
     /**
      * A sudden load makes much code hot at once, and compiling it takes a core from the transfers that wait. Java warns
@@ -109,7 +108,10 @@ public final class NodeJvm {
                 "-XX:ReservedCodeCacheSize=512m",
                 // Deleted edge files are unmapped by asking for a collection, which must not stop the node.
                 "-XX:+ExplicitGCInvokesConcurrent"));
-        flags.addAll(sharing == 1 ? WHOLE_HEAP : List.of("-Xms" + heapMib / LEAST_HEAP_DIVISOR + "m"));
+        flags.addAll(firstHeap(100.0 * heapMib / (sharing == 1 ? 1 : LEAST_HEAP_DIVISOR) / memoryMib));
+        if (sharing == 1) {
+            flags.add(TOUCHED_HEAP);
+        }
         if (cores / sharing >= CORES_TO_SPARE) {
             flags.addAll(MEEK_COMPILERS);
         }
@@ -118,6 +120,12 @@ public final class NodeJvm {
             flags.add("-XX:TieredStopAtLevel=1");
         }
         return flags;
+    }
+
+    /** Unlike -Xms, this gives way to an operator's smaller -Xmx. */
+    private static List<String> firstHeap(double percentOfMemory) {
+        return List.of(
+                "-XX:InitialRAMPercentage=" + Math.ceil(100 * percentOfMemory) / 100, "-XX:MaxHeapFreeRatio=100");
     }
 
     private static String machine(String host) {
