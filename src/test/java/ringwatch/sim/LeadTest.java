@@ -10,7 +10,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.ingest.Outcome;
@@ -55,6 +58,38 @@ class LeadTest {
         assertMovesOnceWithin(ofSeconds(3));
         assertThat(cluster.leader()).isSameAs(followers.getLast());
         assertAllDecidedInTime(sent);
+    }
+
+    @Test
+    void aSlowLeaderOfALargeClusterLosesTheLeadToo() {
+        start(1, new Shape(17, 5, 12, ofSeconds(2), ofMinutes(10)));
+        cluster.flood(400, ofSeconds(6));
+
+        cluster.faults.slowNetwork(first, Nanos.millis(10));
+
+        assertMovesOnceWithin(ofSeconds(3));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, kill", "2, kill", "3, freeze", "4, freeze"})
+    void aLeaderThatIsKilledOrFrozenCostsTheOthersNoRefusalAndHalfASecondOfTimeoutsAtMost(long seed, String fault) {
+        start(seed, Shape.FIVE_NODES);
+        var others = cluster.followers();
+        var sent = Stream.generate(cluster.world::harmless).limit(2000).toList();
+        for (int i = 0; i < sent.size(); i++) {
+            var request = sent.subList(i, i + 1);
+            cluster.scheduler.after(
+                    Nanos.millis(i),
+                    () -> cluster.clients.submitOnce(cluster.scheduler.pick(others), request, _ -> {}));
+        }
+        cluster.runFor(ofMillis(200));
+
+        var _ = fault.equals("kill") ? cluster.faults.kill(first) : cluster.faults.freeze(first);
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(sent)
+                .allMatch(transfer -> cluster.clients.outcomes(transfer.id()).getFirst() instanceof Outcome.Decided);
+        assertAllDecidedInTime(sent.subList(700, sent.size()));
     }
 
     @ParameterizedTest

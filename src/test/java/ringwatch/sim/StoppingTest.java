@@ -4,11 +4,13 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.ingest.Outcome;
 import ringwatch.loop.Nanos;
 import ringwatch.model.Row;
 
@@ -37,24 +39,46 @@ class StoppingTest {
     @ValueSource(longs = {1, 2, 3})
     void aLeaderThatStopsCostsTheOtherNodesNoRefusalAndNoTimeout(long seed) {
         var cluster = SimulatedCluster.withSeed(seed);
-        cluster.log.handOverNanos = Nanos.millis(40);
+
+        assertThat(timeoutsAsTheLeaderStops(cluster, 40)).hasSize(1500).containsOnly(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aHandOverThatOutlastsADeadlineRefusesNothingAndTimesOutOnlyWhatItHeldUp(long seed) {
+        var timeouts = timeoutsAsTheLeaderStops(SimulatedCluster.withSeed(seed), 400);
+
+        assertThat(timeouts.subList(0, 150)).containsOnly(false);
+        assertThat(timeouts.subList(250, 400)).containsOnly(true);
+        assertThat(timeouts.subList(650, 1500)).containsOnly(false);
+    }
+
+    /** The other nodes get a transfer each millisecond, and the leader stops after the 200th. Each must get its row. */
+    private static List<Boolean> timeoutsAsTheLeaderStops(SimulatedCluster cluster, long handOverMillis) {
+        cluster.log.handOverNanos = Nanos.millis(handOverMillis);
         var leader = cluster.leader();
         var others = cluster.followers();
-        var sent = Stream.generate(cluster.world::harmless).limit(1000).toList();
+        var sent = Stream.generate(cluster.world::harmless).limit(1500).toList();
         for (int i = 0; i < sent.size(); i++) {
             var request = sent.subList(i, i + 1);
             cluster.scheduler.after(
                     Nanos.millis(i),
                     () -> cluster.clients.submitOnce(cluster.scheduler.pick(others), request, _ -> {}));
         }
-        cluster.runFor(ofMillis(102));
+        cluster.runFor(ofMillis(200));
 
         cluster.faults.restartGently(leader);
-        cluster.runFor(ofSeconds(1));
+        cluster.runFor(ofSeconds(2));
 
         assertThat(cluster.leader()).isNotSameAs(leader);
         cluster.healAndCheck();
-        assertThat(cluster.rows()).hasSameSizeAs(sent).noneMatch(Row::timedOut);
+        var outcomes = sent.stream()
+                .map(transfer -> cluster.clients.outcomes(transfer.id()).getFirst())
+                .toList();
+        assertThat(outcomes).allMatch(Outcome.Decided.class::isInstance);
+        return outcomes.stream()
+                .map(outcome -> ((Outcome.Decided) outcome).row().timedOut())
+                .toList();
     }
 
     @Test
