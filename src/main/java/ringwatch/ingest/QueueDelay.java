@@ -22,13 +22,15 @@ public final class QueueDelay {
      * on the data. So the queues count for what slow answers take beyond an allowance, but for no more than so many visits. With
      * no queue that is nothing, however slow the answers are.
      */
-    private static final int MOST_VISITS = 8;
+    private static final int MOST_VISITS = 4;
 
     /** With this allowance, short queues add up to a long one only when slow answers miss the deadline. */
     private static final long ALLOWANCE_NANOS = Timeline.BUDGET_NANOS - StandingQueue.LONG_NANOS;
 
-    /** Once transfers are refused anyway, fast machines keep further from the deadline: they allow this beyond fast answers. */
-    private static final long SPREAD_NANOS = Nanos.millis(35);
+    /** Once transfers are refused anyway, fast machines keep further from the deadline: they allow this beyond fast answers,
+     * and the loops may count twice as often.
+     */
+    private static final long SPREAD_NANOS = Nanos.millis(30);
 
     /** A node that has been silent for this long is not being asked, so its queues do not matter. */
     private static final long STALE_NANOS = Nanos.millis(200);
@@ -124,13 +126,13 @@ public final class QueueDelay {
             }
         }
         long loopsNanos = frontNanos + checkNanos;
+        long leastNanos = writerNanos + loopsNanos;
         long allowanceNanos = isOverloaded
-                ? Math.min(ALLOWANCE_NANOS, Math.max(0, answers.fastNanos() - writerNanos) + SPREAD_NANOS)
+                ? Math.clamp(answers.fastNanos() - leastNanos + SPREAD_NANOS, SPREAD_NANOS, ALLOWANCE_NANOS)
                 : ALLOWANCE_NANOS;
-        totalNanos = Math.clamp(
-                answers.slowNanos() - allowanceNanos,
-                writerNanos + loopsNanos,
-                2 * writerNanos + MOST_VISITS * loopsNanos);
+        int visits = isOverloaded ? 2 * MOST_VISITS : MOST_VISITS;
+        totalNanos =
+                Math.clamp(answers.slowNanos() - allowanceNanos, leastNanos, 2 * writerNanos + visits * loopsNanos);
         longestNanos = new Waits(frontNanos, checkNanos, writerNanos).longestNanos();
     }
 
