@@ -13,6 +13,7 @@ import ringwatch.model.Chunk;
 import ringwatch.model.Event;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
+import ringwatch.model.Row;
 import ringwatch.model.Transfer;
 
 /** Simulated work takes no time, but hard searches keep their pace by the work that they count. */
@@ -81,6 +82,21 @@ class HardSearchesTest {
 
         cluster.runFor(ofSeconds(4));
         assertThat(cluster.alertsFor(large)).hasSize(1);
+    }
+
+    @Test
+    void hundredsOfHardSearchesThatStayOwedDoNotStopAnotherBank() {
+        int size = 2 * CHUNK_PAIRS;
+        loadCrowds("F", size);
+        cluster.runUntilCalm();
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(8)));
+
+        flood("F", size, 700);
+        cluster.runFor(ofSeconds(6));
+
+        assertThat(cluster.rows()).filteredOn(Row::timedOut).hasSizeGreaterThan(512);
+        assertThat(cluster.decide(cluster.leader(), cluster.world.harmless()).timedOut())
+                .isFalse();
     }
 
     private void anotherBankIsServed() {
