@@ -65,5 +65,6 @@ fault. Before, it was 277 against 200. A ticket now asks its id's shard only onc
 - We took the cost of a check for a constant, 0.1 ms. On a slow or cold machine one lot of 16 was then 34 ms of work on one loop. Each loop now times its own checks.
 - A helper reports its queue just after a burst, which is its worst moment. Remembering that made all helpers look full.
 - We expected timed-out checks that begin one turn at a time to leave the new ones alone. After all writers had stalled for 600 ms at
-  1,000 a second, 433 later transfers timed out over three seeds, against 123 with the even spread of [0.1.0](arrears.md).
+  1,000 a second, 433 later transfers timed out over three seeds, against 123 with the even spread of [0.1.0](arrears.md). In `c7c36f4` it is 52.
+  There they wait until the loop has nothing else to do, for 1.5 s at most, but hedges and admission changed too.
 - We gave hedges of checks no budget, trusting the test "the other node has no queue". Under load 40 to 50 percent of all checks ran twice.

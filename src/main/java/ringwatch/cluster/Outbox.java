@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.ledger.BatchId;
 import ringwatch.ledger.Change;
@@ -15,6 +17,7 @@ import ringwatch.model.Chunk;
 import ringwatch.model.Event;
 import ringwatch.model.Invariant;
 import ringwatch.model.Saved;
+import ringwatch.model.Transfer;
 
 /**
  * Gets this node's batches into the log exactly once and in order.
@@ -26,8 +29,6 @@ import ringwatch.model.Saved;
  * makes reads current, and tells a node that it is cut off. Owned by the front loop.
  */
 public final class Outbox {
-    public static final long NO_DEADLINE = Long.MAX_VALUE;
-
     /** A quiet node sends a barrier this often, to know that it is still in touch. */
     private static final long PROBE_NANOS = Nanos.millis(400);
 
@@ -36,9 +37,6 @@ public final class Outbox {
     /** Chunks queue at the leader for long. Sending them again meanwhile would fill the log with repeats. */
     private static final long CHUNK_GRACE_NANOS = Nanos.millis(300);
 
-    /** A longer trip was a stall, and says little about the next. */
-    private static final long LONGEST_USUAL_TRIP_NANOS = Nanos.millis(50);
-
     private static final long LONGEST_TRIP_NANOS = Nanos.seconds(1);
 
     /** Hears of each batch of live transfers that this start of the node has saved, and so owns. */
@@ -46,13 +44,8 @@ public final class Outbox {
         void onSaved(long firstPosition, int transfers, long sentNanos, long deadlineNanos);
     }
 
-    private record Sent(
-            BatchId id,
-            byte[] bytes,
-            boolean isChunk,
-            long deadlineNanos,
-            long sentNanos,
-            Consumer<List<Saved>> then) {}
+    /** {@code then} gets all the events that were saved with it, and the index of its first. */
+    private record Sent(BatchId id, byte[] bytes, boolean isChunk, long sentNanos, ObjIntConsumer<SavedEvents> then) {}
 
     private final Loop loop;
     private final Uplink uplink;
@@ -70,7 +63,6 @@ public final class Outbox {
     private long resentThrough;
 
     private long unsavedBytes;
-    private long usualTripNanos;
     private long tripNanos;
     private volatile long confirmedNanos;
     private volatile boolean confirmed;
@@ -96,18 +88,27 @@ public final class Outbox {
         uplink.wake();
     }
 
-    /** {@code then} gets the events as they were saved. A batch with a deadline has only live transfers, which time out then. */
-    public void send(@Nullable Chunk chunk, List<Event> events, long deadlineNanos, Consumer<List<Saved>> then) {
+    /** They time out at the deadline. {@code then} gets the position of the first, and the others follow it. */
+    public void sendTransfers(List<Transfer> transfers, long deadlineNanos, LongConsumer then) {
         var id = new BatchId(sender, ++sequence);
-        Proposal batch = deadlineNanos != NO_DEADLINE || (events.isEmpty() && chunk == null)
-                ? new Proposal.Transfers(
-                        id,
-                        events.stream()
-                                .map(event -> ((Event.Live) event).transfer())
-                                .toList())
-                : new Proposal.Batch(id, chunk, events);
+        long sentNanos = loop.nowNanos();
+        int size = transfers.size();
+        send(id, new Proposal.Transfers(id, transfers), (events, from) -> {
+            owner.onSaved(events.firstPosition() + from, size, sentNanos, deadlineNanos);
+            then.accept(events.firstPosition() + from);
+        });
+    }
+
+    /** For any events but live transfers. {@code then} gets them as they were saved. */
+    public void send(@Nullable Chunk chunk, List<Event> events, Consumer<List<Saved>> then) {
+        var id = new BatchId(sender, ++sequence);
+        send(id, new Proposal.Batch(id, chunk, events), (saved, _) -> then.accept(saved));
+    }
+
+    private void send(BatchId id, Proposal batch, ObjIntConsumer<SavedEvents> then) {
         var bytes = Proposal.CODEC.encode(batch);
-        var sent = new Sent(id, bytes, chunk != null, deadlineNanos, loop.nowNanos(), then);
+        boolean isChunk = batch instanceof Proposal.Batch events && events.chunk() != null;
+        var sent = new Sent(id, bytes, isChunk, loop.nowNanos(), then);
         if (unsaved.isEmpty()) {
             resend.restart(sent.sentNanos, uplink.leader());
         }
@@ -128,12 +129,12 @@ public final class Outbox {
     public void onAccepted(Change.Accepted accepted) {
         for (int i = 0, from = 0; i < accepted.sizes().length; from += accepted.sizes()[i++]) {
             if (accepted.senders()[i] == sender) {
-                onSaved(accepted.sequences()[i], accepted.events(), from, accepted.sizes()[i]);
+                onSaved(accepted.sequences()[i], accepted.events(), from);
             }
         }
     }
 
-    private void onSaved(long savedSequence, SavedEvents events, int from, int size) {
+    private void onSaved(long savedSequence, SavedEvents events, int from) {
         var sent = unsaved.remove();
         Invariant.check(sent.id.sequence() == savedSequence, "batches come back in order", savedSequence);
         long now = loop.nowNanos();
@@ -141,14 +142,10 @@ public final class Outbox {
         confirmedNanos = sent.sentNanos;
         confirmed = true;
         resend.onProgress(now);
-        usualTripNanos += (Math.min(now - sent.sentNanos, LONGEST_USUAL_TRIP_NANOS) - usualTripNanos) / 4;
         if (!sent.isChunk) {
             tripNanos += (Math.min(now - sent.sentNanos, LONGEST_TRIP_NANOS) - tripNanos) / 4;
         }
-        if (sent.deadlineNanos != NO_DEADLINE) {
-            owner.onSaved(events.firstPosition() + from, size, sent.sentNanos, sent.deadlineNanos);
-        }
-        sent.then.accept(events.subList(from, from + size));
+        sent.then.accept(events, from);
     }
 
     public void onOutOfTurn(BatchId id) {
@@ -180,11 +177,6 @@ public final class Outbox {
         return confirmed && loop.nowNanos() - confirmedNanos < IN_TOUCH_NANOS;
     }
 
-    /** How long a batch has lately taken to come back, stalls left out. */
-    public long usualTripNanos() {
-        return usualTripNanos;
-    }
-
     /** How long batches have lately taken to come back, or the oldest has been out if that is longer. Chunks do not count. */
     public long tripNanos() {
         var oldest = unsaved.peek();
@@ -209,7 +201,8 @@ public final class Outbox {
         if (!barriers.isEmpty()) {
             var waiting = barriers;
             barriers = new ArrayList<>();
-            send(null, List.of(), NO_DEADLINE, _ -> waiting.forEach(Runnable::run));
+            var id = new BatchId(sender, ++sequence);
+            send(id, new Proposal.Transfers(id, List.of()), (_, _) -> waiting.forEach(Runnable::run));
         }
         isGathering = false;
         for (var sent = unsent.poll(); sent != null; sent = unsent.poll()) {

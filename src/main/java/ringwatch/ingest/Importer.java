@@ -147,7 +147,7 @@ final class Importer {
             var load = waiting.remove();
             load.sentNanos = loop.nowNanos();
             underWay.add(load);
-            outbox.send(load.chunk, load.events, Outbox.NO_DEADLINE, saved -> onSaved(load, saved));
+            outbox.send(load.chunk, load.events, saved -> onSaved(load, saved));
         }
     }
 

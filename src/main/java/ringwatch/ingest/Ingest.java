@@ -103,7 +103,6 @@ public final class Ingest implements Intake {
                     outbox.send(
                             null,
                             events,
-                            Outbox.NO_DEADLINE,
                             saved -> result.complete(new Receipt.Stored(
                                     saved.isEmpty() ? 0 : saved.getFirst().position())));
                     loop.after(GIVE_UP_NANOS, () -> result.complete(new Receipt.Unknown()));
@@ -235,15 +234,15 @@ public final class Ingest implements Intake {
         }
         var tickets = batch;
         batch = new ArrayList<>();
-        var events = new ArrayList<Event>(tickets.size());
+        var transfers = new ArrayList<Transfer>(tickets.size());
         long earliestNanos = tickets.getFirst().arrivedNanos;
         for (var ticket : tickets) {
-            events.add(new Event.Live(ticket.transfer));
+            transfers.add(ticket.transfer);
             earliestNanos = ticket.arrivedNanos - earliestNanos < 0 ? ticket.arrivedNanos : earliestNanos;
         }
-        outbox.send(null, events, earliestNanos + Timeline.BUDGET_NANOS, saved -> {
+        outbox.sendTransfers(transfers, earliestNanos + Timeline.BUDGET_NANOS, first -> {
             for (int i = 0; i < tickets.size(); i++) {
-                replies.onSaved(tickets.get(i), saved.get(i).position());
+                replies.onSaved(tickets.get(i), first + i);
             }
         });
     }
