@@ -10,8 +10,6 @@ import ringwatch.wire.WireId;
  * @param leader the log's, as far as it knows, or -1
  * @param edges how many list entries it holds: a transfer makes one at its payer and one at its payee
  * @param writtenIndex the log index that its writer has applied
- * @param strainNanos how long questions have lately waited for its threads
- * @param reliefPercent how many of its turns at checking the others should take
  * @param hardChecks for each sender that has any here
  * @param wholeShards those that it can answer for
  * @param durableShards those that its last checkpoint, at {@code checkpointIndex}, holds whole
@@ -29,8 +27,6 @@ public record NodeStatus(
         long announcedThrough,
         long writtenIndex,
         long writerLagNanos,
-        long strainNanos,
-        int reliefPercent,
         List<HardChecks> hardChecks,
         long checkpointIndex,
         int[] wholeShards,

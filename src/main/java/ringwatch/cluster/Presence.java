@@ -23,13 +23,11 @@ public final class Presence {
     private static final long ROUTINE_NANOS = Nanos.millis(250);
     private static final long URGENT_NANOS = Nanos.millis(20);
 
+    /** A node that leaves a ping unanswered for this long is silent. One that is merely slow is left to {@link Timings}. */
+    private static final long SILENT_NANOS = Nanos.millis(100);
+
+    private static final long PROMPT_NANOS = Nanos.millis(30);
     private static final long STALE_NANOS = Nanos.seconds(2);
-    private static final long MIN_PATIENCE_NANOS = Nanos.millis(30);
-
-    /** When all nodes are slow, moving work between them only adds to it. So patience grows with the usual round trip. */
-    private static final int PATIENCE_ROUND_TRIPS = 6;
-
-    private static final long MAX_ROUND_TRIP_NANOS = Nanos.millis(50);
 
     @WireId(3)
     record Ping() {}
@@ -42,7 +40,6 @@ public final class Presence {
         long askedNanos;
         long unansweredSinceNanos;
         boolean unanswered;
-        long roundTripNanos;
 
         Peer(long nowNanos) {
             heardNanos = nowNanos;
@@ -57,13 +54,14 @@ public final class Presence {
     private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
     private volatile List<Member> introduced = List.of();
 
-    private volatile long patienceNanos = MIN_PATIENCE_NANOS;
+    private long tickedNanos;
 
     public Presence(Loop loop, Mesh mesh, Ledger ledger, Leadership leadership) {
         this.loop = loop;
         this.mesh = mesh;
         this.ledger = ledger;
         this.leadership = leadership;
+this.tickedNanos = loop.nowNanos();
         mesh.listen(NodeStatus.class, loop, (_, status) -> hear(status));
         mesh.listen(Ping.class, loop, (from, _) -> lastStatus(mesh.self()).ifPresent(own -> mesh.send(from, own)));
     }
@@ -75,28 +73,20 @@ public final class Presence {
 
     public void tick() {
         long now = loop.nowNanos();
+        // After a pause of its own, the answers may be waiting in this node's queue.
+boolean wasPaused = now - tickedNanos > SILENT_NANOS / 2;
+tickedNanos = now;
         for (var member : members()) {
             if (member.id() != mesh.self()) {
-                watch(member.id(), now);
+                watch(member.id(), now, wasPaused);
             }
         }
-        long[] roundTrips = peers.values().stream()
-                .mapToLong(peer -> peer.roundTripNanos)
-                .sorted()
-                .toArray();
-        // This node's own is 0, so with five nodes it takes three slow peers to move the median.
-        patienceNanos = Math.max(MIN_PATIENCE_NANOS, PATIENCE_ROUND_TRIPS * roundTrips[(roundTrips.length - 1) / 2]);
     }
 
     /** Tells everyone how this node is, without being asked. */
     public void tellAll() {
         var own = lastStatus(mesh.self()).orElseThrow();
         members().forEach(member -> mesh.send(member.id(), own));
-    }
-
-    /** How long a node may be silent or behind before work is taken from it. */
-    public long patienceNanos() {
-        return patienceNanos;
     }
 
     /** Something that the node should have done is overdue. */
@@ -116,36 +106,9 @@ public final class Presence {
         return !peer.silent && status != null && status.ready();
     }
 
-    /** It is up, and its writer keeps pace. */
+    /** It is up, and its writer kept pace when it last spoke. */
     public boolean isPrompt(int node) {
-        return isUp(node) && lagNanos(node) < patienceNanos;
-    }
-
-    /**
-     * Whether it is prompt enough to run its own checks. This node gives up its turns only well after the others would take
-     * them, since their news of it is older, and a check that each leaves to the other times out.
-     */
-    public boolean takesTurns(int node) {
-        return node == mesh.self() ? isUp(node) && lagNanos(node) < 2 * patienceNanos : isPrompt(node);
-    }
-
-    /** How far its writer is behind. */
-    long lagNanos(int node) {
-        var status = peer(node).status;
-        return status == null ? 0 : status.writerLagNanos();
-    }
-
-    /** How long questions have lately waited on it. */
-    long strainNanos(int node) {
-        var status = peer(node).status;
-        return status == null ? 0 : status.strainNanos();
-    }
-
-    /** The same for each node that checks. */
-    public LongStream strainsNanos() {
-        return statuses()
-                .filter(status -> status.ready() && status.wholeShards().length > 0)
-                .mapToLong(NodeStatus::strainNanos);
+        return isUp(node) && lastStatus(node).orElseThrow().writerLagNanos() < PROMPT_NANOS;
     }
 
     /** How long it has said nothing, at most since this node started. */
@@ -175,15 +138,15 @@ public final class Presence {
                 .toList();
     }
 
-    private void watch(int node, long now) {
+    private void watch(int node, long now, boolean wasPaused) {
         var peer = peer(node);
-        if (peer.unanswered && now - peer.unansweredSinceNanos > patienceNanos) {
+        if (wasPaused) {
+            peer.unanswered = false;
+        } else if (peer.unanswered && now - peer.unansweredSinceNanos > SILENT_NANOS) {
             peer.silent = true;
         }
-        // A node that says it is not ready may say so for minutes, and all the others asking would only slow it.
-        var status = peer.status;
-        boolean isPreparing = !peer.silent && status != null && !status.ready();
-        boolean urgent = peer.doubted || (!isPrompt(node) && !isPreparing && awayNanos(node) < ROUTINE_NANOS);
+        // A ping may be lost, so it is repeated, but only a few times before the node counts as silent.
+        boolean urgent = !peer.silent && (peer.doubted || peer.unanswered);
         if (now - peer.askedNanos >= (urgent ? URGENT_NANOS : ROUTINE_NANOS)) {
             peer.askedNanos = now;
             peer.doubted = false;
@@ -200,11 +163,6 @@ public final class Presence {
         var peer = peer(status.id());
         peer.status = status;
         peer.heardNanos = loop.nowNanos();
-        if (peer.unanswered) {
-            peer.roundTripNanos +=
-                    (Math.min(peer.heardNanos - peer.unansweredSinceNanos, MAX_ROUND_TRIP_NANOS) - peer.roundTripNanos)
-                            / 4;
-        }
         peer.unanswered = false;
         peer.silent = false;
         leadership.hear(status.id(), status.term(), status.leader());

@@ -42,7 +42,6 @@ public final class Shards {
     private final List<LongSupplier> quickDelays;
     private final Map<Sent, LongAdder> sent = new EnumMap<>(Sent.class);
     private final LongAdder questionsSent = new LongAdder();
-    private final Strain strain;
     private final Mishaps mishaps;
 
     /** Those of the quick loops, then of the slow one, the query one, the front one and the background one. */
@@ -68,7 +67,6 @@ public final class Shards {
         this.quickDelays = loops.quick.stream()
                 .<LongSupplier>map(loop -> loop::queueDelayNanos)
                 .toList();
-        this.strain = new Strain(loops.quick, loops.front.nowNanos());
         this.groups = new Groups(ledger.placement(), mesh.self());
         Arrays.stream(Sent.values()).forEach(why -> sent.put(why, new LongAdder()));
         for (var loop : Stream.concat(
@@ -113,11 +111,6 @@ public final class Shards {
     /** From any thread: how many questions were in them. */
     public long questionsSent() {
         return questionsSent.sum();
-    }
-
-    /** On the front loop: how long questions have lately waited on this node. */
-    public long strainNanos(long writerLagNanos) {
-        return strain.update(front().loop().nowNanos(), writerLagNanos);
     }
 
     Questions questions() {

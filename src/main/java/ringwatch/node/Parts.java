@@ -257,7 +257,6 @@ final class Parts {
         // Read first: the shards that follow are then no older than this index.
         long writtenIndex = storage.copies.writtenIndex();
         long writerLagNanos = storage.queue.lagNanos();
-        long strainNanos = shards.strainNanos(writerLagNanos);
         var durable = checkpointer.durable();
         return new NodeStatus(
                 id,
@@ -269,8 +268,6 @@ final class Parts {
                 ledger.announcedThrough(),
                 writtenIndex,
                 writerLagNanos,
-                strainNanos,
-                0,
                 hardSearches.status(),
                 durable.index(),
                 storage.copies.whole().stream().toArray(),

@@ -143,8 +143,6 @@ class FakeService implements Service, Intake, Results {
                 peerAnnouncedThrough,
                 0,
                 0,
-                0,
-                0,
                 List.of(),
                 0,
                 new int[1],

@@ -72,8 +72,6 @@ class ChronicleTest {
                 0,
                 0,
                 0,
-                0,
-                0,
                 List.of(),
                 0,
                 new int[0],

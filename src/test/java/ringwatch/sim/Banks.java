@@ -46,7 +46,7 @@ final class Banks {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final long startNanos;
-    private final List<Try> tries = new ArrayList<>();
+    final List<Try> tries = new ArrayList<>();
 
     /** The nodes that they send to. */
     List<Host> nodes;
