@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import ringwatch.cluster.Mesh;
 import ringwatch.cluster.Presence;
 import ringwatch.cluster.Router;
+import ringwatch.cluster.Shards;
 import ringwatch.cluster.Transport;
 import ringwatch.cluster.Uplink;
 import ringwatch.ledger.Ledger;
@@ -23,7 +24,6 @@ import ringwatch.ledger.Verdict;
 import ringwatch.loop.Loop;
 import ringwatch.loop.Nanos;
 import ringwatch.wire.WireId;
-import ringwatch.cluster.Shards;
 
 /**
  * Runs the checks that any node assigns to this one, and returns each verdict to the node that asked. A check that is asked

@@ -226,9 +226,12 @@ final class Courier {
         moveOn(batch, now);
     }
 
-    /** Unless a live node holds it, a batch goes to the next copy, or rests if there is none. */
+    /** Unless a node that is answering holds it, a batch goes to the next copy, or rests if there is none. */
     private void moveOn(Batch batch, long now) {
-        if (batch.isResting || batch.heldBy.intStream().anyMatch(node -> peers.standing(node) != Standing.SILENT)) {
+        if (batch.isResting
+                || batch.heldBy
+                        .intStream()
+                        .anyMatch(node -> peers.standing(node).compareTo(Standing.STALLED) < 0)) {
             return;
         }
         int next = peers.best(batch);
@@ -327,7 +330,7 @@ final class Courier {
     private void hedge(Batch batch, long hedgeNanos, long now) {
         int next = credit >= HEDGE_COST ? peers.best(batch) : Peers.NONE;
         if (next != Peers.NONE
-                && peers.standing(next).compareTo(Standing.STALLED) < 0
+                && peers.standing(next) != Standing.SILENT
                 && (peers.get(next).open == 0 || peers.get(next).queueDelayNanos < hedgeNanos)) {
             credit -= HEDGE_COST;
             send(batch, next, Sent.HEDGE, now);

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.ledger.Ledger;
@@ -61,7 +60,7 @@ public final class Presence {
         this.mesh = mesh;
         this.ledger = ledger;
         this.leadership = leadership;
-this.tickedNanos = loop.nowNanos();
+        this.tickedNanos = loop.nowNanos();
         mesh.listen(NodeStatus.class, loop, (_, status) -> hear(status));
         mesh.listen(Ping.class, loop, (from, _) -> lastStatus(mesh.self()).ifPresent(own -> mesh.send(from, own)));
     }
@@ -74,8 +73,8 @@ this.tickedNanos = loop.nowNanos();
     public void tick() {
         long now = loop.nowNanos();
         // After a pause of its own, the answers may be waiting in this node's queue.
-boolean wasPaused = now - tickedNanos > SILENT_NANOS / 2;
-tickedNanos = now;
+        boolean wasPaused = now - tickedNanos > SILENT_NANOS / 2;
+        tickedNanos = now;
         for (var member : members()) {
             if (member.id() != mesh.self()) {
                 watch(member.id(), now, wasPaused);

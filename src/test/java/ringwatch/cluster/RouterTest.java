@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.cluster.Fleet.Knock;
 import ringwatch.cluster.Fleet.Visit;
 import ringwatch.cluster.Question.Lane;
@@ -148,6 +149,19 @@ class RouterTest {
         askEachMillisecond(100, Lane.QUICK);
 
         assertThat(home.worked).hasSizeGreaterThan(80);
+    }
+
+    /** A leader dies, and the other two copies learn of its last notice only later, one of them much later. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aDeadCopyHoldsUpNoQuestionWhileTheOthersCatchUp(int caughtUp) {
+        fleet.isCut = (from, to) -> from == home.id || to == home.id;
+        ask(new Job(1), Lane.QUICK);
+        fleet.run(50);
+        copies.get(caughtUp).copies.setWrittenIndex(1);
+        fleet.run(15);
+
+        assertThat(waitedMillis).hasSize(1);
     }
 
     @Test

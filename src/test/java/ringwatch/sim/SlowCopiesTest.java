@@ -44,7 +44,8 @@ class SlowCopiesTest {
                 .findFirst()
                 .orElseThrow();
         var banks = new Banks(cluster);
-        banks.nodes = cluster.hosts.stream().filter(host -> !host.equals(victim)).toList();
+        banks.nodes =
+                cluster.hosts.stream().filter(host -> !host.equals(victim)).toList();
 
         banks.send(RATE, ofSeconds(2));
         trouble.befall(cluster, victim);
@@ -57,7 +58,8 @@ class SlowCopiesTest {
 
     private static long p99Nanos(Banks banks, int fromSecond, int toSecond) {
         long[] took = banks.tries.stream()
-                .filter(each -> each.sentNanos() >= Nanos.seconds(fromSecond) && each.sentNanos() < Nanos.seconds(toSecond))
+                .filter(each ->
+                        each.sentNanos() >= Nanos.seconds(fromSecond) && each.sentNanos() < Nanos.seconds(toSecond))
                 .mapToLong(Banks.Try::tookNanos)
                 .sorted()
                 .toArray();
