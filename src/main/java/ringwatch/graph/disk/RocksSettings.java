@@ -38,10 +38,13 @@ final class RocksSettings implements AutoCloseable {
     private static final int RANDOM_KEYS_FANOUT = 5;
 
     /** Each merge of level 0 rewrites all the next level, and a checkpoint's flush is small beside that. */
-    private static final int FILTERED_FILES_TO_MERGE = 16;
+    private static final int FILES_TO_MERGE = 16;
 
-    /** Each of these costs a read of an old transfer one cached block. */
-    private static final int SEQUENCE_FILES_TO_MERGE = 12;
+    /**
+     * The filters of {@link Family#SEQUENCES} know only which stretches of 65,536 numbers a file has. That takes next to no
+     * memory, and lets a read pass over the files of level 0, each of which spans all shards.
+     */
+    private static final int STRETCH_PREFIX_BYTES = HEADER_BYTES + 6;
 
     /** Files that never overlap need no level between the first and the last, and each move costs milliseconds. */
     private static final int SEQUENCES_FANOUT = 1000;
@@ -105,7 +108,6 @@ final class RocksSettings implements AutoCloseable {
     private ColumnFamilyOptions ids() {
         return common(new ColumnFamilyOptions())
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setLevel0FileNumCompactionTrigger(FILTERED_FILES_TO_MERGE)
                 .setMergeOperator(own(new StringAppendOperator("")))
                 .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
@@ -120,14 +122,16 @@ final class RocksSettings implements AutoCloseable {
                 // Level 0 is soon rewritten.
                 .setCompressionPerLevel(List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
                 .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(HEADER_BYTES)))
-                .setLevel0FileNumCompactionTrigger(SEQUENCE_FILES_TO_MERGE)
                 // Each file grows in the first level. With less room they would leave it by the thousand, and tiny.
                 .setMaxBytesForLevelBase(256 * MIB)
                 .setMaxBytesForLevelMultiplier(SEQUENCES_FANOUT)
                 // RocksDB's estimate of its debt takes every move for a rewrite of the last level.
                 .setSoftPendingCompactionBytesLimit(0)
                 .setHardPendingCompactionBytesLimit(0)
-                .setTableFormatConfig(blocks(16 << 10, 64));
+                .useCappedPrefixExtractor(STRETCH_PREFIX_BYTES)
+                .setTableFormatConfig(blocks(16 << 10, 64)
+                        .setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY)))
+                        .setWholeKeyFiltering(false));
     }
 
     /** The memtable remembers where each shard's table ends, and seeks a key's place from there. Java has no setter for it. */
@@ -141,7 +145,6 @@ final class RocksSettings implements AutoCloseable {
         return common(new ColumnFamilyOptions())
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
-                .setLevel0FileNumCompactionTrigger(FILTERED_FILES_TO_MERGE)
                 .useCappedPrefixExtractor(FILTERED_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
                 .setTableFormatConfig(blocks(4 << 10, 16)
@@ -154,6 +157,7 @@ final class RocksSettings implements AutoCloseable {
         return own(options)
                 .setWriteBufferSize(memoryBytes / 4)
                 .setMaxWriteBufferNumber(6)
+                .setLevel0FileNumCompactionTrigger(FILES_TO_MERGE)
                 .setLevel0SlowdownWritesTrigger(40)
                 .setLevel0StopWritesTrigger(80)
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
