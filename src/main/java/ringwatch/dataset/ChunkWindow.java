@@ -13,18 +13,27 @@ final class ChunkWindow {
     private static final int NARROWEST = 2;
     private static final long QUICK_NANOS = Nanos.seconds(1);
 
-    private int size = NARROWEST;
+    /**
+     * Once it has met a slow answer, a window grows by a fixed step for each windowful of quick ones, and shrinks by a share of
+     * itself for a windowful of slow ones. As in TCP, that evens out the windows of several loaders.
+     */
+    private static final double STEP_UP = 2;
+
+    private static final double SHARE_DOWN = 0.25;
+
+    private double size = NARROWEST;
+    private boolean isStarting = true;
 
     private int unanswered;
 
     synchronized int size() {
-        return size;
+        return (int) size;
     }
 
     /** Waits until one more chunk may be sent, and counts it. */
     synchronized void take() {
         try {
-            while (unanswered >= size) {
+            while (unanswered >= size()) {
                 wait();
             }
         } catch (InterruptedException e) {
@@ -35,7 +44,9 @@ final class ChunkWindow {
     }
 
     synchronized void onAnswered(long tookNanos) {
-        size = Math.clamp(tookNanos < QUICK_NANOS ? size + 1 : size - 1, NARROWEST, WIDEST);
+        boolean isQuick = tookNanos < QUICK_NANOS;
+        isStarting &= isQuick;
+        size = Math.clamp(size + (isStarting ? 1 : isQuick ? STEP_UP / size : -SHARE_DOWN), NARROWEST, WIDEST);
         unanswered--;
         notifyAll();
     }

@@ -1,7 +1,10 @@
 package ringwatch.dataset;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.loop.Nanos;
@@ -17,5 +20,24 @@ class ChunkWindowTest {
         }
 
         assertThat(window.size()).isBetween(least, most);
+    }
+
+    @Test
+    void aLoaderThatStartsLateGetsItsShare() {
+        var early = new ChunkWindow();
+        var late = new ChunkWindow();
+        for (int round = 0; round < 100; round++) {
+            var windows = round < 10 ? List.of(early) : List.of(early, late);
+            long tookNanos = Nanos.millis(
+                    10L * windows.stream().mapToInt(ChunkWindow::size).sum());
+            for (var window : windows) {
+                for (int left = window.size(); left > 0; left--) {
+                    window.take();
+                    window.onAnswered(tookNanos);
+                }
+            }
+        }
+
+        assertThat(late.size()).isCloseTo(early.size(), withinPercentage(20));
     }
 }
