@@ -25,7 +25,7 @@ how they were read (separator, the columns' places, decimal mark, date order), n
 ## What was wrong at first
 
 A resumed run skipped every saved chunk. But the run that died may never have heard which ids of its last chunks were
-taken, and those rows would have gone unreported. A resumed run now sends the last 32 saved chunks again; the cluster saves
+taken, and those rows would have gone unreported. A resumed run now sends its last saved chunks again; the cluster saves
 nothing, and names the conflicts.
 
 ## Figures
