@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +110,31 @@ class DeadlinesTest {
 
         assertThat(rows).hasSize(2000).noneMatch(Row::timedOut);
         cluster.healAndCheck();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aLeaderThatStallsIsSentNothingTwiceButProbes(long seed) {
+        assertThat(bytesOfLogAfterAStallOf(seed, Nanos.millis(120)))
+                .isLessThan(bytesOfLogAfterAStallOf(seed, 0) * 5 / 4);
+    }
+
+    /** The stall is too short to move the lead. What is counted is 200 ms from its start. */
+    private static long bytesOfLogAfterAStallOf(long seed, long stallNanos) {
+        var cluster = SimulatedCluster.withSeed(seed);
+        var sizes = new ArrayList<Integer>();
+        streamThrough(cluster, cluster.followers().getFirst(), 2000, () -> {
+            long index = cluster.log.lastIndex();
+            cluster.faults.stall(cluster.leader(), "front", stallNanos);
+            cluster.scheduler.after(
+                    Nanos.millis(200),
+                    () -> cluster.log
+                            .read(index, cluster.log.lastIndex(), Integer.MAX_VALUE)
+                            .entries()
+                            .forEach(entry -> sizes.add(entry.bytes().length)));
+        });
+        assertThat(sizes).isNotEmpty();
+        return sizes.stream().mapToLong(size -> size).sum();
     }
 
     /** For two seconds, in single requests. */
