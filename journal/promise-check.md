@@ -244,6 +244,42 @@ misses the limit of 0.1 percent. These are percentages of timeouts among decisio
 | Up by 20 each second to 2,600, and 2,300 | The next 25 s | 1, 3, 5 | 2.1, 3.6, 12.6 | 2.6, 1.9, 2.4 |
 | Up by 10 each second to 1,300, and 1,150 | The next 25 s | 1, 3, 5, 6, 11 | 15 to 29 | 12 to 20 |
 
+## Banks, stalls and burdens
+
+Until `935bbfd` every client had the same token, no fault was partial, and nothing asked whether an approval was late. Release 0.1.0 passed, with all three faults in it.
+The new checks were therefore run on 0.1.0 first, once, on five nodes:
+
+| Fault | 0.1.0 | `25b35c2` and `d20e94a` |
+| --- | --- | --- |
+| A node cut off for a second | `hold` for a transfer that could not be saved for 0.88 s | Only timeouts |
+| The leader's messages blocked | No decision in the 6 s | A pause of 0.3 to 0.6 s |
+| 500 hard searches | No recovery in 60 s. 676 calls of calm banks and 42 of staff failed | Recovers |
+
+**Proving from outside that a check began late.** A slow reply proves nothing, since the log may stall after a check that ended in time.
+
+| Option | Verdict |
+| --- | --- |
+| Compare `decided_at` with the sending time | Needs two clocks to agree, and includes the time to record |
+| Ask `/v1/committed` meanwhile | It may lag what the node's checks have seen |
+| Name the nodes at which a fault lets nothing be saved | Chosen, as a check of safety. It needs no clock but the client's, and leaves 0.35 s for the request to be read |
+| A transfer is saved after every one with a lower position was first sent | Chosen too, as it needs no knowledge of faults |
+
+The last one first took a request as read 50 ms after it was sent, and blamed four decisions. In each the node had answered nothing for 0.2 to 0.4 s, so it may well have
+read the request only afterwards. A request now counts as read when its node has answered a later one.
+
+**The judge cannot try every path through 100,000 edges.** So it is not shown the history, which is built to add no reason. A cluster that dropped a hard search
+and said "no ring" would therefore pass here. `HardSearchesIT` and the simulator plant rings behind hard searches.
+
+**Faults on many machines follow a timetable.** A schedule made in advance cannot name the leader. So each machine asks the cluster just before a fault, and plays its own
+part by its own clock. On seven nodes in namespaces each fault was in force within 25 ms.
+
+**What the first runs found.** All were on one machine at a load of 50 to 100, so only counts mean much.
+
+- With `-Xms512m -Xmx1500m`, hard searches made the heap grow, in collections of 0.4 to 0.9 s that cost the lead. With a fixed heap there was none over 0.15 s once a node had started. One run each.
+- On `d20e94a`, a flood by three banks had 15,846 transfers let in during its first second, four times what the cluster then decided in one. 15,326 of them timed out, and
+  most others for four more seconds. No calm bank was refused.
+- In the first two seconds of hard searches, the stories' token was refused 21 and 28 times, at about half the rate that the hard bank was let in.
+
 ## When a node counts as just started
 
 The first form of this check began to count when the last node was ready after an outage, and passed on `f71d2fb`. The same record,
