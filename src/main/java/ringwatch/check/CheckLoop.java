@@ -112,6 +112,7 @@ final class CheckLoop {
             var run = late.remove();
             if (!run.job.isCalledOff()) {
                 lateUnderWay.add(run);
+                run.job.markLate();
                 begin(run);
             }
         }

@@ -12,6 +12,7 @@ public final class Job {
     private final long index;
     private final @Nullable Fallback fallback;
     private final AtomicBoolean calledOff;
+    private boolean late;
 
     // Another thread reads these only to count a timeout, for which a stale value will do.
     private boolean hasStepped;
@@ -54,6 +55,15 @@ public final class Job {
 
     public void callOff() {
         calledOff.set(true);
+    }
+
+    /** Says that its deadline has passed, before its first step. */
+    public void markLate() {
+        late = true;
+    }
+
+    boolean isLate() {
+        return late;
     }
 
     public boolean isCalledOff() {

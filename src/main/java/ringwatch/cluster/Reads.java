@@ -29,6 +29,11 @@ public interface Reads {
         }
     }
 
+    /** Whether the job began after its deadline, so that it gains nothing from the quick lane. */
+    default boolean isLate() {
+        return false;
+    }
+
     /** From any thread: whether nobody wants the job's result any more. */
     default boolean isCalledOff() {
         return false;

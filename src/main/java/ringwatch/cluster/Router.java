@@ -82,6 +82,11 @@ public final class Router {
         }
 
         @Override
+        public boolean isLate() {
+            return job.isLate();
+        }
+
+        @Override
         public boolean isCalledOff() {
             return job.isCalledOff();
         }

@@ -16,8 +16,8 @@ import ringwatch.model.Subject;
  * has done some work, {@link HardSearches} says when it may go on. Owned by the loop that its reader is on.
  */
 final class Pursuit {
-    /** Most searches end sooner, and never look for a proof. */
-    private static final int WORK_BEFORE_PROOFS = 256;
+    /** Most searches end sooner, and never look for a proof or change lanes. */
+    private static final int SMALL_WORK = 256;
 
     private final Keys keys;
     private final Subject subject;
@@ -68,22 +68,30 @@ final class Pursuit {
         for (var probe : probes) {
             likelyWork += probe.likelyWork();
         }
-        if (mayGoOn(likelyWork, graph)) {
-            graph.list(probes, slices -> {
-                if (mayGoOn(0, graph)) {
-                    inTurn(() -> {
-                        search.absorb(probes, slices);
-                        advance(search, graph);
-                    });
-                }
-            });
+        if (!mayGoOn(likelyWork, graph)) {
+            return;
+        } else if (reader.work() + likelyWork > SMALL_WORK && reader.isInTheWay()) {
+            reader.slowly(() -> ask(probes, search, graph));
+        } else {
+            ask(probes, search, graph);
         }
+    }
+
+    private void ask(List<Probe> probes, Search search, Graph graph) {
+        graph.list(probes, slices -> {
+            if (mayGoOn(0, graph)) {
+                inTurn(() -> {
+                    search.absorb(probes, slices);
+                    advance(search, graph);
+                });
+            }
+        });
     }
 
     /** If not, the search is dropped with all that it holds. It then starts afresh later, or ends by a proof. */
     private boolean mayGoOn(long likelyWork, Graph graph) {
         long work = reader.work() - workBefore + likelyWork;
-        if (claim == null && work > WORK_BEFORE_PROOFS && kind == Reason.RING && hard.rulesOut(subject)) {
+        if (claim == null && work > SMALL_WORK && kind == Reason.RING && hard.rulesOut(subject)) {
             done.accept(Optional.empty());
             return false;
         } else if (claim == null && work > hard.limits.freeWork()) {

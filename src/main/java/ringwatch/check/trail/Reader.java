@@ -47,6 +47,11 @@ final class Reader {
         return work;
     }
 
+    /** Whether it is still beside the checks that have a deadline, though it has missed its own. */
+    boolean isInTheWay() {
+        return lane == Lane.QUICK && reads.isLate();
+    }
+
     boolean isCalledOff() {
         return reads.isCalledOff();
     }
