@@ -27,8 +27,8 @@ import ringwatch.check.mule.filter.FilterFiles;
 import ringwatch.check.mule.filter.Limits;
 import ringwatch.check.trail.FlowCheck;
 import ringwatch.check.trail.HardSearches;
+import ringwatch.check.trail.LegCacheFiles;
 import ringwatch.check.trail.LegExchange;
-import ringwatch.check.trail.LoreFiles;
 import ringwatch.check.trail.RingCheck;
 import ringwatch.cluster.FeedServer;
 import ringwatch.cluster.Follower;
@@ -86,7 +86,7 @@ final class Parts {
     final List<Check> checks;
     final HardSearches hardSearches;
     final LegExchange legExchange;
-    final LoreFiles loreFiles;
+    final LegCacheFiles legCacheFiles;
     final GraphWriter writer;
     final Checkpointer checkpointer;
     final Upgrade upgrade;
@@ -152,8 +152,8 @@ final class Parts {
 
         legExchange = new LegExchange(
                 readLoops.background(), mesh, rings, () -> ledger.placement().holders(), presence::isUp);
-        loreFiles =
-                new LoreFiles(storage.upkeepLoop, machine.disk(), config.id().toString(), rings);
+        legCacheFiles = new LegCacheFiles(
+                storage.upkeepLoop, machine.disk(), config.id().toString(), rings);
 
         var uplink = new Uplink(front, mesh, leadership);
         outbox = new Outbox(front, uplink, machine.incarnation());

@@ -52,7 +52,7 @@ final class Relay implements Follower.Listener {
             parts.follower.onLogChanged();
             parts.steward.start();
             if (!parts.checks.isEmpty()) {
-                parts.loreFiles.start();
+                parts.legCacheFiles.start();
                 parts.legExchange.start();
             }
             new Scrubber(parts.storage.upkeepLoop, parts.storage.stores).start();

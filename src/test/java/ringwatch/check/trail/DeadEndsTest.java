@@ -34,12 +34,12 @@ final class DeadEndsTest {
     void nextStartScansTheHubBeforeAnySearchComes() {
         var loop = new ManualLoop();
         var disk = new MemoryDisk();
-        new LoreFiles(loop, disk, "cluster", payrollAfterItsScan().rings).start();
+        new LegCacheFiles(loop, disk, "cluster", payrollAfterItsScan().rings).start();
         loop.runFor(Nanos.seconds(10));
         var bank = payroll();
         bank.graph.announce();
 
-        new LoreFiles(loop, disk, "cluster", bank.rings).start();
+        new LegCacheFiles(loop, disk, "cluster", bank.rings).start();
         loop.runFor(0);
         bank.graph.settle();
         long before = bank.work();

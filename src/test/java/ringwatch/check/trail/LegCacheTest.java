@@ -136,7 +136,7 @@ final class LegCacheTest {
         }
 
         Node keepFilesOf(String cluster) {
-            new LoreFiles(loop, disk, cluster, bank.rings).start();
+            new LegCacheFiles(loop, disk, cluster, bank.rings).start();
             return this;
         }
 

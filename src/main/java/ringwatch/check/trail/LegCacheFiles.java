@@ -13,7 +13,7 @@ import ringwatch.wire.Sealed;
  * it has changed. A file that is missing, damaged or another cluster's costs only speed. Owned by a loop that may wait for
  * the disk.
  */
-public final class LoreFiles {
+public final class LegCacheFiles {
     private static final int FILES = 32;
     private static final int PAGES_PER_FILE = LegCache.PAGES / FILES;
     private static final long TURN_NANOS = Nanos.seconds(5);
@@ -34,7 +34,7 @@ public final class LoreFiles {
     private long[] savedHubs = {};
     private int turn;
 
-    public LoreFiles(Loop loop, Disk disk, String cluster, RingCheck check) {
+    public LegCacheFiles(Loop loop, Disk disk, String cluster, RingCheck check) {
         this.loop = loop;
         this.disk = disk;
         this.cluster = cluster;
