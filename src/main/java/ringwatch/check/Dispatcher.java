@@ -150,7 +150,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
             timeline.isJudged = true;
             recorder.addTimeout(timeline.position);
             worker.begunNanos(timeline.position).ifPresent(begun -> timeline.end(Stage.QUEUE, begun));
-            observer.onTimedOut(timeline.cause(now, self));
+            observer.onTimedOut(timeline.cause(now, self, worker.delayOf(timeline.position, now)));
         }
     }
 

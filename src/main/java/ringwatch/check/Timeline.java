@@ -26,7 +26,12 @@ public final class Timeline {
         LOG,
         WRITER,
         QUEUE,
-        CHECK,
+        /** The check's own steps on this node. */
+        WORK,
+        /** Many waits for answers, none of them long. */
+        ROUNDS,
+        /** One long wait for an answer. */
+        PEER,
         /** Another node had the check, and did not return it. */
         HELPER
     }
@@ -75,8 +80,8 @@ public final class Timeline {
         }
     }
 
-    /** For a transfer that is timing out now. */
-    Cause cause(long nowNanos, int self) {
+    /** For a transfer that is timing out now. {@code inCheck} is what delays its check, if that runs here. */
+    Cause cause(long nowNanos, int self, Cause inCheck) {
         long waited = waitedNanos(nowNanos);
         long save = nanosIn(Stage.SAVE);
         long announce = hasEnded(Stage.ANNOUNCE) ? nanosIn(Stage.ANNOUNCE) : waited;
@@ -86,7 +91,7 @@ public final class Timeline {
         spent[Cause.WRITER.ordinal()] = announce - save;
         spent[Cause.QUEUE.ordinal()] = nanosIn(Stage.ADMIT) + nanosIn(Stage.QUEUE);
         if (hasEnded(Stage.ANNOUNCE)) {
-            var last = checker != self ? Cause.HELPER : hasEnded(Stage.QUEUE) ? Cause.CHECK : Cause.QUEUE;
+            var last = checker != self ? Cause.HELPER : hasEnded(Stage.QUEUE) ? inCheck : Cause.QUEUE;
             spent[last.ordinal()] += waited;
         }
         var most = Cause.LOG;

@@ -157,6 +157,19 @@ public final class Worker {
         return loops.stream().anyMatch(CheckLoop::hasLate);
     }
 
+    /** What delays a check that is not through yet. */
+    Timeline.Cause delayOf(long position, long nowNanos) {
+        var run = runs.get(position);
+        if (run == null || !run.hasBegun) {
+            return Timeline.Cause.QUEUE;
+        }
+        return switch (run.job.mainDelay(nowNanos, nowNanos - run.begunNanos)) {
+            case OWN_WORK -> Timeline.Cause.WORK;
+            case MANY_ROUNDS -> Timeline.Cause.ROUNDS;
+            case ONE_WAIT -> Timeline.Cause.PEER;
+        };
+    }
+
     boolean isRunningForItself(long position) {
         var run = runs.get(position);
         return run != null && run.asker == mesh.self();
