@@ -47,3 +47,24 @@ only for earlier positions until the exit's accounts have been listed too. Two m
 A region also grows apart from the proven one, and joins it only once it is closed. Otherwise one honest payment inside the payers' group would pull that group in, and spoil the proof for all.
 
 In my first version a sender kept its prover for a minute, whether or not it had proved anything. With 40 banks, honest hard checks would have held all four. An idle sender now gives way.
+
+## On real processes
+
+Five nodes with heaps of 1.5 GB, on a 32-core machine whose load was 55 to 115 from other work. A second bank sent a ring of three legs several times a second throughout. Each row is one run.
+
+| Payments, at 100 a second | Timeouts with the first prover | With a share by weight (7db55f5) | All checks had ended |
+| --- | --- | --- | --- |
+| 500, small case | 66 | 29 | Within 0.1 s of the last reply |
+| 500, large case | 321 | 71 | Within 0.1 s |
+| 1,000 between two copies of `meridian` at scale 0.0005 | 92 | 33 | 6.6 s after it at first, and now within 0.1 s |
+| Then 5,000 more of each, at about 500 a second | 13 | 0 | Within 0.1 s |
+
+The second bank was never refused, and had one timeout in about 2,300 transfers. The first prover got one short step for each step of a search, and those are ten times longer in a dense graph. It now
+gets the share of as many searches as it could end, up to 16.
+
+With one payment back there is no proof. 2,700 searches of the large case then piled up, over 500 on each node. The `slow` thread took half a core, a node's live heap was 170 MB, and the second bank had no timeout in 429 transfers. In two later
+runs with the present admission it had 4 in about 115. The cause of those was not found.
+
+**A restart did bring some of the trouble back.** The owed searches began again on the checks' loops, in cold code. Their queue stood, and the second bank was refused five times in the first second. Lowering the
+allowance of a sender with many hard searches would have fed on itself: more of its checks would become hard, which keeps the allowance low. So a search that begins late now moves to the `slow` thread after 256 units, with the same allowance.
+In one run after that change nobody else was refused, but 3 of 22 transfers in the first three seconds timed out.
