@@ -64,8 +64,8 @@ final class StandingQueue {
         }
     }
 
-    /** On every tick, with the delay over all queues and in the longest. */
-    boolean stands(long nowNanos, long totalNanos, long longestNanos) {
+    /** On every tick, with the delay over all queues and in the longest. A surge counts only where it outruns the answers. */
+    boolean stands(long nowNanos, long totalNanos, long longestNanos, boolean isAhead) {
         history.note(nowNanos, transfers);
         shortNanos = longestNanos < LONG_NANOS / 2 ? nowNanos : shortNanos;
         if (totalNanos < LONG_NANOS) {
@@ -82,7 +82,7 @@ final class StandingQueue {
             stallNanos /= 2;
             allowDraining(nowNanos, stallNanos);
         }
-        return isSurge(lastedNanos) || nowNanos - drainedByNanos > 0;
+        return (isAhead && isSurge(lastedNanos)) || nowNanos - drainedByNanos > 0;
     }
 
     private void allowDraining(long fromNanos, long nanos) {
@@ -96,11 +96,13 @@ final class StandingQueue {
         stallNanos = 0;
         allowDraining(nowNanos, 0);
         transfersBefore = history.at(nowNanos - STALL_NANOS);
-        earlierPerNano = Math.max(rateUntil(nowNanos - STALL_NANOS), rateUntil(nowNanos - PATIENCE_NANOS));
+        // The shorter span is for a load that has only just begun.
+        earlierPerNano = Math.max(
+                rate(nowNanos - STALL_NANOS, STALL_NANOS), rate(nowNanos - PATIENCE_NANOS, STALL_NANOS / 3));
     }
 
-    private double rateUntil(long endNanos) {
-        return (double) (history.at(endNanos) - history.at(endNanos - STALL_NANOS)) / (double) STALL_NANOS;
+    private double rate(long endNanos, long spanNanos) {
+        return (double) (history.at(endNanos) - history.at(endNanos - spanNanos)) / (double) spanNanos;
     }
 
     private boolean isSurge(long lastedNanos) {
