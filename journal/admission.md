@@ -162,3 +162,71 @@ steered by that alone would be the next design to build.
 Lines of a request of over 100 are not refused but wait, and their deadline starts when they are let in. They have a window of their
 own. At first it had its own rule, and grew only while nine answers in ten took under 45 ms. That failed in the same way: on a busy
 machine it stayed at 16 lines, and `submit` managed 260 a second. It is now steered like the bound, with a cap of 95 ms on the tail.
+
+## One rule, from measured queues
+
+Everything above is gone: 729 lines and 54 constants that inferred a queue from latency. At full size they took slow hosts for overload, and
+collapsed at 10,000 a second where a plain bound carried 20,000. The loops now measure how long their oldest task has waited, and the nodes
+tell each other that, and what each bank offers, every 50 ms.
+
+| Part | Its one question |
+| --- | --- |
+| `QueueDelay` | How long would a transfer wait: at this node, the leader, and the copies of the worst shard? |
+| `StandingQueue` | Is a long queue overload, or what a stall left? |
+| `Window` | How much may be under way, so that the delay stays at 30 ms? |
+| `Shares` | Who is within a fair share, and so passes the window? |
+| `SlowStart` | What waits during the 70 ms that a queue takes to show? |
+
+We had hoped for far less code. It is about as long as before, with fewer cases: the shares are now those of the whole cluster, and
+each part can be read alone.
+
+The figures below come from the simulator, with five nodes and 40 banks that retry from 10 ms on. Its capacity is 2,800 a second where
+checks are the bottleneck, and 2,000 where writers are. Most are single seeds, taken while the path around them was changing.
+
+### A stall or an overload?
+
+A stall of a second at 70 percent leaves a queue that stands for over two more, and must refuse nobody. A step to three times the capacity must
+be refused within 50 ms. No threshold on the delay does both. So a long queue stands at once only if the whole cluster has taken
+in more than its earlier rate. Otherwise it gets five times the stall's length to drain. A stall shows as a queue that ages as fast as the clock, or as
+a time with no answers. We added the second sign when a killed leader brought refusals: an election makes its queue only when it ends.
+
+### Latency could not be left out wholly
+
+A check passes the loops once for each round, so the same 5 ms are harmless to one workload and fatal to another.
+
+| The loops' delay counts | What happened |
+| --- | --- |
+| Three times, always | With dear checks of one round, it refused at a load that had no timeout |
+| One to eight times, as far as the 97th percentile is over 55 ms | Good under overload. But slow machines with answers of 85 ms and queues of 6 ms were refused a load that they carried: the old fault |
+| **One to four times, as far as that percentile is over 90 ms. Once overloaded, up to eight times, from 30 ms over the fast answers** | Both pass |
+
+With no queue the product is zero, so latency alone still refuses nothing.
+
+### The worst of it was not in admission
+
+We tuned the window for a while against timeouts that it did not cause. A count of checks begun showed that late checks all began at once,
+that other nodes took over a backlog that was being worked through, and that hedges ran 40 to 50 percent of all checks twice.
+
+| After a stall of 1 s at 70 percent, checks the bottleneck | Timeouts go on for | In time at three times the capacity |
+| --- | ---: | ---: |
+| As it was | over 4 s | 2,270 to 2,620 a second |
+| Late checks give way to new ones, and are taken over later | 0.6 to 4 s | 2,450 to 2,480 |
+| And hedges may be 5 percent of the checks | 0.2 s | 2,730 to 2,940, with 0 to 0.4 percent timeouts |
+
+### Shares without knowing the capacity
+
+First we divided what had lately been decided in time. But a flood begins with timeouts, so that figure fell just when it was needed, and 39 quiet
+banks met 4,834 refusals in the first second. Max-min has a simpler form: nobody may be refused who offers less than another is given.
+Refusing thus begins with the largest sender, and reaches the next only as that one's part falls. The old figure stays as a cap, so that many
+small banks cannot all grow at once. Shares must be the whole cluster's: a flood at one node makes a queue that all nodes see.
+
+### The first 70 ms
+
+Flooded tenfold from idle, the rule alone decided 140 in time in the first second, since 550 ms of work were in before a queue showed.
+Refusing sooner would refuse harmless jumps. So what goes far beyond the answers waits at the node, for 110 ms at most, and is refused only if a
+queue then stands. That gave 2,090 to 2,200 with 0 to 32 timeouts on three seeds, and 1,571 with 489 on the fourth.
+
+### Large requests
+
+They share the same kind of window, and banks take turns in it. Looking up every line to find those already decided would double
+the cost of a new request. One line in 100 is looked up, and the other 99 only if that one was decided.

@@ -32,3 +32,20 @@ expression for times stayed.
 
 **Not done.** HTTP/1.1 pays a read and a write for each transfer, and nothing in our code can share those. Clients at high
 rates should use HTTP/2, as `bench` and `submit` do.
+
+## Turns, and refusals that are not parsed
+
+**Roofline.** A request over HTTP/2 needs about 4 µs of parsing and writing, as the NDJSON row shows, and about 14 in Netty's and Vert.x's
+codec. A wake-up with its poll, read and write costs more than both, and finds the caches cold. So the floor with this server is about
+18 µs, reached only when many requests share a turn.
+
+**Wrong guess.** We had blamed the token's hash, the budget's lock, the map of fields and the futures. In a profile of the event loops at
+5,000 a second, none of them had over 1 percent by itself, and no method had 2. So the hash, the map and the futures stayed.
+
+**Choice.** After a turn with small writes, a loop rests until 2 ms after that turn began. Nothing wakes it meanwhile, so requests and
+replies gather by themselves, with no queue of ours. It adds about a millisecond each way. There is one loop for eight cores, where it
+was one for two, so that turns are fuller. The budget has atomic counters in place of its lock. A sender that would be refused gets a
+stored reply before its body is parsed, on the connection's thread.
+
+**Cancelled streams** are no longer limited. Netty's limit guards servers that free a stream's place when it is cancelled, while its work goes
+on. Here the request keeps its memory in the budget until it is answered, so cancelling gains a client nothing.
