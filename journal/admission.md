@@ -177,7 +177,7 @@ tell each other that, and what each bank offers, every 50 ms.
 | `Shares` | Who is within a fair share, and so passes the window? |
 | `SlowStart` | What waits during the 70 ms that a queue takes to show? |
 
-We had hoped for far less code. It is about as long as before, with fewer cases: the shares are now those of the whole cluster, and
+We had hoped for far less code. It is longer, about 950 lines, though with fewer cases: the shares are now those of the whole cluster, and
 each part can be read alone.
 
 The figures below come from the simulator, with five nodes and 40 banks that retry from 10 ms on. Its capacity is 2,800 a second where

@@ -162,7 +162,8 @@ public final class Admission {
         silentSinceNanos = hasAnswered || underWay.get() == 0 ? nowNanos : silentSinceNanos;
         hasAnswered = false;
         boolean wasOverloaded = limit != OPEN;
-        if (queue.stands(nowNanos, delay.totalNanos(), delay.longestNanos(), isAhead()) || (wasOverloaded && (refused || delay.totalNanos() > Window.TARGET_NANOS))) {
+        if (queue.stands(nowNanos, delay.totalNanos(), delay.longestNanos(), underWay.get() >= TRUSTED)
+                || (wasOverloaded && (refused || delay.totalNanos() > Window.TARGET_NANOS))) {
             overloadedUntilNanos = nowNanos + CALM_NANOS;
         }
         boolean isOverloaded = overloadedUntilNanos - nowNanos > 0;

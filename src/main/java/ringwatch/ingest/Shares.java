@@ -22,7 +22,7 @@ final class Shares {
     private static final double OF_LARGEST_IN_HASTE = 0.5;
 
     /** Many small senders could grow at once. So the shares add up to no more than this many times what is decided in time. */
-    private static final double MOST_GROWTH = 1.15;
+    private static final double MOST_GROWTH = 1.5;
 
     private static final double PEAK_FADING = 0.2;
     private static final double AHEAD_FACTOR = 1.1;

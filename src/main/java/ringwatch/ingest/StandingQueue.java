@@ -64,8 +64,8 @@ final class StandingQueue {
         }
     }
 
-    /** On every tick, with the delay over all queues and in the longest. A surge counts only where it outruns the answers. */
-    boolean stands(long nowNanos, long totalNanos, long longestNanos, boolean isAhead) {
+    /** On every tick, with the delay over all queues and in the longest. A surge counts only at a node with much under way. */
+    boolean stands(long nowNanos, long totalNanos, long longestNanos, boolean isBusy) {
         history.note(nowNanos, transfers);
         shortNanos = longestNanos < LONG_NANOS / 2 ? nowNanos : shortNanos;
         if (totalNanos < LONG_NANOS) {
@@ -79,10 +79,10 @@ final class StandingQueue {
             stallNanos = Math.clamp(longestNanos, stallNanos, STALL_NANOS);
             allowDraining(longSinceNanos, stallNanos);
         } else if (longestNanos < stallNanos / 2) {
-            stallNanos /= 2;
             allowDraining(nowNanos, stallNanos);
+            stallNanos /= 2;
         }
-        return (isAhead && isSurge(lastedNanos)) || nowNanos - drainedByNanos > 0;
+        return (isBusy && isSurge(lastedNanos)) || nowNanos - drainedByNanos > 0;
     }
 
     private void allowDraining(long fromNanos, long nanos) {
@@ -97,8 +97,8 @@ final class StandingQueue {
         allowDraining(nowNanos, 0);
         transfersBefore = history.at(nowNanos - STALL_NANOS);
         // The shorter span is for a load that has only just begun.
-        earlierPerNano = Math.max(
-                rate(nowNanos - STALL_NANOS, STALL_NANOS), rate(nowNanos - PATIENCE_NANOS, STALL_NANOS / 3));
+        earlierPerNano =
+                Math.max(rate(nowNanos - STALL_NANOS, STALL_NANOS), rate(nowNanos - PATIENCE_NANOS, STALL_NANOS / 2));
     }
 
     private double rate(long endNanos, long spanNanos) {

@@ -91,7 +91,8 @@ final class Flood {
             }
             refused.increment();
             if (attempt < TRIES) {
-                long waitMicros = (long) ((10_000 << (attempt - 1)) * ThreadLocalRandom.current().nextDouble(1, 1.5));
+                long waitMicros = (long)
+                        ((10_000 << (attempt - 1)) * ThreadLocalRandom.current().nextDouble(1, 1.5));
                 CompletableFuture.delayedExecutor(waitMicros, TimeUnit.MICROSECONDS, Runnable::run)
                         .execute(() -> attempt(call, System.nanoTime(), attempt + 1));
             }
@@ -100,8 +101,9 @@ final class Flood {
 
     private Call transfer() {
         var random = ThreadLocalRandom.current();
-        var json = "{\"id\":\"" + new UUID(random.nextLong(), random.nextLong()) + "\",\"payer\":\"A" + random.nextInt(ACCOUNTS)
-                + "\",\"payee\":\"A" + random.nextInt(ACCOUNTS) + "\",\"amount\":" + random.nextInt(1, 1000) + "}";
+        var json = "{\"id\":\"" + new UUID(random.nextLong(), random.nextLong()) + "\",\"payer\":\"A"
+                + random.nextInt(ACCOUNTS) + "\",\"payee\":\"A" + random.nextInt(ACCOUNTS) + "\",\"amount\":"
+                + random.nextInt(1, 1000) + "}";
         return Call.transfers(Call.JSON, json.getBytes(UTF_8)).as(tokens.get(random.nextInt(tokens.size())));
     }
 }
