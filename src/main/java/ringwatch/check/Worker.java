@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
 import ringwatch.cluster.Mesh;
 import ringwatch.cluster.Presence;
 import ringwatch.cluster.Router;
-import ringwatch.cluster.Shards;
 import ringwatch.cluster.Transport;
 import ringwatch.cluster.Uplink;
 import ringwatch.ledger.Ledger;
@@ -68,7 +67,6 @@ public final class Worker {
     private final Ledger ledger;
     private final Uplink uplink;
     private final List<CheckLoop> loops;
-    private final List<LongSupplier> queues;
     private final Presence presence;
     private final LongSupplier writerLagNanos;
 
@@ -81,6 +79,7 @@ public final class Worker {
     private final ArrayDeque<Early> early = new ArrayDeque<>();
 
     private @Nullable Listener listener;
+    private int turn;
 
     /** The checks come in the order of their reasons. A node that only keeps the log has none. */
     public Worker(
@@ -103,7 +102,6 @@ public final class Worker {
                 : routers.stream()
                         .map(router -> new CheckLoop(router, checks, this::onEnded))
                         .toList();
-        this.queues = loops.stream().<LongSupplier>map(each -> each::queueNanos).toList();
         mesh.listen(Assigned.class, loop, this::onAssigned);
         mesh.listen(Returned.class, loop, this::onReturned);
         uplink.addSource(this::returnVerdicts);
@@ -145,7 +143,7 @@ public final class Worker {
 
     /** So many checks are a turn's work for a loop. */
     int lotSize() {
-        return loops.isEmpty() ? LOT_OF_UNKNOWN_CHECKS : loops.getFirst().checksPerTurn();
+        return loops.isEmpty() ? LOT_OF_UNKNOWN_CHECKS : loops.get(turn).checksPerTurn();
     }
 
     OptionalLong begunNanos(long position) {
@@ -221,8 +219,18 @@ public final class Worker {
         }
     }
 
+    /** The one with the shortest queue, and of several such the next in turn. */
     private CheckLoop nextLoop() {
-        return loops.get(Shards.firstFree(queues));
+        int best = turn;
+        long least = Long.MAX_VALUE;
+        for (int i = 1; i <= loops.size() && least > 0; i++) {
+            int at = (turn + i) % loops.size();
+            long queueNanos = loops.get(at).queueNanos();
+            best = queueNanos < least ? at : best;
+            least = Math.min(least, queueNanos);
+        }
+        turn = best;
+        return loops.get(best);
     }
 
     /** From any thread. The check stays owed, so other nodes take it over, and later this one again. */
@@ -258,7 +266,7 @@ public final class Worker {
     }
 
     private Helpers.Load load() {
-        return new Helpers.Load(queueNanos(), loops.getFirst().checkNanos() / loops.size());
+        return new Helpers.Load(queueNanos(), loops.get(turn).checkNanos() / loops.size());
     }
 
     private void onReturned(int helper, Returned returned) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import ringwatch.cluster.Questions.Asks;
 import ringwatch.cluster.Questions.Replies;
@@ -39,7 +38,6 @@ public final class Shards {
     private final Presence presence;
     private final Questions questions;
     private final int quickLoops;
-    private final List<LongSupplier> quickDelays;
     private final Map<Sent, LongAdder> sent = new EnumMap<>(Sent.class);
     private final LongAdder questionsSent = new LongAdder();
     private final Mishaps mishaps;
@@ -64,9 +62,6 @@ public final class Shards {
         this.questions = questions;
         this.mishaps = new Mishaps(loops.front::nowNanos);
         this.quickLoops = loops.quick.size();
-        this.quickDelays = loops.quick.stream()
-                .<LongSupplier>map(loop -> loop::queueDelayNanos)
-                .toList();
         this.groups = new Groups(ledger.placement(), mesh.self());
         Arrays.stream(Sent.values()).forEach(why -> sent.put(why, new LongAdder()));
         for (var loop : Stream.concat(
@@ -155,7 +150,7 @@ public final class Shards {
         int router = asks.label().router();
         return desks.get(
                 switch (asks.label().lane()) {
-                    case QUICK -> from == mesh.self() ? router % quickLoops : firstFree(quickDelays);
+                    case QUICK -> from == mesh.self() ? router % quickLoops : firstFree();
                     case SLOW -> quickLoops;
                     case QUERY -> quickLoops + 1;
                     case BACKGROUND -> quickLoops + 3;
@@ -166,11 +161,11 @@ public final class Shards {
      * The number of the first loop that has hardly any queue, or else of the one with the shortest. So a light load stays on
      * one thread, which wakes less often than several would and finds its caches warm.
      */
-    public static int firstFree(List<LongSupplier> queueDelays) {
+    private int firstFree() {
         int best = 0;
         long least = Long.MAX_VALUE;
-        for (int i = 0; i < queueDelays.size() && least >= FREE_NANOS; i++) {
-            long nanos = queueDelays.get(i).getAsLong();
+        for (int i = 0; i < quickLoops && least >= FREE_NANOS; i++) {
+            long nanos = routers.get(i).loop().queueDelayNanos();
             best = nanos < least ? i : best;
             least = Math.min(least, nanos);
         }
