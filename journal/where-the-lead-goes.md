@@ -49,14 +49,19 @@ The price is that a hand-over which outlasts a deadline times transfers out, whe
 
 ## Results
 
-`LeadTest` has each case in the simulator. These are from `promises/run long --only unfit`: five real nodes with TLS, on a machine that other work kept busy, once each.
-They include up to 0.2 s of polling.
+`LeadTest` has each case in the simulator. These are three runs of `promises/run long --rate 40` with only these faults, at `9ecd754`: five real nodes with TLS, on
+a 32-core machine that did nothing else. The first column includes up to 0.2 s of polling.
 
-| The leader | Had lost the lead after |
-| --- | --- |
-| Its message port is cut | 0.8 s |
-| It cannot reach two followers, which reach the rest | 0.8 s |
-| It runs for 10 ms of every 30 | 2.8 s |
+| The leader | Had lost the lead after, s | Longest gap in decisions, s | Timeouts, of about 2,000 |
+| --- | --- | --- | --- |
+| Is killed | | 0.09 to 0.12 | 0 |
+| Is frozen | | 0.14 to 0.16 | 0 to 10, of about 600 |
+| Has its message port cut | 0.7 | 0.39 to 0.50 | 26 to 125 |
+| Cannot reach two followers, which reach the rest | 0.7 | 0.05 to 0.09 | 18 to 26 |
+| Runs for 10 ms of every 30 | 2.3 to 2.5 | 0.06 | 0 |
+
+From a member's request until it led took 18 to 44 ms. These runs had one election that no fault explains, begun by the followers' watch. Two more runs, of five minutes each, shared
+their machine with a load of 60 to 100. There the nodes moved the lead once without a fault, while they were still warming up.
 
 A slower network and a slow disk were run only in the simulator. **The margins have not met busy hosts at full size**, where the leader's own work may look like slowness.
 If so, the lead will move after 1.5, 6, 24 and 96 s, and then every six minutes.
