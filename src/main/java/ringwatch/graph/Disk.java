@@ -29,9 +29,9 @@ public interface Disk {
      */
     MemorySegment load(String name);
 
-    /** Applies a function that loads a file to each item, perhaps on several threads at once. The results keep the order. */
-    default <T, R> List<R> loadEach(List<T> items, Function<T, R> load) {
-        return items.stream().map(load).toList();
+    /** Applies a function that reads much to each item, perhaps on several threads at once. The results keep the order. */
+    default <T, R> List<R> readEach(List<T> items, Function<T, R> read) {
+        return items.stream().map(read).toList();
     }
 
     /** Part of a finished file, past every cache if the device allows it. The offset is a whole number of MiB. */

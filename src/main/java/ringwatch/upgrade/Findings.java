@@ -93,7 +93,7 @@ final class Findings {
         listings.put(listing.shard, listing);
     }
 
-    /** Lists one of this node's own shards. It counts once it is {@linkplain #add added}. */
+    /** Lists one of this node's own shards. It counts once it is {@linkplain #add added}. From any thread. */
     Listing search(Facts facts, int shard, long announcedThrough) {
         var page = new ArrayList<Saved>();
         int[] pages = {0};

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class NameSearch {
     private static final Logger LOG = LoggerFactory.getLogger(NameSearch.class);
     private static final long TICK_NANOS = Nanos.millis(200);
     private static final int TICKS_TO_GIVE_UP = 25;
+    private static final int SHARDS_AT_ONCE = 3;
 
     @WireId(600)
     record ListingsWanted() {}
@@ -59,6 +61,7 @@ final class NameSearch {
     private final Mesh mesh;
     private final Ledger ledger;
     private final GraphWriter.Stores stores;
+    private final Disk disk;
     private final Findings findings;
     private final ArrayDeque<Integer> unsearched = new ArrayDeque<>();
     private @Nullable Fetch fetch;
@@ -69,6 +72,7 @@ final class NameSearch {
         this.mesh = mesh;
         this.ledger = ledger;
         this.stores = stores;
+        this.disk = disk;
         this.findings = new Findings(disk);
         mesh.listen(ListingsWanted.class, loop, (from, _) -> mesh.send(from, new Listings(findings.listings())));
         mesh.listen(Listings.class, loop, this::onListings);
@@ -98,14 +102,17 @@ final class NameSearch {
     }
 
     private void searchNext(long announcedThrough) {
-        var shard = unsearched.poll();
-        if (shard == null) {
+        unsearched.removeIf(findings::has);
+        var shards = Stream.generate(unsearched::remove)
+                .limit(Math.min(SHARDS_AT_ONCE, unsearched.size()))
+                .toList();
+        if (shards.isEmpty()) {
             return;
-        } else if (!findings.has(shard)) {
-            fetch = fetch != null && fetch.listing.shard() == shard ? null : fetch;
-            var listing = findings.search(stores.facts(), shard, announcedThrough);
+        }
+        fetch = fetch != null && shards.contains(fetch.listing.shard()) ? null : fetch;
+        for (var listing : disk.readEach(shards, shard -> findings.search(stores.facts(), shard, announcedThrough))) {
             // A shard that moved away meanwhile was being erased.
-            if (ledger.placement().shardsOf(mesh.self()).get(shard)) {
+            if (ledger.placement().shardsOf(mesh.self()).get(listing.shard())) {
                 findings.add(listing);
             }
         }

@@ -104,8 +104,8 @@ public final class FolderDisk implements Disk {
     }
 
     @Override
-    public <T, R> List<R> loadEach(List<T> items, Function<T, R> load) {
-        return items.parallelStream().map(load).toList();
+    public <T, R> List<R> readEach(List<T> items, Function<T, R> read) {
+        return items.parallelStream().map(read).toList();
     }
 
     /** The memory that loaded files take, with that of deleted ones which is not yet given back. */

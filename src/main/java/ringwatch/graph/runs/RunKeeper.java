@@ -40,7 +40,7 @@ final class RunKeeper {
         this.shards = shards;
         files = new RunFiles(disk, manifest.nextFileNumber());
         latest = manifest;
-        var runs = disk.loadEach(manifest.runs(), files::open);
+        var runs = disk.readEach(manifest.runs(), files::open);
         for (int i = 0; i < runs.size(); i++) {
             var run = runs.subList(i, i + 1);
             shards.update(manifest.runs().get(i).shard(), state -> state.withRuns(concat(List.of(state.runs()), run)));
