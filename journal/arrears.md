@@ -1,5 +1,7 @@
 # What a stall leaves behind
 
+This is how release 0.1.0 did it. Timed-out checks now [wait for an idle loop](who-owns-a-deadline.md#what-we-got-wrong).
+
 ## The problem
 
 At full size and 20,000 transfers a second, losing the leader paused decisions for about a second, and then cost 7 to 11 s of refusals. Two

@@ -1,5 +1,7 @@
 # Taking checks from a strained node
 
+This is how release 0.1.0 did it. The rota is gone: [a node checks what it took](who-owns-a-deadline.md#who-checks).
+
 ## The problem
 
 On eight four-core machines at 30,000 a second, timeouts came whenever one node fell behind: the leader, or a node that was compacting. Its checks waited
