@@ -19,7 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 @Command(name = "status", description = "Shows each node's process, readiness, part in the log and size.")
 final class StatusCommand extends Printing implements Runnable {
-    private static final Duration PATIENCE = Duration.ofMillis(700);
+    private static final Duration PATIENCE = Duration.ofMillis(900);
 
     @Mixin
     private DirOption dir = new DirOption();

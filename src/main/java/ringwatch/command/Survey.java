@@ -17,8 +17,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -44,6 +46,9 @@ public final class Survey {
 
     /** Nodes tell each other how they are four times a second. */
     private static final Duration SECOND_LOOK = Duration.ofMillis(260);
+
+    /** A cold JVM that shakes hands with dozens of nodes at once finishes with none in time. */
+    private static final int ASKED_AT_ONCE = 8;
 
     private final ClusterFolder folder;
     private final String token;
@@ -94,8 +99,9 @@ public final class Survey {
     }
 
     private static <T> List<T> askAll(List<Member> members, Duration patience, T ifLate, Function<Member, T> ask) {
+        var turns = new Semaphore(ASKED_AT_ONCE, true);
         var asked = members.stream()
-                .map(member -> CompletableFuture.supplyAsync(() -> ask.apply(member), THREAD_EACH)
+                .map(member -> CompletableFuture.supplyAsync(() -> inTurn(turns, () -> ask.apply(member)), THREAD_EACH)
                         .completeOnTimeout(ifLate, patience.toMillis(), MILLISECONDS))
                 .toList();
         return asked.stream().map(CompletableFuture::join).toList();
@@ -107,7 +113,7 @@ public final class Survey {
      */
     private List<JsonNode> withHearsay(List<Member> members, List<JsonNode> answers) {
         var witness = IntStream.range(0, members.size())
-                .filter(i -> answers.get(i).path("ready").asBoolean(false))
+                .filter(i -> answers.get(i).has("peers"))
                 .findFirst();
         if (witness.isEmpty() || answers.stream().noneMatch(answer -> answer.has("late"))) {
             return answers;
@@ -125,6 +131,15 @@ public final class Survey {
                     return answers.get(i).has("late") && movesOn ? seen : answers.get(i);
                 })
                 .toList();
+    }
+
+    private static <T> T inTurn(Semaphore turns, Supplier<T> work) {
+        turns.acquireUninterruptibly();
+        try {
+            return work.get();
+        } finally {
+            turns.release();
+        }
     }
 
     private static JsonNode peer(JsonNode answer, Member member) {
