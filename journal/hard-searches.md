@@ -59,7 +59,7 @@ Five nodes with heaps of 1.5 GB, on a 32-core machine whose load was 55 to 115 f
 | 1,000 between two copies of `meridian` at scale 0.0005 | 92 | 33 | 6.6 s after it at first, and now within 0.1 s |
 | Then 5,000 more of each, at about 500 a second | 13 | 0 | Within 0.1 s |
 
-The second bank was never refused, and had one timeout in about 2,300 transfers. The first prover got one short step for each step of a search, and those are ten times longer in a dense graph. It now
+The second bank was never refused, and had one timeout in about 2,000 transfers. The first prover got one short step for each step of a search, and those are ten times longer in a dense graph. It now
 gets the share of as many searches as it could end, up to 16.
 
 With one payment back there is no proof. 2,700 searches of the large case then piled up, over 500 on each node. The `slow` thread took half a core, a node's live heap was 170 MB, and the second bank had no timeout in 429 transfers. In two later
