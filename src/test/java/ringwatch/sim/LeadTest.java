@@ -60,6 +60,17 @@ class LeadTest {
         assertAllDecidedInTime(sent);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aLeaderSoSlowThatTransfersTimeOutLosesTheLeadSooner(long seed) {
+        start(seed, Shape.FIVE_NODES);
+        cluster.flood(1000, ofSeconds(4));
+
+        cluster.faults.slowNetwork(first, Nanos.millis(25));
+
+        assertMovesOnceWithin(ofMillis(1200));
+    }
+
     @Test
     void aSlowLeaderOfALargeClusterLosesTheLeadToo() {
         start(1, new Shape(17, 5, 12, ofSeconds(2), ofMinutes(10)));
