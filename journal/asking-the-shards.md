@@ -68,3 +68,9 @@ Hedges were 0.6% of the messages. That run had no machine slowed on purpose.
   question to itself waited in its loop's queue three times, to be sent, answered and taken. It now waits once.
 - When we raised the time after which a node counts as silent from 30 ms to 100, a check timed out at a leader's death. Its hedge had come back from a copy
   that lacked the last notice, and went no further because the dead leader still held the message. A stalled holder no longer stops that.
+
+## Open
+
+At full size on 32 busy machines, at 20,000 a second, a node sent 4,900 packets a second, where a packet to each home copy on every tick and the uplink would
+be under 4,000. Pings and reminders, with their replies, are about 300 of them. We take the rest for messages that left home: even a small share keeps
+a second link busy. Not tried yet: a wider margin before leaving home, and one other copy in place of two.
