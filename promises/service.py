@@ -146,7 +146,11 @@ def _over(history: History, fault: Fault) -> float:
 
 def _by_fault(history: History, calls: list[Call]) -> Iterator[str]:
     """One line for each fault, with what came until the next."""
-    starts = [(0.0, "the start"), *((f.begun, f"'{f.name}'") for f in history.record.faults), (math.inf, "")]
+    starts = [
+        (history.record.calls[0].ended, "the start"),
+        *((f.begun, f"'{f.name}'") for f in history.record.faults),
+        (math.inf, ""),
+    ]
     for (start, name), (end, _) in pairwise(starts):
         if found := [call for call in calls if start <= call.ended < end]:
             first, nodes = found[0], sorted({call.node for call in found})
