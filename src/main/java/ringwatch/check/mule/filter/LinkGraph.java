@@ -156,6 +156,10 @@ public final class LinkGraph {
         for (int i = first.ordinal(); i < last.ordinal() && context.notices.isCurrent && !isClosed; i++) {
             stages[i].advance(covered, log.end(), isAwaited && !Level.of(i + 1).isOptional());
             covered = stages[i].covered;
+            // What checks can do without does not compete with what they wait for.
+            if (Level.of(i + 1) == Level.NEIGHBOUR && stages[i].isLong) {
+                return;
+            }
         }
     }
 
@@ -260,7 +264,7 @@ public final class LinkGraph {
         if (known == null) {
             stage.add(
                     keys.shard(name),
-                    lane -> new Load.Related(level.kind(), name, from, span(stage), lane, true),
+                    lane -> new Load.Related(level.kind(), name, from, span(stage), level.kind() == Level.Kind.IDENTIFIER ? lane : stage.forShortRead(lane), true),
                     found -> take(level, name, found));
         } else {
             take(level, name, known);
