@@ -1,5 +1,7 @@
 # Crowds near a mule
 
+This describes 0.1.0. [The check was rewritten](mules-in-memory.md) since.
+
 ## The problem
 
 Flagging one of an identifier's 100,000 holders [overloaded a cluster](near-mule.md#a-crowd-under-load-the-first-try) at 8,000 transfers a second. Every
@@ -67,7 +69,7 @@ parts, their notes on the tape, and the new filter that clearing a hub called fo
 The same sketch answers for the hub as a payee: the filter's keys are looked up in it, and the list stays unread. That has a price. A hub that had been read
 whole found a later mule's neighbour in 2 questions. Now that takes one scan and up to 7, in `MuleCheckTest`.
 
-These are three runs of each commit in turns, on a quiet machine, with the command in [the manual](../docs/mules.md#on-five-nodes). The nodes started with no stored filter.
+These are three runs of each commit in turns, on a quiet machine, with `bench/crowds.py --seed 9421 --scale 0.005 --rate 8000 --warm-up 35 --phase 5 --no-filters`. The nodes started with no stored filter.
 
 | Timeouts in the 5 s after | 64a9ede | 62b7134 |
 | --- | --- | --- |

@@ -65,6 +65,28 @@ its probe to save rounds. And after each new flag, checks wait some rounds: at t
 - **We kept every busy payee's edges at first.** A hub that is not exempt is nearly always near a mule, and shows it within a few hundred edges. So the first scan
   stops at its first lead, and only hubs far from mules are kept.
 
+## On real processes
+
+Five nodes and the client on one quiet 32-core AMD EPYC, at c7c36f4, each run once. No answer was wrong.
+
+`bench/flag_hubs.py` at 15,000 a second. The slowest alert was read after 3.7 s.
+
+| In the 5 s after | Timeouts, of 75,000 | Refusals |
+| --- | ---: | ---: |
+| one of 100,000 holders is first flagged | 32,457 | 6,988, and 2,351 in the next 5 s |
+| it is flagged again | 0 | 0 |
+| a hub of 2 million edges is first flagged | 1,723 | 330 |
+| it is flagged again | 1,512 | 0 |
+
+So the hub costs a wait of about 0.2 s. We did not trace its 330 refusals. They came only the first time, so we suspect the code that lists links, which had not been compiled yet.
+
+The holders took about 4 s, and ingest refuses once checks are 3 s old. A trace showed waves of 2,048 reads taking 55 ms each: one thread asked, answered the three fifths that lie on
+its own node, answered its peers, and applied the answers. Those reads now go to the check loops, and the outer levels wait their turn.
+With no traffic, on a loaded machine, the holders then took 1.3 s.
+
+Straight after an import at scale 0.02, at 20,000 a second, the slowest alert took 1.4 s. That run still missed: 0.47% timed out, nearly all within two seconds, and 15 were refused
+in its first two. We did not find the cause.
+
 ## The memory of a full-size node
 
 The heap is 4 GiB. The first three rows are a hundred times what scale 0.01 takes, and were not measured at full size.
@@ -87,5 +109,5 @@ where ids are no IBANs that is all 200 million rows on every node. Exemptions ar
 ## Still open
 
 - Confirming a link still reads RocksDB, about 1.4% of the nodes' CPU in a profile at 28,000 a second. Links with positions in the filter would spare that.
-- On five nodes each copy reads for itself, so a wide identifier's holders take about 12 µs each on one thread.
+- On five nodes each copy reads for itself, so a wide identifier's holders are read three times, at 12 µs or more each.
 - A start with no files reads about 2 million facts for the filter on each node, by extrapolation. Copying the files from a peer would be quicker.

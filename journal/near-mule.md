@@ -1,5 +1,7 @@
 # Near a mule: a local filter that only prunes
 
+This describes 0.1.0. [The check was rewritten](mules-in-memory.md) since.
+
 ## The problem
 
 `near_mule` asks whether anything within two steps of the payee is flagged, as of the transfer's position. The answer is

@@ -1,5 +1,7 @@
 # Storing the mule filter
 
+This describes 0.1.0. [The check was rewritten](mules-in-memory.md) since.
+
 ## The problem
 
 At [full size](full-size.md) a node spent 3.9 million questions on its mule filter at each start: 106 s alone, and 5 minutes when all started
