@@ -264,7 +264,7 @@ public final class LinkGraph {
         if (known == null) {
             stage.add(
                     keys.shard(name),
-                    lane -> new Load.Related(level.kind(), name, from, span(stage), level.kind() == Level.Kind.IDENTIFIER ? lane : stage.forShortRead(lane), true),
+                    lane -> new Load.Related(level.kind(), name, from, span(stage), lane, true),
                     found -> take(level, name, found));
         } else {
             take(level, name, known);

@@ -125,7 +125,7 @@ public final class MuleLegs {
             for (long ref : found.refs()) {
                 stage.add(
                         Ref.idShard(ref),
-                        lane -> new Load.MuleLeg(Ref.position(ref), stage.forShortRead(lane)),
+                        lane -> new Load.MuleLeg(Ref.position(ref), lane),
                         kept -> add(mule, kept.leg()));
             }
             if (found.sketchWords() > 0) {

@@ -67,14 +67,6 @@ final class Stage {
         isLong |= ++reads > QUICK_READS;
     }
 
-    /**
-     * The lane for a read that takes microseconds. Once checks are served, those that they wait for go to the check loops, which
-     * are several, and idle meanwhile.
-     */
-    Question.Lane forShortRead(Question.Lane lane) {
-        return lane == Question.Lane.SLOW && covered >= 0 ? Question.Lane.QUICK : lane;
-    }
-
     /** Says that the rest of the pass is long work. */
     void slowDown() {
         isLong = true;
