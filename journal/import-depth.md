@@ -38,4 +38,7 @@ machines were 85 to 94 percent busy. So work now sets the pace: the writer took 
 One of four loaders got a third of the others' share. A window that gains one for each quick answer and loses one for each slow answer keeps whatever share it has.
 After its first slow answer it now grows by a fixed step and shrinks by a share, as TCP's does.
 
+On five cold nodes that share 8 cores, scale 0.001 loaded in 14.3 s at `1b71f3d`, against 17.0 at `1812168`: medians of three runs in turns on a quiet machine, with all other
+changes between the two included. There the cores are the limit: at scale 0.002 the compilers took more of a node than its writer did.
+
 Every node still reads every row. The members of the log were 30 to 50 percent busy in that run, so feeding each node only its share was not built.
