@@ -82,7 +82,7 @@ So the hub costs a wait of about 0.2 s. We did not trace its 330 refusals. They 
 
 The holders took about 4 s, and ingest refuses once checks are 3 s old. A trace showed waves of 2,048 reads taking 55 ms each: one thread asked, answered the three fifths that lie on
 its own node, answered its peers, and applied the answers.
-We sent those reads to the check loops, which stand idle meanwhile (LOSER). At 3,000 a second on a loaded machine, once each, the wait went from about 3.1 s to 2.6. But the loops now had a
+We sent those reads to the check loops, which stand idle meanwhile (a4d1dc2). At 3,000 a second on a loaded machine, once each, the wait went from about 3.1 s to 2.6. But the loops now had a
 queue, and admission refused 3,367 requests where it had refused none. We took it back, and kept only that the outer levels wait their turn. So **100,000 holders can still cause refusals on five nodes**.
 The widest identifiers of `meridian` have a tenth of that. An identifier whose holders are stored with their accounts, or one iterator for a sorted batch, would be the next thing to try.
 
