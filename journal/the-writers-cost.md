@@ -70,7 +70,8 @@ files only move. The cost is still above the roofline. Random keys are rewritten
 Each file of level 0 spans all shards, so a read had to look at a block in each, and now there are up to 16. A read of a past transfer took 40 µs. A filter
 of whole keys would have cost 190 MB at full size. One of the keys' first eight bytes, which is a stretch of 65,536 positions, costs next to nothing,
 and gave 30 µs, against 27 to 44 as released. Most of that is unpacking a block of 16 KiB. At full size a read also waits for the disk, 0.1 to 0.3 ms, and nothing
-here changes that. Smaller blocks would help only new files, and cost bytes on disks that are nearly full.
+here changes that. At full size and 20,000 transfers a second, these reads were 9 percent of the samples on the graph nodes, a fifth of it in `pread`.
+They run on the check loops, so the cure is to make fewer of them. Smaller blocks would help only new files, and cost bytes on disks that are nearly full.
 
 ## Taking turns
 
