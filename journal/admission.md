@@ -226,7 +226,15 @@ Flooded tenfold from idle, the rule alone decided 140 in time in the first secon
 Refusing sooner would refuse harmless jumps. So what goes far beyond the answers waits at the node, for 110 ms at most, and is refused only if a
 queue then stands. That gave 2,090 to 2,200 with 0 to 32 timeouts on three seeds, and 1,571 with 489 on the fourth.
 
+On real processes that had a hole. A wave of 60,000 lines at once had waited its time before any queue showed, and 15,846 got into a cluster that carried
+4,000 a second. So during a surge a node lets in at most 200 more than its answers justify, queue or no queue.
+
 ### Large requests
 
 They share the same kind of window, and banks take turns in it. Looking up every line to find those already decided would double
 the cost of a new request. One line in 100 is looked up, and the other 99 only if that one was decided.
+
+### Not yet measured
+
+`Flood`, among the tests' sources, offers a running cluster three times its capacity from 40 banks that retry from 10 ms on. It has not been run
+on a quiet machine, so the shares of the capacity above are the simulator's only.

@@ -43,7 +43,7 @@ codec. A wake-up with its poll, read and write costs more than both, and finds t
 5,000 a second, none of them had over 1 percent by itself, and no method had 2. So the hash, the map and the futures stayed.
 
 **Choice.** After a turn with small writes, a loop rests until 2 ms after that turn began. Nothing wakes it meanwhile, so requests and
-replies gather by themselves, with no queue of ours. It adds about a millisecond each way. There is one loop for eight cores, where it
+replies gather by themselves, with no queue of ours. It adds about a millisecond each way, and its gain has not been timed by itself. There is one loop for eight cores, where it
 was one for two, so that turns are fuller. The budget has atomic counters in place of its lock. A sender that would be refused gets a
 stored reply before its body is parsed, on the connection's thread.
 

@@ -35,6 +35,9 @@ public final class Admission {
     /** A node is ahead of its answers with more than this in the log: some on trust, and those of so many periods. */
     private static final int TRUSTED = 40;
 
+    /** What a surge may add to that without being answered, even before a queue shows. */
+    private static final int MOST_OF_SURGE = 200;
+
     private static final double PERIODS_AHEAD = 2.5;
 
     private static final int OPEN = Integer.MAX_VALUE;
@@ -119,7 +122,16 @@ public final class Admission {
     }
 
     boolean isAhead() {
-        return inLog >= TRUSTED + PERIODS_AHEAD * Math.max(inTime, mostInTime);
+        return ahead() >= 0;
+    }
+
+    /** A stall also leaves many unanswered, but it is no surge. */
+    boolean isFarAhead(long nowNanos) {
+        return ahead() >= MOST_OF_SURGE && queue.isSurging(nowNanos, shares.unreported());
+    }
+
+    private double ahead() {
+        return inLog - TRUSTED - PERIODS_AHEAD * Math.max(inTime, mostInTime);
     }
 
     /** Whether it has over half an equal part of all that is under way. */
@@ -187,7 +199,7 @@ public final class Admission {
 
     private void steer(long nowNanos, boolean isHopeless) {
         if (limit > 0) {
-            window.steer(delay.totalNanos(), refused);
+            window.steer(delay.totalNanos(), refused || 2 * underWay.get() > window.size());
         }
         shares.divide(isHopeless || hasteUntilNanos - nowNanos > 0);
     }

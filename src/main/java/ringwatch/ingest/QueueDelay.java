@@ -130,9 +130,10 @@ public final class QueueDelay {
         long allowanceNanos = isOverloaded
                 ? Math.clamp(answers.fastNanos() - leastNanos + SPREAD_NANOS, SPREAD_NANOS, ALLOWANCE_NANOS)
                 : ALLOWANCE_NANOS;
-        int visits = isOverloaded ? 2 * MOST_VISITS : MOST_VISITS;
-        totalNanos =
-                Math.clamp(answers.slowNanos() - allowanceNanos, leastNanos, 2 * writerNanos + visits * loopsNanos);
+        // One starved machine is no reason to begin refusing, so until then the front loops count only once.
+        long mostNanos =
+                2 * writerNanos + (isOverloaded ? 2 * MOST_VISITS * loopsNanos : frontNanos + MOST_VISITS * checkNanos);
+        totalNanos = Math.clamp(answers.slowNanos() - allowanceNanos, leastNanos, mostNanos);
         longestNanos = new Waits(frontNanos, checkNanos, writerNanos).longestNanos();
     }
 

@@ -44,6 +44,13 @@ final class Shares {
         return senders.size();
     }
 
+    /** How many this node has admitted since it last reported. */
+    int unreported() {
+        return senders.values().stream()
+                .mapToInt(sender -> sender.admitted.get())
+                .sum();
+    }
+
     /** What each has offered to this node since the last call. */
     List<Load.Demand> takeDemands() {
         var demands = new ArrayList<Load.Demand>();

@@ -7,7 +7,7 @@ import ringwatch.loop.Nanos;
 /**
  * Holds back the head of a surge for a moment. A queue takes about 70 ms to show, and a flood that got in for that long would
  * time out, and others with it. So what goes far beyond the rate that this node has lately seen decided waits here, until answers
- * raise that rate, or a queue stands and the window judges it, or it has waited enough. This alone refuses nothing. Owned by the
+ * raise that rate, or a queue stands and the window judges it, or it has waited enough. Even then only a few hundred go in. Owned by the
  * front loop.
  */
 final class SlowStart {
@@ -36,6 +36,8 @@ final class SlowStart {
     void offer(Submission submission) {
         if (!admission.isOverloaded() && (isHolding() || admission.isAhead()) && admission.isLarge(submission.sender)) {
             held.add(submission);
+        } else if (admission.isRationing(submission.sender) && admission.isAhead()) {
+            refuse.accept(submission); // It was admitted just before the queue showed.
         } else {
             letIn.accept(submission);
         }
@@ -49,7 +51,7 @@ final class SlowStart {
             if (admission.isOverloaded()) {
                 (admission.isRationing(next.sender) ? refuse : letIn).accept(held.remove());
             } else if (!(hasQueue || admission.isAhead()) || nowNanos - next.arrivedNanos >= mostNanos) {
-                letIn.accept(held.remove());
+                (admission.isFarAhead(nowNanos) ? refuse : letIn).accept(held.remove());
             } else {
                 return;
             }

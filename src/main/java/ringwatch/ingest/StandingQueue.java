@@ -40,6 +40,7 @@ final class StandingQueue {
     private long drainedByNanos;
     private long shortNanos;
     private long stallNanos;
+    private long peakNanos;
     private long transfersBefore;
     private double earlierPerNano;
 
@@ -78,23 +79,38 @@ final class StandingQueue {
         if ((double) longestNanos >= STALL_SLOPE * (double) (nowNanos - shortNanos) && longestNanos >= LONG_NANOS) {
             stallNanos = Math.clamp(longestNanos, stallNanos, STALL_NANOS);
             allowDraining(longSinceNanos, stallNanos);
-        } else if (longestNanos < stallNanos / 2) {
-            allowDraining(nowNanos, stallNanos);
-            stallNanos /= 2;
         }
-        return (isBusy && isSurge(lastedNanos)) || nowNanos - drainedByNanos > 0;
+        peakNanos = Math.max(peakNanos, longestNanos);
+        if (peakNanos >= 2 * SILENCE_NANOS && longestNanos < peakNanos / 2) {
+            allowDraining(nowNanos, Math.min(peakNanos, STALL_NANOS));
+            peakNanos = longestNanos;
+        }
+        return (isBusy && isSurge(lastedNanos, 0)) || nowNanos - drainedByNanos > 0;
     }
 
     private void allowDraining(long fromNanos, long nanos) {
         drainedByNanos += Math.max(0, fromNanos + PATIENCE_NANOS + DRAIN_FACTOR * nanos - drainedByNanos);
     }
 
-    /** Senders may have stalled too. So the count starts a stall earlier, and their silence offsets the burst after it. */
     private void begin(long nowNanos) {
         isLong = true;
         longSinceNanos = nowNanos;
         stallNanos = 0;
+        peakNanos = 0;
         allowDraining(nowNanos, 0);
+        measureEarlierRate(nowNanos);
+    }
+
+    /** Whether the cluster is taking in clearly more than it did before any queue. */
+    boolean isSurging(long nowNanos, int unreported) {
+        if (!isLong) {
+            measureEarlierRate(nowNanos);
+        }
+        return isSurge(isLong ? nowNanos - longSinceNanos : 0, unreported);
+    }
+
+    /** Senders may have stalled too. So the count starts a stall earlier, and their silence offsets the burst after it. */
+    private void measureEarlierRate(long nowNanos) {
         transfersBefore = history.at(nowNanos - STALL_NANOS);
         // The shorter span is for a load that has only just begun.
         earlierPerNano =
@@ -105,9 +121,9 @@ final class StandingQueue {
         return (double) (history.at(endNanos) - history.at(endNanos - spanNanos)) / (double) spanNanos;
     }
 
-    private boolean isSurge(long lastedNanos) {
+    private boolean isSurge(long lastedNanos, int unreported) {
         double expected = earlierPerNano * (double) (STALL_NANOS + lastedNanos);
         double margin = SURGE_SHARE * expected + SURGE_DEVIATIONS * Math.sqrt(expected * requestSize);
-        return (double) (transfers - transfersBefore) > expected + margin;
+        return (double) (transfers + unreported - transfersBefore) > expected + margin;
     }
 }

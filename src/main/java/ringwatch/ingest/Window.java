@@ -31,12 +31,12 @@ final class Window {
     }
 
     /**
-     * Once a period. It grows only if it was full. The half transfer that it gains beside the factor evens out the windows
+     * Once a period. It grows only if it was needed. The half transfer that it gains beside the factor evens out the windows
      * of nodes that share a queue, as in TCP.
      */
-    void steer(long delayNanos, boolean wasFull) {
+    void steer(long delayNanos, boolean wasNeeded) {
         double factor = (double) (DAMPING_NANOS + TARGET_NANOS) / (double) (DAMPING_NANOS + delayNanos);
         double next = size * Math.max(SHARPEST_CUT, factor) + 0.5;
-        resize(wasFull ? next : Math.min(size, next));
+        resize(wasNeeded ? next : Math.min(size, next));
     }
 }

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +51,24 @@ class OverloadTest {
         assertThat(banks.all().timeouts()).as("1 percent of a flood of 40 s").isLessThan(bottleneck.percent(40));
         assertThat(banks.between(4, 9).inTime()).isGreaterThan(5 * bottleneck.capacity * 95 / 100);
         assertThat(banks.between(4, 9).timeoutShare()).isLessThan(0.001);
+    }
+
+    /** Reading the wave keeps the nodes busy, so it has waited its time before any queue shows. */
+    @Test
+    void aWaveOfManySecondsWorkIsNotLetInWhole() {
+        var cluster = Bottleneck.CHECKS.cluster(16);
+        var banks = new Banks(cluster);
+        banks.linesPerRequest = 100;
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "front", Nanos.millis(120)));
+
+        banks.begin(Banks.ALL.subList(0, 3), 2_000_000, ofMillis(10));
+        cluster.onFlood(ofSeconds(2));
+
+        cluster.runFor(ofSeconds(2));
+        cluster.healAndCheck();
+        var wave = banks.between(0, 0.01);
+        assertThat(wave.tries()).isGreaterThan(5L * Bottleneck.CHECKS.capacity);
+        assertThat(wave.tries() - wave.refused()).isLessThan(Bottleneck.CHECKS.capacity);
     }
 
     /** The flood goes to one node, and makes a queue that all nodes see. */
