@@ -12,7 +12,7 @@ import ringwatch.model.Event;
 import ringwatch.model.Transfer;
 import ringwatch.node.Service;
 import ringwatch.sink.Read;
-import ringwatch.sink.Results;
+import ringwatch.sink.StoredTransfer;
 
 /**
  * Reads one request's transfers. One with a value that release 0.1.0 took and that is now refused, such as the country
@@ -51,13 +51,13 @@ final class OldResends {
         if (faults.isEmpty()) {
             return next.get();
         }
-        var reads = new IdentityHashMap<Transfer, CompletableFuture<Read<Results.Stored>>>();
+        var reads = new IdentityHashMap<Transfer, CompletableFuture<Read<StoredTransfer>>>();
         faults.keySet()
                 .forEach(transfer -> reads.put(transfer, service.results().transfer(transfer.id())));
         var all = CompletableFuture.allOf(reads.values().toArray(CompletableFuture[]::new));
         return call.after(all, _ -> {
                     reads.forEach((transfer, read) -> {
-                        if (read.join() instanceof Read.Found<Results.Stored>(var first)
+                        if (read.join() instanceof Read.Found<StoredTransfer>(var first)
                                 && first.payment() instanceof Event.Live(var saved)
                                 && transfer.repeats(saved)) {
                             faults.remove(transfer);

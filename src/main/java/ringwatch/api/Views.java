@@ -12,7 +12,8 @@ import ringwatch.model.Flag;
 import ringwatch.model.Name;
 import ringwatch.model.Reason;
 import ringwatch.model.Row;
-import ringwatch.sink.Results;
+import ringwatch.sink.StoredCase;
+import ringwatch.sink.StoredTransfer;
 
 /** How results look as JSON. A transfer's id is left to the caller, since a bank and the hub call it differently. */
 final class Views {
@@ -39,7 +40,7 @@ final class Views {
         return json -> json.writeNumberProperty("position", position);
     }
 
-    static Json.Members transfer(Results.Stored stored, Currency currency) {
+    static Json.Members transfer(StoredTransfer stored, Currency currency) {
         var transfer = stored.payment().transfer();
         var row = stored.row();
         return json -> {
@@ -78,7 +79,7 @@ final class Views {
         };
     }
 
-    static Json.Members oneCase(Results.Case found) {
+    static Json.Members oneCase(StoredCase found) {
         var evidence = found.first().evidence();
         var kind = evidence.kind() == Reason.NEAR_MULE ? Reason.MULE : evidence.kind();
         var accounts = evidence.accounts();

@@ -22,7 +22,7 @@ import ringwatch.model.Keys;
 import ringwatch.model.Name;
 import ringwatch.model.Row;
 import ringwatch.sink.AlertSink;
-import ringwatch.sink.Results;
+import ringwatch.sink.StoredTransfer;
 import ringwatch.wire.Codec;
 import ringwatch.wire.WireId;
 
@@ -109,15 +109,15 @@ final class Archive {
         var payment = Transfers.at(facts, shard, position);
         var number = facts.get(shard, Table.ROWS, FactKey.of(position));
         var row = number == null ? null : facts.get(shard, Table.ROW_FEED, number);
-        var findings = new ArrayList<TransferFile.Finding>();
+        var findings = new ArrayList<Indexes.Finding>();
         facts.scan(
                 shard,
                 Table.TRANSFER_ALERTS,
                 FactKey.of(position),
                 FactKey.NONE,
-                (_, value) -> findings.add(TransferFile.Finding.CODEC.decode(value)));
+                (_, value) -> findings.add(Indexes.Finding.CODEC.decode(value)));
         return new TransferFile(
-                new Results.Stored(position, payment, row == null ? null : ROW.decode(row)),
+                new StoredTransfer(position, payment, row == null ? null : ROW.decode(row)),
                 findings,
                 history(Action.Target.TRANSFER, payment.transfer().id()));
     }

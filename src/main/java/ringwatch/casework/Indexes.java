@@ -21,6 +21,11 @@ import ringwatch.wire.Codec;
 public final class Indexes {
     static final Codec<Action> ACTION = Codec.of(Action.class);
 
+    /** One of a transfer's alerts. */
+    public record Finding(Reason kind, String caseId, long number) {
+        static final Codec<Finding> CODEC = Codec.of(Finding.class);
+    }
+
     /** The key comes first because the store's filters look only at the start of a prefix. */
     private record Subject(long key, Action.Target target, Name name) {}
 
@@ -82,8 +87,8 @@ public final class Indexes {
     /** On the shard of the transfer's id. */
     public static FactStore.Fact byTransfer(int shard, String caseId, Alert alert) {
         var key = FactKey.of(FactKey.of(alert.position()), alert.number());
-        var finding = new TransferFile.Finding(alert.evidence().kind(), caseId, alert.number());
-        return new FactStore.Fact(shard, Table.TRANSFER_ALERTS, key, TransferFile.Finding.CODEC.encode(finding));
+        var finding = new Finding(alert.evidence().kind(), caseId, alert.number());
+        return new FactStore.Fact(shard, Table.TRANSFER_ALERTS, key, Finding.CODEC.encode(finding));
     }
 
     /** On the shard of the transfer's id. */

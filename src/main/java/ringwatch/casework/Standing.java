@@ -67,7 +67,7 @@ public record Standing(TransferFile file, List<History> cases, List<Objection> o
             Archive archive, Reads reads, List<TransferFile> files, Consumer<Map<String, History>> then) {
         var ids = files.stream()
                 .flatMap(file -> file.findings().stream())
-                .map(TransferFile.Finding::caseId)
+                .map(Indexes.Finding::caseId)
                 .distinct()
                 .toList();
         archive.askHistories(

@@ -5,16 +5,10 @@ import ringwatch.graph.reference.FlagState;
 import ringwatch.model.Decision;
 import ringwatch.model.Reason;
 import ringwatch.model.Transfer;
-import ringwatch.sink.Results;
-import ringwatch.wire.Codec;
+import ringwatch.sink.StoredTransfer;
 
 /** A transfer with its row, the alerts that it raised, and what analysts did about it. */
-public record TransferFile(Results.Stored stored, List<Finding> findings, History history) {
-    /** One of its alerts. */
-    public record Finding(Reason kind, String caseId, long number) {
-        static final Codec<Finding> CODEC = Codec.of(Finding.class);
-    }
-
+public record TransferFile(StoredTransfer stored, List<Indexes.Finding> findings, History history) {
     public Transfer transfer() {
         return stored.payment().transfer();
     }
@@ -23,7 +17,7 @@ public record TransferFile(Results.Stored stored, List<Finding> findings, Histor
     boolean isOutdatedBy(FlagState payee) {
         return payee.set()
                 && payee.since() > stored.position()
-                && findings.stream().noneMatch(finding -> finding.kind == Reason.MULE);
+                && findings.stream().noneMatch(finding -> finding.kind() == Reason.MULE);
     }
 
     /** The checks of all transfers through the position have ended, and their alerts are stored. */

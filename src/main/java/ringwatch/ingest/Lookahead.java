@@ -4,7 +4,7 @@ import java.util.function.Consumer;
 import ringwatch.cluster.Job;
 import ringwatch.cluster.Question;
 import ringwatch.model.Event;
-import ringwatch.sink.Results;
+import ringwatch.sink.StoredTransfer;
 import ringwatch.sink.TransferLookup;
 
 /**
@@ -62,7 +62,7 @@ final class Lookahead {
         var transfer = submission.transfers.get(line);
         lookup.find(transfer.id(), Question.Lane.QUERY, job, found -> {
             var row = found.filter(first -> first.payment() instanceof Event.Live(var saved) && transfer.repeats(saved))
-                    .map(Results.Stored::row);
+                    .map(StoredTransfer::row);
             row.ifPresent(decided -> submission.answerOutOfTurn(line, new Outcome.Decided(decided)));
             then.accept(row.isPresent());
         });

@@ -3,7 +3,6 @@ package ringwatch.rehearsal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import ringwatch.graph.reference.Span;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.model.Member;
 

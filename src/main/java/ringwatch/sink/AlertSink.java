@@ -50,7 +50,7 @@ public final class AlertSink {
     @WireId(214)
     record Contents(String caseId, long after, long through, int limit) implements Question.Query<Found> {}
 
-    record Found(Results.@Nullable Case found) {}
+    record Found(@Nullable StoredCase found) {}
 
     private final Facts facts;
 
@@ -149,7 +149,7 @@ public final class AlertSink {
                     return ids.add(new String(value, UTF_8));
                 });
         var opener = ALERT.decode(Objects.requireNonNull(facts.get(shard, Table.ALERTS, FactKey.of(first))));
-        return new Found(new Results.Case(contents.caseId, opener, ids, moreAfter[0]));
+        return new Found(new StoredCase(contents.caseId, opener, ids, moreAfter[0]));
     }
 
     /** The number of a case's first alert, or the highest long if it has none. */

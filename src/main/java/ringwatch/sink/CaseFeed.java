@@ -22,12 +22,12 @@ final class CaseFeed {
     private final Reads reads;
     private final Inquiries.Moment moment;
     private final int limit;
-    private final Consumer<Results.Page<Results.Case>> done;
-    private final List<Results.Case> cases = new ArrayList<>();
+    private final Consumer<Results.Page<StoredCase>> done;
+    private final List<StoredCase> cases = new ArrayList<>();
     private long bytes;
     private int steps;
 
-    CaseFeed(Keys keys, Reads reads, Inquiries.Moment moment, int limit, Consumer<Results.Page<Results.Case>> done) {
+    CaseFeed(Keys keys, Reads reads, Inquiries.Moment moment, int limit, Consumer<Results.Page<StoredCase>> done) {
         this.keys = keys;
         this.reads = reads;
         this.moment = moment;
@@ -93,7 +93,7 @@ final class CaseFeed {
     }
 
     /** There is none if it was forgotten a moment ago. */
-    private void take(Results.@Nullable Case found) {
+    private void take(@Nullable StoredCase found) {
         if (found != null) {
             cases.add(found);
             bytes += AlertSink.bytesOf(found.first())

@@ -87,7 +87,7 @@ final class Feeds {
         return numbered(ALERTS, after, limit, null);
     }
 
-    CompletableFuture<Read<Page<Results.Case>>> cases(long after, int limit) {
+    CompletableFuture<Read<Page<StoredCase>>> cases(long after, int limit) {
         return page(
                 after,
                 Extent::ofAlerts,

@@ -3,7 +3,6 @@ package ringwatch.sink;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import ringwatch.audit.Totals;
 import ringwatch.cluster.Question;
 import ringwatch.graph.AccountView;
 import ringwatch.ledger.Ledger;
@@ -33,7 +32,7 @@ public final class Queries implements Results {
 
     /** A row never changes, so finding one needs no barrier unless it can be forgotten. Saying that there is none does. */
     @Override
-    public CompletableFuture<Read<Stored>> transfer(Name id) {
+    public CompletableFuture<Read<StoredTransfer>> transfer(Name id) {
         return inquiries.start((job, done) -> transfers.find(id, Question.Lane.QUERY, job, first -> {
             if (!transfers.canForget()
                     && first.filter(stored -> stored.row() != null || stored.payment() instanceof Event.History)
@@ -57,12 +56,12 @@ public final class Queries implements Results {
     }
 
     @Override
-    public CompletableFuture<Read<Page<Case>>> cases(long after, int limit) {
+    public CompletableFuture<Read<Page<StoredCase>>> cases(long after, int limit) {
         return feeds.cases(after, limit);
     }
 
     @Override
-    public CompletableFuture<Read<Case>> oneCase(String id, long alertsAfter) {
+    public CompletableFuture<Read<StoredCase>> oneCase(String id, long alertsAfter) {
         return inquiries.ofShards((moment, reads, done) -> reads.ask(
                 AlertSink.shardOf(keys, id),
                 new AlertSink.Contents(id, alertsAfter, moment.alerts(), MAX_PAGE),

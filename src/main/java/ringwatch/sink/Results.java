@@ -2,10 +2,8 @@ package ringwatch.sink;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import ringwatch.graph.AccountView;
 import ringwatch.model.Alert;
-import ringwatch.model.Event;
 import ringwatch.model.Grant;
 import ringwatch.model.Name;
 import ringwatch.model.Policy;
@@ -18,10 +16,6 @@ public interface Results {
     /** A page ends early once the ids and names in it take this many bytes. */
     int FULL_PAGE_BYTES = 4 << 20;
 
-    /** The first transfer saved under an id. It has no row if it is history, or not decided yet. */
-    record Stored(
-            long position, Event.Payment payment, @Nullable Row row) {}
-
     /**
      * Part of a feed, and the cursor to go on from.
      *
@@ -33,28 +27,20 @@ public interface Results {
         }
     }
 
-    /**
-     * A case and up to {@link #MAX_PAGE} of its alerts' ids, oldest first.
-     *
-     * @param first the alert that opened it
-     * @param moreAfter the cursor for its further alerts, or 0 if these are all
-     */
-    record Case(String id, Alert first, List<String> alerts, long moreAfter) {}
-
     /** The ledger's own counts at one moment. Each live transfer has a decision or is among the owed checks. */
     record Totals(long liveTransfers, long decisions, long alerts, long owedChecks) {}
 
     CompletableFuture<Read<Totals>> totals();
 
-    CompletableFuture<Read<Stored>> transfer(Name id);
+    CompletableFuture<Read<StoredTransfer>> transfer(Name id);
 
     CompletableFuture<Read<Page<Row>>> decisions(long after, int limit);
 
     CompletableFuture<Read<Page<Alert>>> alerts(long after, int limit);
 
-    CompletableFuture<Read<Page<Case>>> cases(long after, int limit);
+    CompletableFuture<Read<Page<StoredCase>>> cases(long after, int limit);
 
-    CompletableFuture<Read<Case>> oneCase(String id, long alertsAfter);
+    CompletableFuture<Read<StoredCase>> oneCase(String id, long alertsAfter);
 
     CompletableFuture<Read<AccountView>> account(Name account);
 

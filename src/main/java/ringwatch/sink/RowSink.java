@@ -24,7 +24,7 @@ public final class RowSink {
     @WireId(210)
     record Find(Name id, long lastPosition, Question.Lane lane) implements Question<Finding> {}
 
-    record Finding(Results.@Nullable Stored stored) {}
+    record Finding(@Nullable StoredTransfer stored) {}
 
     /** Asks for a shard's part of the feed, above one number and through another. */
     @WireId(211)
@@ -62,7 +62,7 @@ public final class RowSink {
         }
         var number = facts.get(shard, Table.ROWS, FactKey.of(position));
         var row = number == null ? null : facts.get(shard, Table.ROW_FEED, number);
-        return new Finding(new Results.Stored(
+        return new Finding(new StoredTransfer(
                 position, Transfers.at(facts, shard, position), row == null ? null : ROW.decode(row)));
     }
 

@@ -30,7 +30,7 @@ public final class TransferLookup {
     }
 
     /** Answers as of the ledger now or later, unless {@code job} is called off. */
-    public void find(Name id, Question.Lane lane, Job job, Consumer<Optional<Results.Stored>> then) {
+    public void find(Name id, Question.Lane lane, Job job, Consumer<Optional<StoredTransfer>> then) {
         var question = new RowSink.Find(id, ledger.lastPosition(), lane);
         router.reads(job.asOf(ledger.index())).ask(keys.shard(id), question, finding -> {
             var stored = finding.stored();
@@ -39,7 +39,7 @@ public final class TransferLookup {
             } else if (ledger.owed().contains(stored.position())) {
                 // A timeout reaches the shard only after the notice, and until then only the ledger has its row.
                 var row = ledger.owed().timeoutRow(stored.position()).orElse(null);
-                then.accept(Optional.of(new Results.Stored(stored.position(), stored.payment(), row)));
+                then.accept(Optional.of(new StoredTransfer(stored.position(), stored.payment(), row)));
             } else {
                 find(id, lane, job, then); // It was decided while the answer was on its way.
             }

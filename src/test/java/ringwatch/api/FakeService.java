@@ -36,6 +36,8 @@ import ringwatch.node.Controls;
 import ringwatch.node.Service;
 import ringwatch.sink.Read;
 import ringwatch.sink.Results;
+import ringwatch.sink.StoredCase;
+import ringwatch.sink.StoredTransfer;
 
 /** A node that keeps what it is sent and approves it, unless a test sets another outcome. */
 class FakeService implements Service, Intake, Results {
@@ -45,7 +47,7 @@ class FakeService implements Service, Intake, Results {
     volatile Function<Transfer, Outcome> outcome = transfer -> new Outcome.Decided(approval(transfer.id()));
     volatile Supplier<Receipt> receipt = () -> new Receipt.Stored(7);
     volatile Supplier<CompletableFuture<Read<List<Grant>>>> grants = () -> found(inForce);
-    volatile Read<Stored> stored = new Read.Missing<>();
+    volatile Read<StoredTransfer> stored = new Read.Missing<>();
     volatile List<Alert> alerts = List.of();
     volatile @Nullable String refusal;
     volatile String problem = "";
@@ -165,7 +167,7 @@ class FakeService implements Service, Intake, Results {
     }
 
     @Override
-    public CompletableFuture<Read<Stored>> transfer(Name id) {
+    public CompletableFuture<Read<StoredTransfer>> transfer(Name id) {
         askedFor = id;
         return completedFuture(stored);
     }
@@ -181,15 +183,15 @@ class FakeService implements Service, Intake, Results {
     }
 
     @Override
-    public CompletableFuture<Read<Page<Case>>> cases(long after, int limit) {
+    public CompletableFuture<Read<Page<StoredCase>>> cases(long after, int limit) {
         return found(new Page<>(List.of(), after));
     }
 
     @Override
-    public CompletableFuture<Read<Case>> oneCase(String id, long alertsAfter) {
+    public CompletableFuture<Read<StoredCase>> oneCase(String id, long alertsAfter) {
         return alerts.isEmpty()
                 ? completedFuture(new Read.Missing<>())
-                : found(new Case(
+                : found(new StoredCase(
                         id, alerts.getFirst(), List.of(alerts.getFirst().id()), alertsAfter == 0 ? 9 : 0));
     }
 

@@ -9,7 +9,7 @@ import ringwatch.model.Event;
 import ringwatch.model.Name;
 import ringwatch.model.Transfer;
 import ringwatch.sink.Read;
-import ringwatch.sink.Results;
+import ringwatch.sink.StoredTransfer;
 
 class OldResendsTest {
     private static final String ROUNDED = "1.23457E+17";
@@ -21,7 +21,7 @@ class OldResendsTest {
     void aValueThatIsNowRefusedPassesOnlyInTheResendOfATransferThatStands() {
         served.admin.submit(transfer("old", "A", ROUNDED, "5")).isProblem(400, "rounded");
         var old = new Transfer(Name.of("old"), Name.of("A"), Name.of(ROUNDED), 500, 1, true, null);
-        served.node.stored = new Read.Found<>(new Results.Stored(1, new Event.Live(old), null));
+        served.node.stored = new Read.Found<>(new StoredTransfer(1, new Event.Live(old), null));
 
         var got = served.admin.submitLines(
                 transfer("old", "A", ROUNDED, "6"), "torn", transfer("old", "A", ROUNDED, "5"), transfer("new"));

@@ -21,7 +21,7 @@ import ringwatch.model.Reason;
 import ringwatch.model.Row;
 import ringwatch.model.Transfer;
 import ringwatch.sink.Read;
-import ringwatch.sink.Results;
+import ringwatch.sink.StoredTransfer;
 
 class TransfersTest {
     private static final Map<String, Outcome> OUTCOMES = Map.of(
@@ -141,10 +141,10 @@ class TransfersTest {
     @Test
     void showsUndecidedAndHistoricalTransfersWithoutADecision() {
         var transfer = new Transfer(Name.of("T"), Name.of("A"), Name.of("B"), 1000, 0, false, "IR");
-        node.stored = new Read.Found<>(new Results.Stored(4, new Event.Live(transfer), null));
+        node.stored = new Read.Found<>(new StoredTransfer(4, new Event.Live(transfer), null));
         assertThat(admin.get("/v1/transfers/T").status()).isEqualTo(202);
 
-        node.stored = new Read.Found<>(new Results.Stored(4, new Event.History(transfer), null));
+        node.stored = new Read.Found<>(new StoredTransfer(4, new Event.History(transfer), null));
         assertThat(admin.get("/v1/transfers/T").ok()).isEqualTo(tree("""
                 {'id':'T','payer':'A','payee':'B','amount':'10.00','currency':'EUR',
                  'time':'1970-01-01T00:00:00.000000Z','payee_country':'IR','history':true,'position':4}"""));

@@ -12,7 +12,7 @@ import ringwatch.model.Chunk;
 import ringwatch.model.Event;
 import ringwatch.model.Saved;
 import ringwatch.sink.Read;
-import ringwatch.sink.Results;
+import ringwatch.sink.StoredTransfer;
 
 /** What a client is told of its events is what the log has committed, and a node never denies it afterwards. */
 final class AcknowledgedIsSaved implements Checker {
@@ -117,7 +117,7 @@ final class AcknowledgedIsSaved implements Checker {
     private void check(Seen.LookedUp lookUp) {
         var first = witness.first(lookUp.id());
         switch (lookUp.result()) {
-            case Read.Found<Results.Stored>(var stored) ->
+            case Read.Found<StoredTransfer>(var stored) ->
                 require(
                         witness.at(stored.position(), lookUp.id())
                                 .filter(it -> it.payment().equals(stored.payment()))
@@ -125,7 +125,7 @@ final class AcknowledgedIsSaved implements Checker {
                         "An id leads to the first transfer saved with it",
                         lookUp,
                         first);
-            case Read.Missing<Results.Stored> _ ->
+            case Read.Missing<StoredTransfer> _ ->
                 require(
                         first.stream()
                                 .allMatch(it -> witness.isForgotten(it)
@@ -133,7 +133,7 @@ final class AcknowledgedIsSaved implements Checker {
                                                 > lookUp.sentNanos()),
                         "Only a transfer that was never acknowledged, or is forgotten, is missing",
                         lookUp);
-            case Read.Unavailable<Results.Stored> _ -> {}
+            case Read.Unavailable<StoredTransfer> _ -> {}
         }
     }
 }

@@ -10,7 +10,7 @@ import ringwatch.model.Event;
 import ringwatch.model.Retention;
 import ringwatch.model.Saved;
 import ringwatch.sink.Read;
-import ringwatch.sink.Results;
+import ringwatch.sink.StoredTransfer;
 
 /** Nothing is forgotten before its time, no look-up finds what is forgotten, and in the end no disk holds it. */
 final class ForgetsWhatIsDue implements Checker {
@@ -35,7 +35,7 @@ final class ForgetsWhatIsDue implements Checker {
 
     @Override
     public void on(Seen seen) {
-        if (seen instanceof Seen.LookedUp(int node, long sentNanos, var _, Read.Found<Results.Stored>(var stored))
+        if (seen instanceof Seen.LookedUp(int node, long sentNanos, var _, Read.Found<StoredTransfer>(var stored))
                 && health.upSince(node) <= sentNanos) {
             var cutoff = witness.cutoffBefore(sentNanos);
             require(stored.position() > cutoff.records(), "A forgotten transfer is not found", seen, cutoff);

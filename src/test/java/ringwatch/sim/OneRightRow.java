@@ -12,7 +12,7 @@ import ringwatch.ingest.Outcome;
 import ringwatch.model.Reason;
 import ringwatch.model.Row;
 import ringwatch.sink.Read;
-import ringwatch.sink.Results;
+import ringwatch.sink.StoredTransfer;
 
 /** Each live transfer has one row, which is the oracle's or a timeout, and is the same wherever and whenever it is seen. */
 final class OneRightRow implements Checker {
@@ -29,7 +29,7 @@ final class OneRightRow implements Checker {
     public void on(Seen seen) {
         switch (seen) {
             case Seen.Answered(var _, var _, var _, var _, Outcome.Decided(var row)) -> check(row);
-            case Seen.LookedUp(var _, var _, var _, Read.Found<Results.Stored>(var stored))
+            case Seen.LookedUp(var _, var _, var _, Read.Found<StoredTransfer>(var stored))
             when stored.row() != null -> check(stored.row());
             case Seen.RowRead(var _, int place, var row) -> {
                 check(row);

@@ -12,6 +12,7 @@ import ringwatch.model.Flag;
 import ringwatch.model.Name;
 import ringwatch.model.Transfer;
 import ringwatch.sink.Results;
+import ringwatch.sink.StoredCase;
 
 class PagesTest {
     private static final int ALERTS = 4500;
@@ -48,7 +49,7 @@ class PagesTest {
         assertThat(cases.stream().flatMap(List::stream))
                 .hasSize(MULES)
                 .allMatch(one -> one.alerts().size() == ALERTS / MULES)
-                .extracting(Results.Case::id)
+                .extracting(StoredCase::id)
                 .doesNotHaveDuplicates();
     }
 

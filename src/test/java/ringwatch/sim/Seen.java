@@ -11,7 +11,7 @@ import ringwatch.model.Name;
 import ringwatch.model.Row;
 import ringwatch.model.Transfer;
 import ringwatch.sink.Read;
-import ringwatch.sink.Results;
+import ringwatch.sink.StoredTransfer;
 
 /** Something that a client did or was told. A broken connection is an unknown outcome, or nothing for a read. */
 sealed interface Seen {
@@ -29,7 +29,7 @@ sealed interface Seen {
 
     record Receipted(int node, List<Event> events, @Nullable Chunk chunk, Receipt receipt) implements Seen {}
 
-    record LookedUp(int node, long sentNanos, Name id, Read<Results.Stored> result) implements Seen {}
+    record LookedUp(int node, long sentNanos, Name id, Read<StoredTransfer> result) implements Seen {}
 
     /** A row that has this many before it in the feed, as its reader saw it. */
     record RowRead(int node, int place, Row row) implements Seen {}

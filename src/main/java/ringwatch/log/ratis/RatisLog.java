@@ -15,7 +15,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.config.ClusterConfig;
 import ringwatch.config.Credentials;
-import ringwatch.graph.reference.Span;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.model.Invariant;
 import ringwatch.model.Member;
