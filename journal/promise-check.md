@@ -280,6 +280,21 @@ part by its own clock. On seven nodes in namespaces each fault was in force with
   most others for four more seconds. No calm bank was refused.
 - In the first two seconds of hard searches, the stories' token was refused 21 and 28 times, at about half the rate that the hard bank was let in.
 
+## A second look at the tests of the new hot path
+
+The changes to tests from `1812168` to `a574e20` were read apart from their authors. These are looser than before:
+
+| Old test | Now |
+| --- | --- |
+| A load that creeps to 120 percent and stays there for 5 s times out under 0.1 percent | No test, because it does not hold. With 40 banks that retry, in requests of 20, `a574e20` times out 0.5 percent where checks are the bottleneck and 8.8 where writers are. `d20e94a` had 0.1 and 7.3, and `a9fbbd9` 0 and 2.4. One seed each |
+| Ten times the capacity on slow machines times out nothing | `OverloadAtItsEdgesTest` allows 1 percent, a limit set after seeing 0.13 and 0.4 |
+| A steady load through stalls is never refused, in 20 seeds of 2 minutes on a model | One seed of about 16 s for each of four cases, on the production code |
+| Senders that waited for a start, on machines at a tenth of their speed, get in by degrees | No test with slow machines |
+| A hand-over of 400 ms times out nothing | It refuses nothing, and may time out what was sent during it |
+| Losing a follower times out nothing | The requests that it had taken time out, since only it could vouch for them |
+| A flag on a hub that was read ahead makes no check wait | Checks wait for one scan |
+| A real leader with a slow disk hands over | Two halves: real members report and hand over, and the simulator decides to |
+
 ## When a node counts as just started
 
 The first form of this check began to count when the last node was ready after an outage, and passed on `f71d2fb`. The same record,
