@@ -278,6 +278,8 @@ part by its own clock. On seven nodes in namespaces each fault was in force with
 - With `-Xms512m -Xmx1500m`, hard searches made the heap grow, in collections of 0.4 to 0.9 s that cost the lead. With a fixed heap there was none over 0.15 s once a node had started. One run each.
 - On `d20e94a`, a flood by three banks had 15,846 transfers let in during its first second, four times what the cluster then decided in one. 15,326 of them timed out, and
   most others for four more seconds. No calm bank was refused.
+- `a574e20` bounds that first wave in the simulator, but not here. A flood of 3 s with one token, just after a start of all, had 115,296 transfers let in and 114,207 timed out.
+  Nothing sent in its second and third second was refused. Alerts took 9.4 s, and 33 calls of calm banks and 12 of staff failed. One run; the cause is not known.
 - In the first two seconds of hard searches, the stories' token was refused 21 and 28 times, at about half the rate that the hard bank was let in.
 
 ## A second look at the tests of the new hot path
