@@ -1,0 +1,92 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed. Entries keep the class names and
+figures of their day. [The manual](../docs/architecture.md) describes today's code.
+
+*Current* means that the code still works as the entry concludes.
+
+## The log and the cluster
+
+| Entry | Decides | State |
+| --- | --- | --- |
+| [one-ledger](one-ledger.md) | One place where all races are settled | Current, but for its deadlines |
+| [who-owns-a-deadline](who-owns-a-deadline.md) | Who may call a timeout, and who checks | Current |
+| [flat-batches](flat-batches.md) | Transfers stay in the log's bytes | Current |
+| [log-library](log-library.md) | Apache Ratis | Current, but for gRPC |
+| [log-transport](log-transport.md) | Our own transport for Ratis | Current |
+| [old-disks](old-disks.md) | The guard against empty and old disks | Current |
+| [replacing-a-leader](replacing-a-leader.md) | Quick elections | Current, but for slow leaders |
+| [where-the-lead-goes](where-the-lead-goes.md) | One test of a leader | Current |
+| [asking-the-shards](asking-the-shards.md) | Groups of three, and hedges | Current |
+| [ticks-and-wake-ups](ticks-and-wake-ups.md) | When packets leave and threads wake | Current |
+| [changing-members](changing-members.md) | Adding and removing nodes | Current |
+| [surviving-a-bug](surviving-a-bug.md) | What an exception stops | Current |
+| [passing-the-lead](passing-the-lead.md) | Draining before a hand-over | Replaced by where-the-lead-goes |
+| [strained-nodes](strained-nodes.md) | Taking checks from a slow node | Replaced by who-owns-a-deadline |
+| [arrears](arrears.md) | The checks that a stall leaves | Replaced by who-owns-a-deadline |
+| [packets-and-patience](packets-and-patience.md) | Fewer packets on many machines | Replaced by asking-the-shards and ticks-and-wake-ups |
+
+## Checks
+
+| Entry | Decides | State |
+| --- | --- | --- |
+| [ring-search](ring-search.md) | An exact search that is fast | Current, as changed by the next two |
+| [search-tail](search-tail.md) | Fewer rounds for the hardest checks | Current |
+| [hard-searches](hard-searches.md) | One sender's hard searches stay its own | Current |
+| [mules-in-memory](mules-in-memory.md) | Flags and links in memory | Current |
+| [backtest](backtest.md) | Judging again without touching live checks | Current |
+| [near-mule](near-mule.md), [mule-crowds](mule-crowds.md), [storing-the-mule-filter](storing-the-mule-filter.md) | The first mule check | Replaced by mules-in-memory |
+
+## Storage
+
+| Entry | Decides | State |
+| --- | --- | --- |
+| [grow-only-stores](grow-only-stores.md) | One mechanism for all recovery | Current |
+| [edge-storage](edge-storage.md) | Sorted runs under a recent part | Current |
+| [fact-storage](fact-storage.md) | RocksDB's settings | Current, as changed by the next |
+| [the-writers-cost](the-writers-cost.md) | What storing a live transfer costs | Current |
+| [retention](retention.md) | Forgetting | Current |
+| [backup-and-restore](backup-and-restore.md) | A backup at one entry of the log | Current |
+| [import-in-chunks](import-in-chunks.md) | Parallel imports that keep a file's order | Current |
+| [a-nodes-share-of-an-import](a-nodes-share-of-an-import.md) | A node unpacks only its own rows | Current |
+| [import-depth](import-depth.md) | How many chunks are under way | Current |
+
+## The way in and the way out
+
+| Entry | Decides | State |
+| --- | --- | --- |
+| [admission](admission.md) | How much to let in | Current from [its last design](admission.md#one-rule-from-measured-queues) on |
+| [http-layer](http-layer.md) | Which thread runs a request | Current |
+| [bounding-clients](bounding-clients.md) | The memory that clients can hold | Current |
+| [replies-that-never-left](replies-that-never-left.md) | A hang under load | Current |
+| [tokens-at-once](tokens-at-once.md) | Tokens that start and stop everywhere at once | Current |
+| [one-account-two-spellings](one-account-two-spellings.md) | Normal forms of names, and their upgrade | Current |
+| [reading-csv](reading-csv.md) | CSV as people save it | Current, but amounts follow the whole file |
+| [feeding-files](feeding-files.md) | How fast `submit` and `import` send | Current for `submit`. For `import`, see import-depth |
+| [casework](casework.md) | Queues and actions on stores that only grow | Current |
+| [releases-in-log-order](releases-in-log-order.md) | No release after a confirmation of fraud | Current |
+| [exports](exports.md) | Each result exactly once | Current |
+
+## The process, tests and tools
+
+| Entry | Decides | State |
+| --- | --- | --- |
+| [warm-up](warm-up.md) | Warming a node before it is ready | Current |
+| [stalls](stalls.md) | The collector, the C heap and upkeep | Current, but upkeep goes in turns |
+| [a-compiler-bug](a-compiler-bug.md) | One optimisation of the JVM stays off | Current |
+| [finding-node-processes](finding-node-processes.md) | Which process is a node | Current |
+| [simulator](simulator.md) | A whole cluster from a seed | Current |
+| [promise-check](promise-check.md) | Checking the promises from outside | Current |
+| [tests-on-two-cores](tests-on-two-cores.md) | Tests that pass on a small machine | Current |
+| [workload-by-index](workload-by-index.md) | Generated rows as functions of their index | Current |
+| [checking-a-benchmarks-answers](checking-a-benchmarks-answers.md) | Right answers at any size | Current |
+
+## Records of runs
+
+| Entry | Measures | Code |
+| --- | --- | --- |
+| [roofline](roofline.md) | What a transfer needs, and what it took | 0.1.0 |
+| [full-size](full-size.md) | 1.5 billion transfers on 37 machines | Up to 0.1.0 |
+| [one-machine-speed](one-machine-speed.md) | Batching and the collector | Up to 0.1.0 |
+| [an-hour-under-faults](an-hour-under-faults.md) | A soak with a retention | Before 0.1.0 |
+| [first-end-to-end](first-end-to-end.md) | The first version that worked | Before 0.1.0 |
