@@ -19,14 +19,10 @@ import ringwatch.loop.Nanos;
  * entries are small and prompt when the load is low, and grow with it. Owned by the front loop.
  */
 public final class Sequencer {
-
-    /** An entry costs the leader about half this in CPU. Closer entries only queue behind each other. */
-    private static final long MIN_GAP_NANOS = Nanos.millis(3);
-
     /** An entry also costs a packet to each node, so a large cluster makes fewer. */
     private static final long GAP_NANOS_PER_NODE = Nanos.micros(125);
 
-    private static final long MAX_GAP_NANOS = Nanos.millis(4);
+    private static final long LARGE_CLUSTER_GAP_NANOS = Nanos.millis(4);
 
     /** An entry not seen in the log after this long is taken for lost, which frees its slot. */
     private static final long LOST_NANOS = Nanos.millis(100);
@@ -53,7 +49,14 @@ public final class Sequencer {
     private long appliedTerm = -1;
     private long noticedThrough;
 
-    public Sequencer(Loop loop, Mesh mesh, ReplicatedLog log, Ledger ledger, LongSupplier wallMicros, int maxUnderWay) {
+    public Sequencer(
+            Loop loop,
+            Mesh mesh,
+            ReplicatedLog log,
+            Ledger ledger,
+            LongSupplier wallMicros,
+            long leastGapNanos,
+            int maxUnderWay) {
         this.maxUnderWay = maxUnderWay;
         this.loop = loop;
         this.log = log;
@@ -61,8 +64,8 @@ public final class Sequencer {
         this.self = mesh.self();
         this.wallMicros = wallMicros;
         this.announcer = new Announcer(ledger.placement().copies().size());
-        long gapNanos = ledger.placement().members().size() * GAP_NANOS_PER_NODE;
-        this.appending = new Coalescer(loop, Math.clamp(gapNanos, MIN_GAP_NANOS, MAX_GAP_NANOS), this::append);
+        long gapNanos = Math.min(ledger.placement().members().size() * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS);
+        this.appending = new Coalescer(loop, Math.max(leastGapNanos, gapNanos), this::append);
         mesh.listen(Uplink.Message.class, loop, this::onMessage);
     }
 

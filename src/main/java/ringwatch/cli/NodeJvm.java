@@ -36,6 +36,9 @@ public final class NodeJvm {
     /** With fewer, meek compilers might never get their turn. */
     private static final int CORES_TO_SPARE = 4;
 
+    /** Nodes that share a machine and have fewer each would lose it to their optimising compilers for the first minutes. */
+    private static final int CORES_TO_OPTIMISE = 2;
+
     private NodeJvm() {}
 
     /** Prints the flags for the launcher, given the arguments of {@code node}. */
@@ -115,8 +118,8 @@ public final class NodeJvm {
         if (cores / sharing >= CORES_TO_SPARE) {
             flags.addAll(MEEK_COMPILERS);
         }
-        if (sharing > 1 && sharing >= cores) {
-            // So many optimising compilers would take the cores for minutes.
+        if (sharing > 1 && cores / sharing < CORES_TO_OPTIMISE) {
+            flags.add("-Dringwatch.crowded=true");
             flags.add("-XX:TieredStopAtLevel=1");
         }
         return flags;

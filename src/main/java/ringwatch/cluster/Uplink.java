@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Coalescer;
 import ringwatch.loop.Loop;
-import ringwatch.loop.Nanos;
 import ringwatch.wire.WireId;
 
 /**
@@ -14,9 +13,6 @@ import ringwatch.wire.WireId;
  * something offers it again until the log shows it. Owned by the front loop.
  */
 public final class Uplink {
-    /** The one wait on the way to the leader. A node that has been quiet for this long sends at once. */
-    private static final long GAP_NANOS = Nanos.millis(2);
-
     /** A writer's report: for these shards it holds everything through a position, and these above {@code from} are void. */
     public record Held(long[] shards, long from, long through, long[] voids) {}
 
@@ -32,10 +28,11 @@ public final class Uplink {
     private @Nullable Held held;
     private boolean isGathering;
 
-    public Uplink(Loop loop, Mesh mesh, Leadership leadership) {
+    /** The gap is the one wait on the way to the leader. A node that has been quiet for that long sends at once. */
+    public Uplink(Loop loop, Mesh mesh, Leadership leadership, long gapNanos) {
         this.mesh = mesh;
         this.leadership = leadership;
-        this.sending = new Coalescer(loop, GAP_NANOS, this::send);
+        this.sending = new Coalescer(loop, gapNanos, this::send);
     }
 
     /** Adds something that is called just before each message leaves, to offer what it has gathered. */

@@ -22,6 +22,7 @@ import ringwatch.graph.disk.RocksFactStore;
 import ringwatch.log.ReplicatedLog;
 import ringwatch.loop.Loop;
 import ringwatch.node.Machine;
+import ringwatch.node.Pace;
 import ringwatch.write.Checkpoint;
 
 /** Threads and a folder for one start of a node. The log and the transport are lent to it, and outlive it. */
@@ -37,6 +38,9 @@ public final class RealMachine implements Machine, AutoCloseable {
     private static final long MEMORY_BYTES = Long.getLong(
             "ringwatch.memory.bytes",
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+
+    /** Nodes share this machine, and have under two cores each. */
+    private static final boolean IS_CROWDED = Boolean.getBoolean("ringwatch.crowded");
 
     /** A tenth stays for the JVM's own needs, the facts' filters and the kernel. */
     private static final long EDGE_BYTES =
@@ -124,10 +128,9 @@ public final class RealMachine implements Machine, AutoCloseable {
         return Heap.isNearlyFull();
     }
 
-    /** Each entry costs every member some CPU. Without a core to spare, more of them would only queue. */
     @Override
-    public int entriesUnderWay() {
-        return CORES == 1 ? 1 : Machine.super.entriesUnderWay();
+    public Pace pace() {
+        return CORES == 1 || IS_CROWDED ? Pace.THRIFTY : Pace.PROMPT;
     }
 
     @Override

@@ -33,9 +33,8 @@ public interface Machine {
     /** Adds what its threads and sockets cost to the node's metrics. */
     default void showCosts(PrometheusRegistry registry) {}
 
-    /** How many entries a leader here may have on their way into the log at once. */
-    default int entriesUnderWay() {
-        return 3;
+    default Pace pace() {
+        return Pace.PROMPT;
     }
 
     /** How much of the log may wait in memory for the writer. */

@@ -155,7 +155,8 @@ final class Parts {
         legCacheFiles = new LegCacheFiles(
                 storage.upkeepLoop, machine.disk(), config.id().toString(), rings);
 
-        var uplink = new Uplink(front, mesh, leadership);
+        var pace = machine.pace();
+        var uplink = new Uplink(front, mesh, leadership, pace.uplinkGapNanos());
         outbox = new Outbox(front, uplink, machine.incarnation());
         keyring = new Keyring(ledger, outbox, config.adminTokenHash());
         reporter = new Reporter(front, ledger, uplink);
@@ -167,7 +168,8 @@ final class Parts {
         outbox.setOwner(dispatcher);
         worker.setListener(dispatcher);
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
-        sequencer = new Sequencer(front, mesh, machine.log(), ledger, machine::wallMicros, machine.entriesUnderWay());
+        sequencer = new Sequencer(
+                front, mesh, machine.log(), ledger, machine::wallMicros, pace.entryGapNanos(), pace.entriesUnderWay());
         follower =
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
         var poll = new LeaderPoll(front, mesh, ledger, leadership, outbox);

@@ -20,6 +20,11 @@ final class Extras {
         this.client = client;
     }
 
+    /** The first scrape loads some seventy classes. */
+    CompletableFuture<?> scrape() {
+        return all(client.get("/metrics"), client.get("/v1/totals"));
+    }
+
     /** Plays a little story with accounts of its own, in which each kind of alert is raised. */
     CompletableFuture<?> play(int story) {
         var ring = List.of(leg(story, "a", "b", ""), leg(story, "b", "c", ""), leg(story, "c", "a", ""));

@@ -1,6 +1,5 @@
 package ringwatch.rehearsal;
 
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.net.URI;
@@ -167,7 +166,7 @@ public final class Rehearsal {
             new Node(config, 1, second).start();
             var settings =
                     new ClientSettings(List.of(url), token, tls.map(Credentials::authority)).withRetryFor(PATIENCE);
-            try (var _ = ApiServer.start(config, self, tls, node, new PrometheusRegistry());
+            try (var _ = ApiServer.start(config, self, tls, node, node.metrics());
                     var client = new RingwatchClient(settings);
                     var plainClient = new RingwatchClient(settings, HttpVersion.HTTP_1_1)) {
                 var loaded = node.intake()
@@ -183,7 +182,7 @@ public final class Rehearsal {
     private int submit(RingwatchClient client, Extras extras) {
         long startNanos = System.nanoTime();
         var slots = new Semaphore(FIRST_AT_ONCE);
-        var story = extras.play(0);
+        var story = extras.scrape().thenCompose(_ -> extras.play(0));
         int round = 0;
         for (; goesOn(round, System.nanoTime() - startNanos); round++) {
             slots.release(FIRST_AT_ONCE + round < MOST_AT_ONCE ? 1 : 0);

@@ -1,0 +1,19 @@
+package ringwatch.node;
+
+import ringwatch.loop.Nanos;
+
+/**
+ * How often a node speaks to the leader, and a leader appends. A message or an entry costs about the same whatever it holds,
+ * so longer gaps trade latency for processor time.
+ *
+ * @param uplinkGapNanos the least time between two of a node's messages to the leader
+ * @param entryGapNanos the least time between two entries
+ * @param entriesUnderWay how many entries may be on their way into the log at once
+ */
+public record Pace(long uplinkGapNanos, long entryGapNanos, int entriesUnderWay) {
+    /** An entry costs the leader about half its gap in CPU. Closer entries only queue behind each other. */
+    public static final Pace PROMPT = new Pace(Nanos.millis(2), Nanos.millis(3), 3);
+
+    /** For a node with under two cores, where the log would otherwise take those that the checks need. */
+    public static final Pace THRIFTY = new Pace(Nanos.millis(6), Nanos.millis(10), 1);
+}
