@@ -3,8 +3,8 @@
 
 ringwatch=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../ringwatch
 
-# start_cluster SEED SCALE. Sets `workload` to the options that name the cluster and its data, and `load_seconds`.
-start_cluster() {
+# plan_cluster SEED SCALE. Sets `workload` to the options that name the cluster and its data.
+plan_cluster() {
   nodes_from=${NODES_FROM:-$ringwatch}
   work=$(mktemp -d "${TMPDIR:-/var/tmp}/ringwatch-bench.XXXXXX")
   workload=(--dir "$work/cluster" --seed "$1" --scale "$2")
@@ -12,7 +12,11 @@ start_cluster() {
 
   # The client shares the machine, and its own pauses count as latency.
   export RINGWATCH_JAVA_OPTS=${RINGWATCH_JAVA_OPTS:--XX:+UseTransparentHugePages -XX:MaxGCPauseMillis=20 -XX:CICompilerCount=4}
+}
 
+# start_cluster SEED SCALE. Also sets `load_seconds`.
+start_cluster() {
+  plan_cluster "$@"
   "$nodes_from" up --dir "$work/cluster" --base-port "${BASE_PORT:-7400}" >&2
   local began=$SECONDS
   "$nodes_from" generate "${workload[@]}" >&2
