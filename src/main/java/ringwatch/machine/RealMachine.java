@@ -28,6 +28,7 @@ import ringwatch.write.Checkpoint;
 /** Threads and a folder for one start of a node. The log and the transport are lent to it, and outlive it. */
 public final class RealMachine implements Machine, AutoCloseable {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final int CORES_TO_SPARE = 4;
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
     private static final long FACT_BYTES = HEAP_BYTES / 4;
 
@@ -130,7 +131,10 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     @Override
     public Pace pace() {
-        return CORES == 1 || IS_CROWDED ? Pace.THRIFTY : Pace.PROMPT;
+        if (CORES == 1 || IS_CROWDED) {
+            return Pace.THRIFTY;
+        }
+        return CORES >= CORES_TO_SPARE ? Pace.EAGER : Pace.PROMPT;
     }
 
     @Override

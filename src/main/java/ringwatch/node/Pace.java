@@ -14,6 +14,9 @@ public record Pace(long uplinkGapNanos, long entryGapNanos, int entriesUnderWay)
     /** An entry costs the leader about half its gap in CPU. Closer entries only queue behind each other. */
     public static final Pace PROMPT = new Pace(Nanos.millis(2), Nanos.millis(3), 3);
 
+    /** For a node with cores to spare, where an entry need not wait for a slow trip of those before it. */
+    public static final Pace EAGER = new Pace(PROMPT.uplinkGapNanos, PROMPT.entryGapNanos, 6);
+
     /** For a node with under two cores, where the log would otherwise take those that the checks need. */
     public static final Pace THRIFTY = new Pace(Nanos.millis(6), Nanos.millis(10), 1);
 }
