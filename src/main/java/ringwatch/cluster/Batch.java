@@ -98,6 +98,16 @@ final class Batch {
         return wanted;
     }
 
+    /** Whether a job that can still be in time has run for so long. */
+    boolean hasJobOlderThan(long nanos, long nowNanos) {
+        for (int i = 0; i < size; i++) {
+            if (!jobs[i].isLate() && jobs[i].ageNanos(nowNanos) > nanos) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     Asks asks(Label label) {
         var slots = new Slots(kinds, Arrays.copyOf(questions, size));
         return new Asks(label, false, index, group.shards(), Arrays.copyOf(shards, size), slots);

@@ -36,6 +36,12 @@ final class Courier {
     /** When all copies are slow, a hedge waits for this many of their round trips. */
     private static final int HEDGE_TRIPS = 2;
 
+    /**
+     * A check this old is one of the few that need many rounds, and so may time out. Its questions and their answers wait for no
+     * tick, which lets the tick be long for all the others.
+     */
+    private static final long URGENT_NANOS = Nanos.millis(15);
+
     private static final long FIRST_PAUSE_NANOS = Nanos.millis(10);
     private static final int MOST_DOUBLINGS = 5;
 
@@ -193,7 +199,8 @@ final class Courier {
     private void send(Batch batch, int node, Sent why, long now) {
         batch.heldBy.add(node);
         batch.dueNanos = now;
-        var asks = batch.asks(labels.apply(begin(batch, node, batch.index(), now).id));
+        var label = labels.apply(begin(batch, node, batch.index(), now).id);
+        var asks = batch.asks(lane == Lane.QUICK && batch.hasJobOlderThan(URGENT_NANOS, now) ? label.urgent() : label);
         shards.count(asks, why);
         if (why == Sent.FIRST
                 && node == shards.self()

@@ -148,7 +148,7 @@ final class Desk {
     private void reply(int to, Asks asks, boolean behind, Slots answers) {
         var replies = new Replies(asks.label(), behind, loop.queueDelayNanos(), answers);
         try {
-            mesh.send(to, replies, asks.label().lane().way);
+            mesh.send(to, replies, asks.label().way());
         } catch (RuntimeException unwritable) {
             mishaps.survive(Mishaps.Work.QUESTION, unwritable);
             for (int i = 0; i < answers.size(); i++) {
@@ -157,7 +157,7 @@ final class Desk {
                     answers.values()[i] = null;
                 }
             }
-            mesh.send(to, replies, asks.label().lane().way);
+            mesh.send(to, replies, asks.label().way());
         }
     }
 

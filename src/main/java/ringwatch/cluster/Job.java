@@ -16,6 +16,7 @@ public final class Job {
 
     // Another thread reads these only to count a timeout, for which a stale value will do.
     private boolean hasStepped;
+    private long firstStepNanos;
     private long lastStepEndedNanos;
     private long workNanos;
     private long longestWaitNanos;
@@ -66,6 +67,11 @@ public final class Job {
         return late;
     }
 
+    /** How long ago its first step began. */
+    long ageNanos(long nowNanos) {
+        return hasStepped ? nowNanos - firstStepNanos : 0;
+    }
+
     public boolean isCalledOff() {
         return calledOff.get();
     }
@@ -100,6 +106,7 @@ public final class Job {
 
     private void onStepped(long beganNanos, long endedNanos) {
         longestWaitNanos = hasStepped ? Math.max(longestWaitNanos, beganNanos - lastStepEndedNanos) : 0;
+        firstStepNanos = hasStepped ? firstStepNanos : beganNanos;
         workNanos += endedNanos - beganNanos;
         lastStepEndedNanos = endedNanos;
         hasStepped = true;

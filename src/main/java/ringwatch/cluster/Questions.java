@@ -20,7 +20,16 @@ public final class Questions implements Answers {
     record Kind(int tag, Codec<Object> question, Codec<Object> answer, Handler<Object, Object> handler) {}
 
     /** Names one message. It has the asker's start in it, so that a reply to an earlier start is not taken for its own. */
-    record Label(long incarnation, int router, Question.Lane lane, long id) {}
+    record Label(long incarnation, int router, Question.Lane lane, long id, boolean isUrgent) {
+        Label urgent() {
+            return new Label(incarnation, router, lane, id, true);
+        }
+
+        /** For the message and its reply. */
+        Transport.Way way() {
+            return isUrgent ? Transport.Way.AT_ONCE : lane.way;
+        }
+    }
 
     /** Questions or their answers, in numbered slots. An empty slot has no value. */
     record Slots(Kind[] kinds, @Nullable Object[] values) {
@@ -120,10 +129,12 @@ public final class Questions implements Answers {
         out.writeVarInt(label.router, true);
         out.writeByte(label.lane.ordinal());
         out.writeVarLong(label.id, true);
+        out.writeBoolean(label.isUrgent);
     }
 
     private static Label readLabel(Input in) {
-        return new Label(in.readLong(), in.readVarInt(true), LANES[in.readByte()], in.readVarLong(true));
+        return new Label(
+                in.readLong(), in.readVarInt(true), LANES[in.readByte()], in.readVarLong(true), in.readBoolean());
     }
 
     private static void writeSlots(Output out, Slots slots, Function<Kind, Codec<Object>> codec) {

@@ -54,7 +54,7 @@ public final class Router {
     private Courier courier(Lane lane) {
         var courier = couriers.get(lane);
         if (courier == null) {
-            courier = new Courier(loop, lane, id -> new Label(incarnation, number, lane, id), shards);
+            courier = new Courier(loop, lane, id -> new Label(incarnation, number, lane, id, false), shards);
             couriers.put(lane, courier);
         }
         return courier;

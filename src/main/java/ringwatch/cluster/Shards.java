@@ -139,7 +139,7 @@ public final class Shards {
     /** A message that cannot be written counts as lost. */
     void send(int node, Asks asks) {
         try {
-            mesh.send(node, asks, asks.label().lane().way);
+            mesh.send(node, asks, asks.label().way());
         } catch (RuntimeException unwritable) {
             mishaps.survive(Mishaps.Work.QUESTION, unwritable);
         }

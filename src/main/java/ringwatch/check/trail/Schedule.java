@@ -21,7 +21,7 @@ final class Schedule {
     private static final int[] LEAST_BUDGETS = {128, 128, 1024, 4096, 12_288, 24_576, 32_768, 32_768};
 
     /** From this plan on, a cheap side that still lives may last to the eighth leg, so the other moves to meet it. */
-    private static final int MEETING_PLAN = 4;
+    private static final int MEETING_PLAN = 2;
 
     /** A side that is this many times dearer than the other gets that much less. */
     private static final int LOPSIDED = 4;
