@@ -8,10 +8,10 @@ import ringwatch.wire.WireId;
  *
  * @param position the workbench that answers must reach this far
  * @param notice one that does, should the node need a new workbench
- * @param kind the name of the question's class
+ * @param kind the {@link WireId} of the question's class
  */
 @WireId(802)
-record Errand(long position, Notice notice, String kind, byte[] question, long delayNanos)
+record Errand(long position, Notice notice, int kind, byte[] question, long delayNanos)
         implements Question.Background<Errand.Done> {
     record Done(byte[] answer) {}
 }

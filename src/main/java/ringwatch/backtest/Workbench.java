@@ -13,6 +13,7 @@ import ringwatch.check.trail.RingCheck;
 import ringwatch.cluster.Answers;
 import ringwatch.cluster.Copies;
 import ringwatch.cluster.Job;
+import ringwatch.cluster.Mesh;
 import ringwatch.cluster.Mishaps;
 import ringwatch.cluster.Question;
 import ringwatch.cluster.Reads;
@@ -44,7 +45,7 @@ final class Workbench {
     private final Router router;
     private final Notice notice;
     private final Job background;
-    private final Map<String, Kind<?, ?>> kinds = new HashMap<>();
+    private final Map<Integer, Kind<?, ?>> kinds = new HashMap<>();
 
     Workbench(Keys keys, Edges edges, Facts facts, Copies copies, Router router, Notice notice) {
         var hardSearches = new HardSearches(keys, router.loop());
@@ -60,7 +61,7 @@ final class Workbench {
         var answers = new Answers() {
             @Override
             public <A, Q extends Question<A>> void serve(Class<Q> kind, Class<A> answerKind, Handler<Q, A> handler) {
-                kinds.putIfAbsent(kind.getName(), new Kind<>(Codec.of(kind), Codec.of(answerKind), handler));
+                kinds.putIfAbsent(Mesh.tagOf(kind), new Kind<>(Codec.of(kind), Codec.of(answerKind), handler));
             }
         };
         checks().forEach(check -> check.serve(answers));
@@ -108,11 +109,11 @@ final class Workbench {
 
     @SuppressWarnings("unchecked") // A kind is filed under its question's class.
     private <A> void send(Reads plain, long position, int shard, Question<A> question, Consumer<A> then) {
-        var name = question.getClass().getName();
-        var kind = (Kind<Question<A>, A>) Objects.requireNonNull(kinds.get(name));
+        int tag = Mesh.tagOf(question.getClass());
+        var kind = (Kind<Question<A>, A>) Objects.requireNonNull(kinds.get(tag));
         plain.ask(
                 shard,
-                new Errand(position, notice, name, kind.question.encode(question), question.delayNanos()),
+                new Errand(position, notice, tag, kind.question.encode(question), question.delayNanos()),
                 done -> then.accept(kind.answer.decode(done.answer())));
     }
 

@@ -48,7 +48,7 @@ public final class Mesh {
     }
 
     /** What stands for a type on the wire. */
-    static int tagOf(Class<?> type) {
+    public static int tagOf(Class<?> type) {
         return Objects.requireNonNull(type.getAnnotation(WireId.class), () -> type + " needs a @WireId")
                 .value();
     }
