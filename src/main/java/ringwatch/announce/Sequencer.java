@@ -73,7 +73,7 @@ public final class Sequencer {
         return log.state().leader() == self;
     }
 
-    void propose(Proposal proposal) {
+    public void propose(Proposal proposal) {
         enqueue(Proposal.CODEC.encode(proposal));
     }
 

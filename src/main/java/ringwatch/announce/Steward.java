@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.cluster.NodeStatus;
@@ -33,7 +35,8 @@ public final class Steward {
     private final Loop loop;
     private final Ledger ledger;
     private final Presence presence;
-    private final Sequencer sequencer;
+    private final BooleanSupplier leads;
+    private final Consumer<Proposal> propose;
     private final HandOver handOver;
     private final long rebuildAfterNanos;
     private final Map<Integer, Long> logBytesWhenHeard = new HashMap<>();
@@ -45,13 +48,15 @@ public final class Steward {
             Loop loop,
             Ledger ledger,
             Presence presence,
-            Sequencer sequencer,
+            BooleanSupplier leads,
+            Consumer<Proposal> propose,
             HandOver handOver,
             Duration rebuildAfter) {
         this.loop = loop;
         this.ledger = ledger;
         this.presence = presence;
-        this.sequencer = sequencer;
+        this.leads = leads;
+        this.propose = propose;
         this.handOver = handOver;
         this.rebuildAfterNanos = rebuildAfter.toNanos();
     }
@@ -72,14 +77,14 @@ public final class Steward {
     private void round() {
         presence.statuses().forEach(status -> declaredLost.remove(status.id()));
         presence.statuses().forEach(status -> logBytesWhenHeard.put(status.id(), logBytes));
-        roundsLed = sequencer.leads() ? roundsLed + 1 : 0;
+        roundsLed = leads.getAsBoolean() ? roundsLed + 1 : 0;
         // A leader that moved its own seat away would leave the log without one until the next election.
         if (roundsLed <= ROUNDS_TO_SETTLE || handOver.isOwed()) {
             return;
         }
         long trimPoint = trimPoint();
         if (trimPoint > ledger.trimmedThrough()) {
-            sequencer.propose(new Proposal.Trim(trimPoint));
+            propose.accept(new Proposal.Trim(trimPoint));
         }
         new Rebalance(ledger.placement(), this::isGone, presence::isUp, this::hasSeat, this::hasOnDisk)
                 .next()
@@ -89,7 +94,7 @@ public final class Steward {
                             next.version(),
                             next.moving(),
                             next.seats());
-                    sequencer.propose(new Proposal.Place(next));
+                    propose.accept(new Proposal.Place(next));
                 });
     }
 

@@ -174,7 +174,8 @@ final class Parts {
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
         var poll = new LeaderPoll(front, mesh, ledger, leadership, outbox);
         handOver = new HandOver(front, mesh, machine.log(), ledger, presence, poll, follower::isBackedUp);
-        steward = new Steward(front, ledger, presence, sequencer, handOver, config.rebuildAfter());
+        steward = new Steward(
+                front, ledger, presence, sequencer::leads, sequencer::propose, handOver, config.rebuildAfter());
 
         var writeLoops = new Rebuilder.Loops(storage.writeLoop, storage.upkeepLoop, shards.background());
         var writerEvents = new WriterEvents(reporter, checks, shards.slow(), stores.cutoffs(), this::onHoldingsChanged);
