@@ -136,7 +136,7 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <archive>
                 <manifest>
-                  <mainClass>ringwatch.cli.Main</mainClass>
+                  <mainClass>ringwatch.tools.cli.Main</mainClass>
                   <addClasspath>true</addClasspath>
                   <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
                 </manifest>

@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import ringwatch.config.ClusterFolder;
-import ringwatch.model.Member;
+import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.model.Member;
 
 /**
  * How to reach a cluster.

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.config.ClusterFolder;
+import ringwatch.base.config.ClusterFolder;
 import tools.jackson.databind.json.JsonMapper;
 
 /**

@@ -1,11 +1,11 @@
 package ringwatch.node;
 
 import java.util.function.BooleanSupplier;
-import ringwatch.announce.HandOver;
-import ringwatch.ledger.Ledger;
-import ringwatch.loop.Loop;
-import ringwatch.loop.Nanos;
-import ringwatch.write.Checkpointer;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.leader.HandOver;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.pipeline.write.Checkpointer;
 
 /**
  * Winds a node down so that nobody notices: it tells the others, passes on the lead, and takes a checkpoint to start

@@ -1,9 +1,9 @@
 package ringwatch.node;
 
-import ringwatch.cluster.Outbox;
-import ringwatch.ledger.Ledger;
-import ringwatch.model.Grant;
-import ringwatch.sink.Read;
+import ringwatch.base.model.Grant;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.uplink.Outbox;
+import ringwatch.serve.query.Read;
 
 /**
  * The tokens that this node honours. That of the cluster's folder is not in the log, because an operator needs it most

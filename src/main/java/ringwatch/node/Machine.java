@@ -2,11 +2,11 @@ package ringwatch.node;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
-import ringwatch.cluster.Transport;
-import ringwatch.graph.Disk;
-import ringwatch.graph.FactStore;
-import ringwatch.log.ReplicatedLog;
-import ringwatch.loop.Loop;
+import ringwatch.base.loop.Loop;
+import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.cluster.mesh.Transport;
+import ringwatch.store.Disk;
+import ringwatch.store.FactStore;
 
 /** All that a node needs from the world. Production gives threads, sockets and files; the simulator gives fakes. */
 public interface Machine {

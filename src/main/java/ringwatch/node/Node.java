@@ -4,26 +4,28 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import ringwatch.backtest.Backtests;
-import ringwatch.casework.Casework;
-import ringwatch.check.Check;
-import ringwatch.cluster.Mishaps;
-import ringwatch.cluster.NodeStatus;
-import ringwatch.config.ClusterConfig;
-import ringwatch.ingest.Intake;
-import ringwatch.ledger.Placement;
-import ringwatch.metrics.Outlook;
-import ringwatch.model.Grant;
-import ringwatch.model.Member;
-import ringwatch.sink.Read;
-import ringwatch.sink.Results;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.model.Grant;
+import ringwatch.base.model.Member;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.cluster.reads.Mishaps;
+import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.ingest.Intake;
+import ringwatch.serve.Controls;
+import ringwatch.serve.Service;
+import ringwatch.serve.backtest.Backtests;
+import ringwatch.serve.casework.Casework;
+import ringwatch.serve.metrics.Outlook;
+import ringwatch.serve.query.Read;
+import ringwatch.serve.query.Results;
 
 /** One node, as its process and its API see it. {@link Parts} wires it together, and {@link Relay} drives it. */
 public final class Node implements Service {
     private final Relay relay;
     private final Parts parts;
 
-    /** Throws {@link ringwatch.graph.Damaged} if what is stored cannot be read. */
+    /** Throws {@link ringwatch.store.Damaged} if what is stored cannot be read. */
     public Node(ClusterConfig config, int id, Machine machine) {
         this(config, id, machine, UnaryOperator.identity());
     }

@@ -2,22 +2,23 @@ package ringwatch.node;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import ringwatch.announce.Resize;
-import ringwatch.announce.Resizer;
-import ringwatch.announce.Steward;
-import ringwatch.backup.Cursor;
-import ringwatch.backup.Part;
-import ringwatch.backup.Snapshot;
-import ringwatch.cluster.Presence;
-import ringwatch.config.ClusterConfig;
-import ringwatch.ledger.Ledger;
-import ringwatch.ledger.Placement;
-import ringwatch.log.ReplicatedLog;
-import ringwatch.model.Retention;
-import ringwatch.retention.Forgetting;
-import ringwatch.retention.Holds;
-import ringwatch.sink.Inquiries;
-import ringwatch.sink.Read;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.model.Retention;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.placement.Resize;
+import ringwatch.cluster.placement.Resizer;
+import ringwatch.cluster.placement.Steward;
+import ringwatch.pipeline.retention.Forgetting;
+import ringwatch.pipeline.retention.Holds;
+import ringwatch.serve.Controls;
+import ringwatch.serve.backup.Cursor;
+import ringwatch.serve.backup.Part;
+import ringwatch.serve.backup.Snapshot;
+import ringwatch.serve.query.Inquiries;
+import ringwatch.serve.query.Read;
 
 /** Passes an operator's wishes to the parts of a node. */
 final class NodeControls implements Controls {

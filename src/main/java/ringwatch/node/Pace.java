@@ -1,6 +1,6 @@
 package ringwatch.node;
 
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
 
 /**
  * How often a node speaks to the leader, and a leader appends. A message or an entry costs about the same whatever it holds,

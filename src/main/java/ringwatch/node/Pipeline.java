@@ -2,14 +2,14 @@ package ringwatch.node;
 
 import java.util.List;
 import java.util.function.Consumer;
-import ringwatch.cluster.Job;
-import ringwatch.cluster.Reads;
-import ringwatch.ledger.Alerted;
-import ringwatch.ledger.Change;
-import ringwatch.ledger.Envelope;
-import ringwatch.ledger.Ledger;
-import ringwatch.ledger.Rows;
-import ringwatch.model.Saved;
+import ringwatch.base.model.Saved;
+import ringwatch.cluster.ledger.Alerted;
+import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Rows;
+import ringwatch.cluster.reads.Job;
+import ringwatch.cluster.reads.Reads;
 
 /**
  * The stages of a transfer, in their order. Each begins when a committed entry shows that the one before has ended, and ends

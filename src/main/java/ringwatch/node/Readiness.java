@@ -3,14 +3,14 @@ package ringwatch.node;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
-import ringwatch.check.Check;
-import ringwatch.cluster.NodeStatus;
-import ringwatch.cluster.Outbox;
-import ringwatch.cluster.Presence;
-import ringwatch.ledger.Ledger;
-import ringwatch.loop.Nanos;
-import ringwatch.write.Checkpointer;
-import ringwatch.write.GraphWriter;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.uplink.Outbox;
+import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.write.Checkpointer;
+import ringwatch.pipeline.write.GraphWriter;
 
 /** Says why a node should not be given work. Owned by the front loop. */
 final class Readiness {

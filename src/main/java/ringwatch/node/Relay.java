@@ -3,12 +3,12 @@ package ringwatch.node;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
-import ringwatch.cluster.Follower;
-import ringwatch.ledger.Envelope;
-import ringwatch.ledger.Ledger;
-import ringwatch.ledger.LedgerState;
-import ringwatch.loop.Nanos;
-import ringwatch.write.Scrubber;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.feed.Follower;
+import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.pipeline.write.Scrubber;
 
 /** Starts a node's parts, feeds the {@link Pipeline} from the log, and gives the parts their ticks. Owned by the front loop. */
 final class Relay implements Follower.Listener {

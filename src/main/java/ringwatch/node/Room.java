@@ -1,9 +1,9 @@
 package ringwatch.node;
 
-import ringwatch.graph.EdgeStore;
-import ringwatch.ingest.Headroom;
-import ringwatch.metrics.Forecast;
-import ringwatch.metrics.Outlook;
+import ringwatch.pipeline.ingest.Headroom;
+import ringwatch.serve.metrics.Forecast;
+import ringwatch.serve.metrics.Outlook;
+import ringwatch.store.EdgeStore;
 
 /** How much more a node's disk and memory can take before it must refuse, and how long that will last. One thread looks, and any may ask. */
 final class Room {

@@ -1,15 +1,15 @@
 package ringwatch.node;
 
-import ringwatch.cluster.Copies;
-import ringwatch.config.ClusterConfig;
-import ringwatch.graph.runs.RunEdgeStore;
-import ringwatch.loop.Loop;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Keys;
-import ringwatch.retention.Cutoffs;
-import ringwatch.write.Checkpoint;
-import ringwatch.write.GraphWriter;
-import ringwatch.write.WriteQueue;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Keys;
+import ringwatch.cluster.reads.Copies;
+import ringwatch.pipeline.retention.Cutoffs;
+import ringwatch.pipeline.write.Checkpoint;
+import ringwatch.pipeline.write.GraphWriter;
+import ringwatch.pipeline.write.WriteQueue;
+import ringwatch.store.edges.RunEdgeStore;
 
 /** The writing side of a node, wired together: its stores, its writer and its checkpoints. */
 final class Storage {

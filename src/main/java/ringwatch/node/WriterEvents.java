@@ -2,15 +2,15 @@ package ringwatch.node;
 
 import java.util.List;
 import java.util.function.Consumer;
-import ringwatch.announce.Reporter;
-import ringwatch.check.Check;
-import ringwatch.cluster.Job;
-import ringwatch.cluster.Reads;
-import ringwatch.cluster.Router;
-import ringwatch.cluster.Uplink;
-import ringwatch.model.Saved;
-import ringwatch.retention.Cutoffs;
-import ringwatch.write.GraphWriter;
+import ringwatch.base.model.Saved;
+import ringwatch.cluster.reads.Job;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.cluster.reads.Router;
+import ringwatch.cluster.uplink.Uplink;
+import ringwatch.pipeline.announce.Reporter;
+import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.retention.Cutoffs;
+import ringwatch.pipeline.write.GraphWriter;
 
 /** Passes the writer's news to the parts that care. Owned by the write loop. */
 final class WriterEvents implements GraphWriter.Listener {

@@ -6,13 +6,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import ringwatch.ingest.Outcome;
-import ringwatch.ingest.Receipt;
-import ringwatch.model.Chunk;
-import ringwatch.model.Event;
-import ringwatch.model.Saved;
-import ringwatch.sink.Read;
-import ringwatch.sink.StoredTransfer;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Saved;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.serve.query.Read;
 
 /** What a client is told of its events is what the log has committed, and a node never denies it afterwards. */
 final class AcknowledgedIsSaved implements Checker {

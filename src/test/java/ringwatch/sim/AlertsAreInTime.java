@@ -5,7 +5,7 @@ import static ringwatch.sim.Checker.require;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
 
 /** With at most two nodes down, each alert is readable on every other node within five seconds. */
 final class AlertsAreInTime implements Checker {

@@ -9,17 +9,17 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import ringwatch.backtest.Backtests;
-import ringwatch.backtest.Backtests.Judged;
-import ringwatch.backtest.Backtests.Result;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Event;
-import ringwatch.model.Evidence;
-import ringwatch.model.Reason;
-import ringwatch.model.Rules;
-import ringwatch.model.Saved;
-import ringwatch.oracle.Oracle;
-import ringwatch.sink.Read;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Saved;
+import ringwatch.serve.backtest.Backtests;
+import ringwatch.serve.backtest.Backtests.Judged;
+import ringwatch.serve.backtest.Backtests.Result;
+import ringwatch.serve.query.Read;
+import ringwatch.tools.oracle.Oracle;
 
 /** Steps of backtests on a simulated cluster, whose checkers watch the live decisions meanwhile. */
 class BacktestTest {

@@ -7,10 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import ringwatch.cluster.NodeStatus;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Row;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Row;
+import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** Disks come back empty, old or corrupt, and are slow or full. Besides what each story asserts, every checker watches it. */
 class BadDisksTest {

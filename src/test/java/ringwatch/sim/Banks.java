@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Transfer;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
 
 /**
  * Forty banks that send at random moments, whatever the cluster answers. They ignore {@code Retry-After}: what is refused

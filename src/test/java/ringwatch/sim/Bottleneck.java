@@ -1,6 +1,6 @@
 package ringwatch.sim;
 
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
 
 /** What gives a cluster of five its capacity. */
 enum Bottleneck {

@@ -5,16 +5,16 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import ringwatch.check.Check;
-import ringwatch.cluster.Answers;
-import ringwatch.cluster.Question;
-import ringwatch.cluster.Reads;
-import ringwatch.model.Cutoff;
-import ringwatch.model.Evidence;
-import ringwatch.model.Name;
-import ringwatch.model.Saved;
-import ringwatch.model.Subject;
-import ringwatch.wire.WireId;
+import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Subject;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.Check;
 
 /** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} spends the time that it takes. */
 record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil, Consumer<Seen> observer)

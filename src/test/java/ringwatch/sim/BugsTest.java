@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import ringwatch.cluster.Mishaps;
-import ringwatch.model.Decision;
-import ringwatch.model.Invariant;
-import ringwatch.model.Reason;
-import ringwatch.sink.Read;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Invariant;
+import ringwatch.base.model.Reason;
+import ringwatch.cluster.reads.Mishaps;
+import ringwatch.serve.query.Read;
 
 /** Every node has the same bug. Besides what each story asserts, every checker watches it. */
 class BugsTest {

@@ -2,10 +2,10 @@ package ringwatch.sim;
 
 import static ringwatch.sim.Checker.require;
 
-import ringwatch.ingest.Intake;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Row;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Row;
+import ringwatch.pipeline.ingest.Intake;
+import ringwatch.pipeline.ingest.Outcome;
 
 /**
  * While nothing is wrong but one stalled writer, every transfer is decided within 150 ms, with no timeout or refusal.

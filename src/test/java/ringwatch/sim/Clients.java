@@ -8,14 +8,14 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.ingest.Intake;
-import ringwatch.ingest.Outcome;
-import ringwatch.ingest.Receipt;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Chunk;
-import ringwatch.model.Event;
-import ringwatch.model.Name;
-import ringwatch.model.Transfer;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Intake;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.ingest.Receipt;
 
 /** The banks and operators. They send again, to any node, whatever was refused or has an unknown fate. */
 final class Clients {

@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Chunk;
-import ringwatch.model.Decision;
-import ringwatch.model.Event;
-import ringwatch.model.Flag;
-import ringwatch.model.Row;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Row;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** Clients race, repeat themselves and send too much. Besides what each story asserts, every checker watches it. */
 class ClientsTest {

@@ -5,9 +5,9 @@ import static ringwatch.sim.Checker.require;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import ringwatch.graph.FactKey;
-import ringwatch.graph.Table;
-import ringwatch.model.Keys;
+import ringwatch.base.model.Keys;
+import ringwatch.store.FactKey;
+import ringwatch.store.Table;
 
 /** In the end each node holds exactly the edges of its shards, and the copies of a shard hold the same facts. Since both are compared as stored, all that is forgotten must be erased. */
 record CopiesAgree(Witness witness, List<Host> hosts, Keys keys) implements Checker {

@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Reason;
-import ringwatch.model.Row;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** Only the node that read a request knows whether its verdict is in time. */
 class DeadlinesTest {

@@ -5,9 +5,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import ringwatch.graph.MemoryDisk;
-import ringwatch.graph.MemoryFacts;
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
+import ringwatch.store.MemoryDisk;
+import ringwatch.store.MemoryFacts;
 
 /** What a machine keeps of the graph from one process to the next, and how well its disk works. */
 final class Drive {

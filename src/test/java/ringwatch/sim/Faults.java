@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import ringwatch.check.mule.filter.FilterFiles;
-import ringwatch.graph.MemoryDisk;
-import ringwatch.graph.MemoryFacts;
+import ringwatch.pipeline.check.mule.filter.FilterFiles;
+import ringwatch.store.MemoryDisk;
+import ringwatch.store.MemoryFacts;
 
 /** All that can go wrong. Each lasting fault gives back what ends it. */
 final class Faults {

@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import ringwatch.loop.Nanos;
-import ringwatch.sink.Read;
-import ringwatch.sink.Results;
+import ringwatch.base.loop.Nanos;
+import ringwatch.serve.query.Read;
+import ringwatch.serve.query.Results;
 
 /** Follows one feed from its start for as long as the run lasts, in pages of changing size. */
 final class FeedReader<T> {

@@ -10,11 +10,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.ledger.BatchId;
-import ringwatch.ledger.Proposal;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Chunk;
-import ringwatch.model.Event;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.cluster.ledger.BatchId;
+import ringwatch.cluster.ledger.Proposal;
 
 /** How the log reaches the nodes that have no seat in it. */
 class FeedTest {

@@ -12,14 +12,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Chunk;
-import ringwatch.model.Event;
-import ringwatch.model.Flag;
-import ringwatch.model.Name;
-import ringwatch.model.Reason;
-import ringwatch.model.Transfer;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** A hub and a wide identifier come near a mule and leave again. */
 class FlaggedHubsTest {

@@ -3,14 +3,14 @@ package ringwatch.sim;
 import static ringwatch.sim.Checker.require;
 
 import java.util.List;
-import ringwatch.graph.FactKey;
-import ringwatch.graph.Table;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Event;
-import ringwatch.model.Retention;
-import ringwatch.model.Saved;
-import ringwatch.sink.Read;
-import ringwatch.sink.StoredTransfer;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Retention;
+import ringwatch.base.model.Saved;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.serve.query.Read;
+import ringwatch.store.FactKey;
+import ringwatch.store.Table;
 
 /** Nothing is forgotten before its time, no look-up finds what is forgotten, and in the end no disk holds it. */
 final class ForgetsWhatIsDue implements Checker {

@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import ringwatch.cluster.HardChecks;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Chunk;
-import ringwatch.model.Event;
-import ringwatch.model.Name;
-import ringwatch.model.Reason;
-import ringwatch.model.Row;
-import ringwatch.model.Transfer;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.mesh.HardChecks;
 
 /** Simulated work takes no time, but hard searches keep their pace by the work that they count. */
 class HardSearchesTest {

@@ -1,7 +1,7 @@
 package ringwatch.sim;
 
 import java.util.List;
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
 
 /** Keeps track of which promises are in force: the timed ones hold only while few enough nodes are down. */
 final class Health {

@@ -10,13 +10,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import ringwatch.cluster.Mishaps;
-import ringwatch.cluster.NodeStatus;
-import ringwatch.config.ClusterConfig;
-import ringwatch.graph.Damaged;
-import ringwatch.loop.Nanos;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.cluster.reads.Mishaps;
 import ringwatch.node.Node;
-import ringwatch.node.Service;
+import ringwatch.serve.Service;
+import ringwatch.store.Damaged;
 
 /** One machine: its drive, its seat in the log, its wall clock, and whichever process runs on it now. */
 final class Host {

@@ -8,10 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Row;
-import ringwatch.model.Transfer;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** Requests of over a hundred lines, which wait their turn. */
 class LargeRequestsTest {

@@ -5,8 +5,8 @@ import static ringwatch.sim.Checker.require;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import ringwatch.check.Timeline;
-import ringwatch.model.Name;
+import ringwatch.base.model.Name;
+import ringwatch.pipeline.check.Timeline;
 
 /**
  * Whatever the faults, a transfer whose checks ended after its deadline gets a timeout. The times are the simulation's own.

@@ -16,9 +16,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Transfer;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** The lead goes to the member under which the nodes' batches come back soonest, and stays there. */
 class LeadTest {

@@ -1,9 +1,9 @@
 package ringwatch.sim;
 
 import java.util.List;
-import ringwatch.config.ClusterConfig;
-import ringwatch.log.ReplicatedLog;
-import ringwatch.model.Member;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.model.Member;
+import ringwatch.cluster.log.ReplicatedLog;
 
 /** What one host believes of the log, which may be far from the truth. {@link SimulatedLog} moves it on. */
 final class LogMember implements ReplicatedLog {

@@ -8,10 +8,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Reason;
-import ringwatch.model.Row;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** Nodes die, freeze and are cut off. Besides what each story asserts, every checker watches it. */
 class LostNodesTest {

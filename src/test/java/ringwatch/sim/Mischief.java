@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Retention;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Retention;
 
 /** Draws the faults of a random run. They overlap freely, so at times more than two nodes are down. */
 final class Mischief {

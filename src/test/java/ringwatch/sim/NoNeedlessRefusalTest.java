@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
 
 /** Forty banks offer 70 percent of what the cluster can carry. Whatever makes it slow then, a refusal would not help. */
 class NoNeedlessRefusalTest {

@@ -3,7 +3,7 @@ package ringwatch.sim;
 import static ringwatch.sim.Checker.require;
 
 import java.util.List;
-import ringwatch.cluster.Mishaps;
+import ringwatch.cluster.reads.Mishaps;
 
 /** A node survives an exception in a check or a read, but it is a bug all the same. The node's log has it. */
 record NoWorkFails(List<Host> hosts) implements Checker {

@@ -8,11 +8,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import ringwatch.ingest.Outcome;
-import ringwatch.model.Reason;
-import ringwatch.model.Row;
-import ringwatch.sink.Read;
-import ringwatch.sink.StoredTransfer;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.serve.query.Read;
 
 /** Each live transfer has one row, which is the oracle's or a timeout, and is the same wherever and whenever it is seen. */
 final class OneRightRow implements Checker {

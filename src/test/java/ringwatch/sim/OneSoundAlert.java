@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import ringwatch.model.Alert;
+import ringwatch.base.model.Alert;
 
 /** Each reason that holds raises one alert, with evidence that the oracle accepts, at one place in the feed. */
 final class OneSoundAlert implements Checker {

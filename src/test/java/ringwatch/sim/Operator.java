@@ -1,10 +1,10 @@
 package ringwatch.sim;
 
 import java.util.ArrayDeque;
-import ringwatch.announce.Resize;
-import ringwatch.ledger.Placement;
-import ringwatch.loop.Nanos;
-import ringwatch.sink.Read;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.placement.Resize;
+import ringwatch.serve.query.Read;
 
 /** Adds and removes nodes as the commands do: one wish after another, each through any node until it is met. */
 final class Operator {

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import ringwatch.ingest.Outcome;
-import ringwatch.ingest.Receipt;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Event;
-import ringwatch.model.Flag;
-import ringwatch.model.Name;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.ingest.Receipt;
 
 /** Whatever refuses transfers, an operator can still act, unless disks or nodes are lacking. */
 class OperatorGetsThroughTest {

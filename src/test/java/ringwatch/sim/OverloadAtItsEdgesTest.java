@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
 
 /** A huge excess, and machines whose answers are slow though nothing waits. */
 class OverloadAtItsEdgesTest {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
 
 /** Forty banks offer more than the cluster can decide, and send again at once what is refused. */
 class OverloadTest {

@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import ringwatch.model.Alert;
-import ringwatch.model.Event;
-import ringwatch.model.Flag;
-import ringwatch.model.Name;
-import ringwatch.model.Transfer;
-import ringwatch.sink.Results;
-import ringwatch.sink.StoredCase;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.sink.StoredCase;
+import ringwatch.serve.query.Results;
 
 class PagesTest {
     private static final int ALERTS = 4500;

@@ -7,12 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import ringwatch.ingest.Outcome;
-import ringwatch.ingest.Receipt;
-import ringwatch.model.Event;
-import ringwatch.model.Name;
-import ringwatch.model.Saved;
-import ringwatch.model.Transfer;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.ingest.Receipt;
 
 /** Positions follow the order of acknowledgements and of a request's lines, and stamps follow positions. */
 final class PositionsKeepOrder implements Checker {

@@ -1,6 +1,6 @@
 package ringwatch.sim;
 
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
 
 /**
  * When a host gets to compute. A starved one runs for its share of each period and stands still for the rest, as a virtual

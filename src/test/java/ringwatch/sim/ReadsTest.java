@@ -9,10 +9,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.cluster.Outbox;
-import ringwatch.model.Event;
-import ringwatch.model.Grant;
-import ringwatch.sink.Read;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Grant;
+import ringwatch.cluster.uplink.Outbox;
+import ringwatch.serve.query.Read;
 
 /** Reads meet faults. Besides what each story asserts, every checker watches it. */
 class ReadsTest {

@@ -15,14 +15,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import ringwatch.graph.AccountView;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Alert;
-import ringwatch.model.Event;
-import ringwatch.model.Name;
-import ringwatch.model.Policy;
-import ringwatch.sink.Read;
-import ringwatch.sink.Results;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Policy;
+import ringwatch.serve.query.Read;
+import ringwatch.serve.query.Results;
+import ringwatch.store.AccountView;
 
 /** In the end every saved transfer, account row and rule that is not forgotten can be read back, and each alert stands in its one case. */
 final class RecordsAreReadable implements Checker {

@@ -7,10 +7,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import ringwatch.ingest.Outcome;
-import ringwatch.ingest.Receipt;
-import ringwatch.model.Chunk;
-import ringwatch.model.Event;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.ingest.Receipt;
 
 /** An event is saved no more often than it was sent and not refused, and an imported chunk only once. */
 final class RefusedIsNotSaved implements Checker {

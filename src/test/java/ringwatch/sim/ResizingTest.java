@@ -10,9 +10,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.announce.Resize;
-import ringwatch.model.Reason;
-import ringwatch.model.Row;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.cluster.placement.Resize;
 
 class ResizingTest {
     private static final Shape FIVE = new Shape(5, 0, 20, ofMillis(500), Duration.ofMinutes(10));

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import ringwatch.backup.Horizon;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Event;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Event;
+import ringwatch.serve.backup.Horizon;
 
 class RestoringTest {
     /** Nodes erase nothing for this long after a backup's last page. */

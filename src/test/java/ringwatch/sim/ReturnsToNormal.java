@@ -3,7 +3,7 @@ package ringwatch.sim;
 import static ringwatch.sim.Checker.require;
 
 import java.util.List;
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
 
 /**
  * No trouble outlives its cause. Some seconds after the last fault or flood has ended, every node is ready and the leader

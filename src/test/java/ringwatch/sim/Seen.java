@@ -2,16 +2,16 @@ package ringwatch.sim;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import ringwatch.ingest.Outcome;
-import ringwatch.ingest.Receipt;
-import ringwatch.model.Alert;
-import ringwatch.model.Chunk;
-import ringwatch.model.Event;
-import ringwatch.model.Name;
-import ringwatch.model.Row;
-import ringwatch.model.Transfer;
-import ringwatch.sink.Read;
-import ringwatch.sink.StoredTransfer;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.serve.query.Read;
 
 /** Something that a client did or was told. A broken connection is an unknown outcome, or nothing for a read. */
 sealed interface Seen {

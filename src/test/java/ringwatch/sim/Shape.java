@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.config.ClusterConfig;
-import ringwatch.model.Member;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.model.Member;
 
 /**
  * The make of a simulated cluster.

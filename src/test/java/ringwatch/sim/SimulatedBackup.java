@@ -11,17 +11,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import ringwatch.backup.Cursor;
-import ringwatch.backup.Horizon;
-import ringwatch.backup.Part;
-import ringwatch.backup.Restore;
-import ringwatch.backup.Snapshot;
-import ringwatch.config.ClusterConfig;
-import ringwatch.graph.FactKey;
-import ringwatch.log.ReplicatedLog;
-import ringwatch.loop.Nanos;
-import ringwatch.node.Controls;
-import ringwatch.sink.Read;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.serve.Controls;
+import ringwatch.serve.backup.Cursor;
+import ringwatch.serve.backup.Horizon;
+import ringwatch.serve.backup.Part;
+import ringwatch.serve.backup.Restore;
+import ringwatch.serve.backup.Snapshot;
+import ringwatch.serve.query.Read;
+import ringwatch.store.FactKey;
 
 /** Takes a backup as the command does: page by page, each through any node until one gives it. */
 final class SimulatedBackup {

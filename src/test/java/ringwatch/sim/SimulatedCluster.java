@@ -13,17 +13,17 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Alert;
-import ringwatch.model.Event;
-import ringwatch.model.Keys;
-import ringwatch.model.Retention;
-import ringwatch.model.Row;
-import ringwatch.model.Transfer;
-import ringwatch.node.Service;
-import ringwatch.sink.Read;
-import ringwatch.sink.Results;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Retention;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.serve.Service;
+import ringwatch.serve.query.Read;
+import ringwatch.serve.query.Results;
 
 /** A running cluster with its clients and readers. Every checker watches every run, whatever story a test tells. */
 final class SimulatedCluster {

@@ -1,6 +1,6 @@
 package ringwatch.sim;
 
-import static ringwatch.log.ReplicatedLog.NOBODY;
+import static ringwatch.cluster.log.ReplicatedLog.NOBODY;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,9 +11,9 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import ringwatch.log.ReplicatedLog.Entries;
-import ringwatch.log.ReplicatedLog.Entry;
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.log.ReplicatedLog.Entries;
+import ringwatch.cluster.log.ReplicatedLog.Entry;
 
 /**
  * The replicated log, as awkward as its interface allows. It runs no consensus: it keeps the one true list of committed

@@ -1,8 +1,8 @@
 package ringwatch.sim;
 
 import java.util.ArrayDeque;
-import ringwatch.loop.Loop;
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
 
 /** One thread of a process. Each task starts after a random wait, so the seed decides how the loops interleave. */
 final class SimulatedLoop implements Loop {

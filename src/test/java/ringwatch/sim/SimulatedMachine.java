@@ -4,15 +4,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import ringwatch.cluster.Transport;
-import ringwatch.graph.Damaged;
-import ringwatch.graph.Disk;
-import ringwatch.graph.FactStore;
-import ringwatch.log.ReplicatedLog;
-import ringwatch.log.RestoredLog;
-import ringwatch.loop.Loop;
-import ringwatch.model.Member;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.model.Member;
+import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.cluster.log.RestoredLog;
+import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Machine;
+import ringwatch.store.Damaged;
+import ringwatch.store.Disk;
+import ringwatch.store.FactStore;
 
 /** One process, from its start to its death. Once it is dead, nothing that it does reaches the world. */
 final class SimulatedMachine implements Machine, Transport {

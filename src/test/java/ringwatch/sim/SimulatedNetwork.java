@@ -3,8 +3,8 @@ package ringwatch.sim;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import ringwatch.cluster.Transport;
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.mesh.Transport;
 
 /** The wires between the hosts. Each way of each keeps its frames in order, and can delay them, lose them or be cut. */
 final class SimulatedNetwork {

@@ -4,10 +4,10 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import ringwatch.graph.Damaged;
-import ringwatch.graph.Disk;
-import ringwatch.graph.FactStore;
-import ringwatch.graph.Table;
+import ringwatch.store.Damaged;
+import ringwatch.store.Disk;
+import ringwatch.store.FactStore;
+import ringwatch.store.Table;
 
 /** One process's way to its drive. Each call takes time, and the process can die around each write. */
 record SimulatedStorage(SimulatedMachine machine, Drive drive) implements Disk, FactStore {

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
 
 /** One copy of some shards is in trouble. Banks steer by latency, so they send nothing to its node. */
 class SlowCopiesTest {

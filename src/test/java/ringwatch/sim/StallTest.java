@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Row;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Row;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** A busy cluster stands still for a moment, or a node falls behind. That costs the transfers of that moment, and few after it. */
 class StallTest {

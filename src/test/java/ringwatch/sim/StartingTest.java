@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.model.Row;
+import ringwatch.base.model.Row;
 
 class StartingTest {
     private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);

@@ -10,9 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Row;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Row;
+import ringwatch.pipeline.ingest.Outcome;
 
 class StoppingTest {
     @ParameterizedTest

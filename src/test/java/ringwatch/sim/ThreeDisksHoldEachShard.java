@@ -4,9 +4,9 @@ import static ringwatch.sim.Checker.require;
 
 import java.util.BitSet;
 import java.util.List;
-import ringwatch.config.ClusterConfig;
-import ringwatch.ledger.Placement;
-import ringwatch.write.Checkpoint;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.pipeline.write.Checkpoint;
 
 /** Whenever the log is trimmed or a shard moves, three of each shard's nodes could restart from their disks and the log. */
 final class ThreeDisksHoldEachShard implements Checker {

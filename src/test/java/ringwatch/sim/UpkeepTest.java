@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.loop.Nanos;
+import ringwatch.base.loop.Nanos;
 
 class UpkeepTest {
     @ParameterizedTest

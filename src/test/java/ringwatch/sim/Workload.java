@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Chunk;
-import ringwatch.model.Event;
-import ringwatch.model.Transfer;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Transfer;
 
 /** A mix of all that clients do, at random moments and through random nodes. */
 final class Workload {

@@ -3,11 +3,11 @@ package ringwatch.sim;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import ringwatch.model.Event;
-import ringwatch.model.Flag;
-import ringwatch.model.Name;
-import ringwatch.model.Rules;
-import ringwatch.model.Transfer;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Transfer;
 
 /** Makes up events among so few accounts, amounts and times that they keep running into each other. */
 final class World {

@@ -11,16 +11,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.graph.AccountView;
-import ringwatch.ingest.Outcome;
-import ringwatch.loop.Nanos;
-import ringwatch.model.Decision;
-import ringwatch.model.Event;
-import ringwatch.model.Name;
-import ringwatch.model.Reason;
-import ringwatch.model.Row;
-import ringwatch.sink.Read;
-import ringwatch.sink.Results;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.serve.query.Read;
+import ringwatch.serve.query.Results;
+import ringwatch.store.AccountView;
 
 /** Writers and checkers crash and stall. Besides what each story asserts, every checker watches it. */
 class WriterFaultsTest {

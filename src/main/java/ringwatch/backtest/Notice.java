@@ -1,4 +1,0 @@
-package ringwatch.backtest;
-
-/** An entry of the log, and the position that was announced by then. */
-record Notice(long index, long through) {}

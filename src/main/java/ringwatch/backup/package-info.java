@@ -1,5 +1,0 @@
-/** Copies a running cluster to a folder as of one entry of its log, and lays such a copy out as a new cluster's data. */
-@NullMarked
-package ringwatch.backup;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,89 @@
+package ringwatch.base.config;
+
+import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.Currency;
+import java.util.List;
+import java.util.stream.IntStream;
+import ringwatch.base.model.Member;
+
+/**
+ * What an operator chooses for a new cluster.
+ *
+ * @param hosts one for each node; a host may repeat
+ * @param logOnlySeats whether the first five nodes keep the log and no graph
+ */
+public record Blueprint(
+        List<String> hosts,
+        int basePort,
+        boolean tls,
+        boolean logOnlySeats,
+        Currency currency,
+        ZoneId zone,
+        Duration rebuildAfter) {
+    public static final int DEFAULT_BASE_PORT = 7400;
+    public static final int PORTS_PER_NODE = 10;
+    public static final int LAST_FIRST_PORT = 65_536 - PORTS_PER_NODE;
+    public static final String HOST = "[A-Za-z0-9._-]{1,253}";
+    public static final int MAX_NODES = 240;
+    public static final String LOOPBACK = "127.0.0.1";
+    public static final Currency DEFAULT_CURRENCY = Currency.getInstance("EUR");
+    public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofMinutes(10);
+
+    private static final int COPIES = 3;
+    private static final int MAX_PORT = 65_535;
+    private static final int MAX_DECIMALS = 3;
+    private static final int LARGE_FROM_NODES = 12;
+    private static final int SMALL_SHARDS = 60;
+    private static final int LARGE_SHARDS = 240;
+
+    public Blueprint {
+        checkSize(hosts.size(), logOnlySeats);
+        int lastBasePort = MAX_PORT + 1 - PORTS_PER_NODE * hosts.size();
+        require(basePort >= 1 && basePort <= lastBasePort, "base port must be 1 to " + lastBasePort, basePort);
+        int decimals = currency.getDefaultFractionDigits();
+        require(decimals >= 0 && decimals <= MAX_DECIMALS, "currency must have 0 to 3 decimals", currency);
+        require(rebuildAfter.isPositive(), "time before a rebuild must be positive", rebuildAfter);
+        for (var host : hosts) {
+            require(host.matches(HOST), "host must be a DNS name or an IPv4 address", "'" + host + "'");
+        }
+    }
+
+    /** A cluster on this machine, with the default settings. */
+    public static Blueprint loopback(int nodes, int basePort) {
+        return new Blueprint(
+                loopbackHosts(nodes), basePort, false, false, DEFAULT_CURRENCY, ZoneOffset.UTC, DEFAULT_REBUILD_AFTER);
+    }
+
+    public static List<String> loopbackHosts(int nodes) {
+        checkSize(nodes, false);
+        return Collections.nCopies(nodes, LOOPBACK);
+    }
+
+    public int shards() {
+        return hosts.size() < LARGE_FROM_NODES ? SMALL_SHARDS : LARGE_SHARDS;
+    }
+
+    public List<Member> members() {
+        return IntStream.range(0, hosts.size())
+                .mapToObj(id -> new Member(
+                        id,
+                        hosts.get(id),
+                        basePort + PORTS_PER_NODE * id,
+                        !logOnlySeats || id >= ClusterConfig.LOG_SEATS))
+                .toList();
+    }
+
+    private static void checkSize(int nodes, boolean logOnlySeats) {
+        int fewest = ClusterConfig.LOG_SEATS + (logOnlySeats ? COPIES : 0);
+        require(nodes >= fewest && nodes <= MAX_NODES, "number of nodes must be " + fewest + " to " + MAX_NODES, nodes);
+    }
+
+    private static void require(boolean holds, String rule, Object given) {
+        if (!holds) {
+            throw new IllegalArgumentException("The " + rule + ", not " + given);
+        }
+    }
+}

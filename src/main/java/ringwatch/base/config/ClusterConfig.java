@@ -1,0 +1,78 @@
+package ringwatch.base.config;
+
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.Currency;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Member;
+
+/**
+ * What is fixed when a cluster is created. It is the same on every node.
+ *
+ * @param keySeed seeds the hash of names; a secret
+ * @param zone for times that are written without one
+ * @param members the nodes at creation. The first five hold the log's seats. Later changes are in the log
+ * @param adminTokenHash of the token in the cluster's folder. It alone can be replaced later
+ * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
+ * @param restoredFrom the id of the backup that the cluster was made from, if any
+ * @param groupsOfThree how its shards were first placed, from which the log replays. Release 0.1.0 did not store it
+ */
+public record ClusterConfig(
+        UUID id,
+        long keySeed,
+        int shards,
+        Currency currency,
+        ZoneId zone,
+        List<Member> members,
+        String adminTokenHash,
+        Duration rebuildAfter,
+        @Nullable UUID restoredFrom,
+        @Nullable Boolean groupsOfThree) {
+    public static final int LOG_SEATS = 5;
+
+    /** A new cluster. */
+    public ClusterConfig(
+            UUID id,
+            long keySeed,
+            int shards,
+            Currency currency,
+            ZoneId zone,
+            List<Member> members,
+            String adminTokenHash,
+            Duration rebuildAfter,
+            @Nullable UUID restoredFrom) {
+        this(id, keySeed, shards, currency, zone, members, adminTokenHash, rebuildAfter, restoredFrom, true);
+    }
+
+    /** A cluster with no past. */
+    public ClusterConfig(
+            UUID id,
+            long keySeed,
+            int shards,
+            Currency currency,
+            ZoneId zone,
+            List<Member> members,
+            String adminTokenHash,
+            Duration rebuildAfter) {
+        this(id, keySeed, shards, currency, zone, members, adminTokenHash, rebuildAfter, null);
+    }
+
+    public List<Member> firstSeats() {
+        return members.subList(0, LOG_SEATS);
+    }
+
+    /** For the log, which must know every node that may have a seat before it can read who has. */
+    public ClusterConfig knowing(List<Member> added) {
+        var all = Stream.concat(members.stream(), added.stream()).toList();
+        return new ClusterConfig(
+                id, keySeed, shards, currency, zone, all, adminTokenHash, rebuildAfter, restoredFrom, groupsOfThree);
+    }
+
+    public ClusterConfig withAdminTokenHash(String hash) {
+        return new ClusterConfig(
+                id, keySeed, shards, currency, zone, members, hash, rebuildAfter, restoredFrom, groupsOfThree);
+    }
+}

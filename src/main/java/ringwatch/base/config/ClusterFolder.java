@@ -1,0 +1,250 @@
+package ringwatch.base.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.files.Folders;
+import ringwatch.base.model.Member;
+
+/** Knows where everything lies in the folder that {@code --dir} names. Secrets are readable only by their owner. */
+public final class ClusterFolder {
+    private static final String SECRET = "rw-------";
+    private static final String PUBLIC = "rw-r--r--";
+
+    private final Path dir;
+    private volatile ConfigFile.@Nullable Settings settings;
+
+    public ClusterFolder(Path dir) {
+        this.dir = dir.toAbsolutePath().normalize();
+    }
+
+    public Path dir() {
+        return dir;
+    }
+
+    public boolean exists() {
+        return Files.exists(configFile());
+    }
+
+    /** Makes a new cluster, with fresh secrets. */
+    public ClusterConfig create(Blueprint blueprint) {
+        var config = prepare(blueprint, new SecureRandom().nextLong(), blueprint.shards(), null);
+        complete(config, blueprint.tls());
+        return config;
+    }
+
+    /** Writes all of a new cluster but its settings. Until {@link #complete}, nothing takes the folder for a cluster. */
+    public ClusterConfig prepare(Blueprint blueprint, long keySeed, int shards, @Nullable UUID restoredFrom) {
+        if (exists() || Files.exists(dir.resolve("data"))) {
+            throw new IllegalArgumentException(dir + " already holds a cluster, or its data. Choose a new folder");
+        }
+        var token = Tokens.create();
+        var config = new ClusterConfig(
+                UUID.randomUUID(),
+                keySeed,
+                shards,
+                blueprint.currency(),
+                blueprint.zone(),
+                blueprint.members(),
+                Tokens.hash(token),
+                blueprint.rebuildAfter(),
+                restoredFrom);
+        try {
+            writeToken(token);
+            if (blueprint.tls()) {
+                issueCertificates(config);
+            }
+            for (var member : config.members()) {
+                write(foundingMarker(member.id()), new byte[0], PUBLIC);
+            }
+            return config;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Could not make the certificates", e);
+        }
+    }
+
+    /** Comes last, so that a crash leaves either a whole cluster or none. */
+    public void complete(ClusterConfig config, boolean tls) {
+        // A backup does not say which release stored its names.
+        write(new ConfigFile.Settings(tls, config, config.restoredFrom() != null));
+    }
+
+    /** False only if all of the cluster's data was saved by a release after 0.1.0. */
+    public boolean mayHaveOldNames() {
+        return !Boolean.FALSE.equals(settings().oldNames());
+    }
+
+    private void write(ConfigFile.Settings next) {
+        try {
+            write(configFile(), ConfigFile.encode(next), SECRET);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public ClusterConfig config() {
+        return settings().cluster();
+    }
+
+    /** The nodes, as of the last {@code nodes} command that used this folder. The log has the last word. */
+    public List<Member> members() {
+        return Files.exists(rosterFile())
+                ? ConfigFile.read(rosterFile(), ConfigFile.Roster.class).members()
+                : config().members();
+    }
+
+    public Member member(int id) {
+        var members = members();
+        return members.stream()
+                .filter(member -> member.id() == id)
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("There is no node " + id + ". The nodes are "
+                        + members.stream().map(Member::id).toList()));
+    }
+
+    /** The members that the cluster was not created with. */
+    public List<Member> added() {
+        return members().stream()
+                .filter(member -> !config().members().contains(member))
+                .toList();
+    }
+
+    public void setMembers(List<Member> members) throws IOException {
+        write(rosterFile(), ConfigFile.encode(new ConfigFile.Roster(members)), PUBLIC);
+    }
+
+    /** Gives a further node its certificate. Needs the authority's key. */
+    public void issueCertificate(Member member) throws IOException, GeneralSecurityException {
+        var own = new Authority.Issued(Files.readAllBytes(authorityFile()), Files.readAllBytes(authorityKeyFile()));
+        issue(new Authority(config().id(), own), member);
+    }
+
+    public String adminToken() {
+        try {
+            return Files.readString(tokenFile()).strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Puts a new admin token in the place of the old. After a crash between the two files, do it again. */
+    public void replaceAdminToken() throws IOException {
+        var old = settings();
+        var token = Tokens.create();
+        writeToken(token);
+        write(new ConfigFile.Settings(old.tls(), old.cluster().withAdminTokenHash(Tokens.hash(token)), old.oldNames()));
+        settings = null;
+    }
+
+    private void writeToken(String token) throws IOException {
+        write(tokenFile(), (token + "\n").getBytes(UTF_8), SECRET);
+    }
+
+    /** Empty for a cluster without TLS, which listens on loopback only. */
+    public Optional<Credentials> credentials(int node) {
+        return authority().map(_ -> tlsFiles(node));
+    }
+
+    /** The certificate that clients trust. Empty for a cluster without TLS. */
+    public Optional<Path> authority() {
+        return settings().tls() ? Optional.of(authorityFile()) : Optional.empty();
+    }
+
+    public URI url(Member member) {
+        return URI.create((settings().tls() ? "https://" : "http://") + member.host() + ":" + member.port());
+    }
+
+    public List<URI> urls() {
+        return members().stream().map(this::url).toList();
+    }
+
+    /** Where a node keeps its state unless it is given another folder. */
+    public Path dataFolder(int node) {
+        return dir.resolve("data/node-" + node);
+    }
+
+    /** An empty file that lets a node with no data help found the cluster. The node deletes it once it has. */
+    public Path foundingMarker(int node) {
+        return dir.resolve("founding/node-" + node);
+    }
+
+    private ConfigFile.Settings settings() {
+        var known = settings;
+        if (known == null) {
+            if (!exists()) {
+                throw new IllegalArgumentException(dir + " holds no cluster. Create one with `up` or `init`");
+            }
+            known = ConfigFile.read(configFile(), ConfigFile.Settings.class);
+            settings = known;
+        }
+        return known;
+    }
+
+    private void issueCertificates(ClusterConfig config) throws GeneralSecurityException, IOException {
+        var authority = new Authority(config.id());
+        var own = authority.own();
+        write(authorityFile(), own.certificate(), PUBLIC);
+        write(authorityKeyFile(), own.key(), SECRET);
+        for (var member : config.members()) {
+            issue(authority, member);
+        }
+    }
+
+    private void issue(Authority authority, Member member) throws GeneralSecurityException, IOException {
+        var issued = authority.issue(member);
+        var files = tlsFiles(member.id());
+        write(files.certificate(), issued.certificate(), PUBLIC);
+        write(files.key(), issued.key(), SECRET);
+    }
+
+    private Credentials tlsFiles(int node) {
+        return new Credentials(
+                authorityFile(), dir.resolve("tls/node-" + node + ".pem"), dir.resolve("tls/node-" + node + ".key"));
+    }
+
+    private Path authorityFile() {
+        return dir.resolve("authority.pem");
+    }
+
+    private Path authorityKeyFile() {
+        return dir.resolve("tls/authority.key");
+    }
+
+    private Path rosterFile() {
+        return dir.resolve("nodes.json");
+    }
+
+    private Path configFile() {
+        return dir.resolve("cluster.json");
+    }
+
+    public Path tokenFile() {
+        return dir.resolve("admin.token");
+    }
+
+    private static void write(Path file, byte[] content, String permissions) throws IOException {
+        var folder = Folders.create(file.resolveSibling(""));
+        var draft = file.resolveSibling(file.getFileName() + ".new");
+        Files.deleteIfExists(draft);
+        Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
+        Files.write(draft, content, WRITE, SYNC);
+        Files.move(draft, file, ATOMIC_MOVE);
+        Folders.force(folder);
+    }
+}

@@ -1,0 +1,65 @@
+package ringwatch.base.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Member;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The settings as JSON, with a checksum: nodes that disagreed on them would place the same account differently. */
+final class ConfigFile {
+    private static final int FORMAT = 1;
+    private static final JsonMapper JSON = new JsonMapper();
+
+    private ConfigFile() {}
+
+    static byte[] encode(Object content) {
+        JsonNode settings = JSON.valueToTree(content);
+        var file = JSON.createObjectNode().put("format", FORMAT).put("checksum", checksum(settings));
+        file.set("settings", settings);
+        return (file.toPrettyString() + "\n").getBytes(UTF_8);
+    }
+
+    /**
+     * What the file holds.
+     *
+     * @param oldNames whether names may be stored as release 0.1.0 spelt them. That release left it out
+     */
+    record Settings(
+            boolean tls, ClusterConfig cluster, @Nullable Boolean oldNames) {}
+
+    /** The members, when they are no longer those of the settings. */
+    record Roster(List<Member> members) {}
+
+    static <T> T read(Path path, Class<T> type) {
+        try {
+            var file = JSON.readTree(Files.readAllBytes(path));
+            if (file.path("format").asInt(0) != FORMAT) {
+                throw new IllegalArgumentException(path + " is not in format " + FORMAT + ", which this version reads");
+            }
+            if (file.path("checksum").asLong(-1) != checksum(file.path("settings"))) {
+                throw new IllegalArgumentException(
+                        path + " was changed or damaged: its checksum is wrong. Copy it again from another node");
+            }
+            return JSON.treeToValue(file.path("settings"), type);
+        } catch (JacksonException e) {
+            throw new IllegalArgumentException(path + " is damaged: " + e.getOriginalMessage(), e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static long checksum(JsonNode settings) {
+        var crc = new CRC32C();
+        crc.update(JSON.writeValueAsBytes(settings));
+        return crc.getValue();
+    }
+}

@@ -1,0 +1,26 @@
+package ringwatch.base.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.HexFormat;
+import ringwatch.base.model.Digests;
+
+/** Makes bearer tokens. They are random enough that a plain hash keeps a stored one secret. */
+public final class Tokens {
+    private static final int RANDOM_BYTES = 32;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private Tokens() {}
+
+    public static String create() {
+        var bytes = new byte[RANDOM_BYTES];
+        RANDOM.nextBytes(bytes);
+        return "rw_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    }
+
+    public static String hash(String token) {
+        return HexFormat.of().formatHex(Digests.sha256().digest(token.getBytes(UTF_8)));
+    }
+}

@@ -1,0 +1,5 @@
+/** What the file system needs to be told, so that a name survives a power cut. */
+@NullMarked
+package ringwatch.base.files;
+
+import org.jspecify.annotations.NullMarked;

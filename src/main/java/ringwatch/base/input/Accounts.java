@@ -1,0 +1,89 @@
+package ringwatch.base.input;
+
+import ringwatch.base.model.Iban;
+
+/** The one spelling of an account that banks write in several ways. Ids come here in upper case and without spaces. */
+public final class Accounts {
+    private static final int SHORTEST_IBAN = 15;
+    private static final int UUID_CHARS = 36;
+    private static final int BIC_CHARS = 8;
+    private static final int BRANCH_BIC_CHARS = 11;
+    private static final int BIC_COUNTRY = 4;
+
+    private Accounts() {}
+
+    /** An IBAN loses its dashes, its dots and a bank's id before it. A head office's BIC loses its {@code XXX}. */
+    static String spelling(String id) {
+        int colon = id.lastIndexOf(':');
+        var iban = ibanFrom(id, colon + 1);
+        if (!iban.isEmpty()) {
+            return iban;
+        }
+        return id.startsWith("XXX:", BIC_CHARS) && isBic(id, BIC_CHARS)
+                ? id.substring(0, BIC_CHARS).concat(id.substring(BRANCH_BIC_CHARS))
+                : id;
+    }
+
+    /** Whether an id is no mark for "none" and no rounded number, and, as {@code bank:number}, has neither on either side. */
+    static boolean isNamed(String id) {
+        int colon = id.indexOf(':');
+        if (colon < 0) {
+            return !NonValues.isNone(id) && !NonValues.isRounded(id, 0, id.length());
+        }
+        return isNamed(id.substring(0, colon)) && isNamed(id.substring(colon + 1));
+    }
+
+    /** Takes the text in any letter case, and with any spaces, dashes and dots. */
+    public static boolean isIban(String text) {
+        return !ibanFrom(Names.upperCaseWithoutSpaces(text), 0).isEmpty();
+    }
+
+    /** The code of a BIC's country, or the empty text if this is no BIC. */
+    public static String countryOfBic(String text) {
+        var bic = Names.upperCaseWithoutSpaces(text);
+        boolean isBic = (bic.length() == BIC_CHARS || bic.length() == BRANCH_BIC_CHARS) && isBic(bic, bic.length());
+        return isBic && CountryCodes.startsAt(bic, BIC_COUNTRY) ? bic.substring(BIC_COUNTRY, BIC_COUNTRY + 2) : "";
+    }
+
+    /**
+     * Empty unless the rest of the id is an IBAN that is spelt in another way. One id in 97 passes the check digits by
+     * chance, so the country and the length must fit too, and a UUID is left alone.
+     */
+    private static String ibanFrom(String id, int start) {
+        if (id.length() - start < SHORTEST_IBAN || !CountryCodes.startsAt(id, start) || isUuid(id, start)) {
+            return "";
+        }
+        var bare = new StringBuilder(id.length());
+        for (int i = start; i < id.length(); i++) {
+            if (!isSeparator(id.charAt(i))) {
+                bare.append(id.charAt(i));
+            }
+        }
+        var iban = bare.toString();
+        return iban.length() >= SHORTEST_IBAN && Iban.isValid(iban) ? iban : "";
+    }
+
+    /** Whether {@link #spelling} could change an id that has this character. */
+    static boolean mayVary(char c) {
+        return c == ':' || isSeparator(c);
+    }
+
+    private static boolean isSeparator(char c) {
+        return c == '-' || c == '.' || (c > 0x7f && Character.getType(c) == Character.DASH_PUNCTUATION);
+    }
+
+    private static boolean isUuid(String id, int start) {
+        return id.length() - start == UUID_CHARS && id.charAt(start + 8) == '-' && id.charAt(start + 13) == '-';
+    }
+
+    private static boolean isBic(String text, int length) {
+        for (int i = 0; i < length; i++) {
+            char c = text.charAt(i);
+            boolean inCountry = i == BIC_COUNTRY || i == BIC_COUNTRY + 1;
+            if (!(c >= 'A' && c <= 'Z') && (inCountry || c < '0' || c > '9')) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

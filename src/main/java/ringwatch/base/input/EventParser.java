@@ -1,0 +1,192 @@
+package ringwatch.base.input;
+
+import java.time.ZoneId;
+import java.util.Currency;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+
+/** Turns a row into an event in its normal form, or throws {@link BadInput} for its first bad field. */
+public final class EventParser {
+    /** The field for microseconds to add to the time, which put in order transfers that share one. */
+    public static final String TIME_OFFSET = "time_offset";
+
+    /** The field that is {@code any} if the time is only that of sending, so that a resend may have another. */
+    public static final String RESEND_TIME = "resend_time";
+
+    private static final int MAX_DECIMALS = 3;
+
+    private final Currency currency;
+    private final ZoneId zone;
+
+    /** Takes a cluster's settlement currency, and its zone for times that are written without one. */
+    public EventParser(Currency currency, ZoneId zone) {
+        if (currency.getDefaultFractionDigits() < 0 || currency.getDefaultFractionDigits() > MAX_DECIMALS) {
+            throw new BadInput("currency", currency.getCurrencyCode(), "one with 0 to 3 decimals");
+        }
+        this.currency = currency;
+        this.zone = zone;
+    }
+
+    public Transfer transfer(Fields row) {
+        return transfer(row, "");
+    }
+
+    /** Puts {@code idPrefix}, such as a bank's {@code NAME:}, before the id. It does not count toward the id's length. */
+    public Transfer transfer(Fields row, String idPrefix) {
+        return transfer(row, idPrefix, true);
+    }
+
+    /** With any printable ids and any two letters as a country, as release 0.1.0 took them. Empty if it is bad even so. */
+    public Optional<Transfer> transferWithAnyNames(Fields row, String idPrefix) {
+        try {
+            return Optional.of(transfer(row, idPrefix, false));
+        } catch (BadInput _) {
+            return Optional.empty();
+        }
+    }
+
+    private Transfer transfer(Fields row, String idPrefix, boolean strict) {
+        BinaryOperator<String> asId = strict ? Names::id : Names::anyId;
+        BinaryOperator<String> asAccount = strict ? Names::account : Names::anyAccount;
+        var id = asId.apply("id", required(row, "id", Names.AN_ID));
+        var payer = Name.of(asAccount.apply("payer", required(row, "payer", Names.AN_ID)));
+        var payee = Name.of(asAccount.apply("payee", required(row, "payee", Names.AN_ID)));
+        var amount = required(row, "amount", Amounts.AN_AMOUNT);
+        var code = optional(row, "currency", (_, text) -> text.strip());
+        if (code != null && !code.equalsIgnoreCase(currency.getCurrencyCode())) {
+            throw new BadInput("currency", code, currency + ", the settlement currency");
+        }
+        long amountMinor = Amounts.parse(amount, currency);
+        var time = optional(row, "time", (_, text) -> text);
+        int offsetMicros = time == null ? 0 : offsetMicros(row);
+        return new Transfer(
+                Name.of(idPrefix.isEmpty() ? id : idPrefix.concat(id)),
+                payer,
+                payee,
+                amountMinor,
+                time == null ? 0 : Math.min(Times.parse(time, zone) + offsetMicros, Transfer.MAX_TIME_MICROS),
+                time == null,
+                optional(row, "payee_country", strict ? Names::country : CountryCodes::twoLetters),
+                // Release 0.1.0 stored a time without its offset.
+                time != null && ignoresTimeInResend(row) ? Long.MAX_VALUE : offsetMicros);
+    }
+
+    private static int offsetMicros(Fields row) {
+        var text = row.get(TIME_OFFSET);
+        try {
+            int micros = text == null || text.isEmpty() ? 0 : Integer.parseInt(text);
+            if (micros >= 0) {
+                return micros;
+            }
+        } catch (NumberFormatException _) {
+            // Refused below, like a negative one.
+        }
+        throw new BadInput(TIME_OFFSET, String.valueOf(text), "a whole number of microseconds, from 0");
+    }
+
+    private static boolean ignoresTimeInResend(Fields row) {
+        var text = row.get(RESEND_TIME);
+        return text != null
+                && switch (Names.keyword(text)) {
+                    case "any" -> true;
+                    case "same", "" -> false;
+                    default -> throw new BadInput(RESEND_TIME, text, "same or any");
+                };
+    }
+
+    public Event.History history(Fields row) {
+        var transfer = transfer(row);
+        if (transfer.stamped()) {
+            throw BadInput.missing("time", Times.A_TIME);
+        }
+        return new Event.History(transfer);
+    }
+
+    public Event.Account account(Fields row) {
+        var account = accountName(row, "account");
+        var customer = detail(row, "customer", Names::customer);
+        if (remove(row)) {
+            throw new BadInput("remove", "true", "none: an account's row can be replaced, but not taken away");
+        }
+        return new Event.Account(
+                account,
+                customer == null ? null : Name.of(customer),
+                detail(row, "bank", Names::text),
+                optional(row, "country", Names::country));
+    }
+
+    public Event.Identifier identifier(Fields row) {
+        var customer = Names.customer("customer", required(row, "customer", Names.AN_ID));
+        var identifier =
+                Names.identifier("value", required(row, "kind", Names.A_KIND), required(row, "value", Names.A_VALUE));
+        return new Event.Identifier(Name.of(customer), Name.of(identifier), remove(row));
+    }
+
+    /** A subject is an identifier if it starts with a kind and a colon. Any other is an account, colon or not. */
+    public Event.Flagged flag(Fields row) {
+        var subject = required(row, "subject", "an account, or for exempt an identifier as kind:value");
+        var flag = required(row, "flag", "mule or exempt");
+        boolean mule = switch (Names.keyword(flag)) {
+            case "mule" -> true;
+            case "exempt" -> false;
+            default -> throw new BadInput("flag", flag, "mule or exempt");
+        };
+        if (!Names.isIdentifier(subject)) {
+            var account = remove(row) ? Names.anyAccount("subject", subject) : Names.account("subject", subject);
+            return new Event.Flagged(Name.of(account), mule ? Flag.MULE : Flag.EXEMPT_ACCOUNT, remove(row));
+        }
+        if (mule) {
+            throw new BadInput("subject", subject, "an account: an identifier can be exempt, but not a mule");
+        }
+        return new Event.Flagged(Name.of(Names.identifier("subject", subject)), Flag.EXEMPT_IDENTIFIER, remove(row));
+    }
+
+    public Event.HighRisk highRisk(Fields row) {
+        var text = required(row, "country", Names.A_COUNTRY);
+        return remove(row)
+                ? new Event.HighRisk(CountryCodes.twoLetters("country", text), true)
+                : new Event.HighRisk(Names.country("country", text), false);
+    }
+
+    /** Reads {@code true} or {@code false}, in any letter case. */
+    public static boolean bool(String field, String text) {
+        return switch (Names.keyword(text)) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new BadInput(field, text, "true or false");
+        };
+    }
+
+    private static boolean remove(Fields row) {
+        var remove = row.get("remove");
+        return remove != null && !remove.isBlank() && !NonValues.isNoDetail(remove) && bool("remove", remove);
+    }
+
+    private static Name accountName(Fields row, String field) {
+        return Name.of(Names.account(field, required(row, field, Names.AN_ID)));
+    }
+
+    private static String required(Fields row, String field, String accepted) {
+        var text = row.get(field);
+        if (text == null || text.isBlank()) {
+            throw BadInput.missing(field, accepted);
+        }
+        return text;
+    }
+
+    /** A cell of spaces looks empty, and is: as a customer it would tie together every account that has one. */
+    private static @Nullable String optional(Fields row, String field, BinaryOperator<String> normalise) {
+        var text = row.get(field);
+        return text == null || text.isBlank() || NonValues.isNone(text) ? null : normalise.apply(field, text);
+    }
+
+    private static @Nullable String detail(Fields row, String field, BinaryOperator<String> normalise) {
+        var text = row.get(field);
+        return text == null || text.isBlank() || NonValues.isNoDetail(text) ? null : normalise.apply(field, text);
+    }
+}

@@ -1,0 +1,201 @@
+package ringwatch.base.input;
+
+import java.text.Normalizer;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The normal forms of ids, identifiers and countries. Each method names {@code field} when it refuses the text. */
+public final class Names {
+    public static final int MAX_ID_CHARS = 64;
+
+    static final String AN_ID = "1 to 64 printable characters";
+    static final String A_COUNTRY = "a country code of ISO 3166, such as DE";
+    static final String A_KIND = "phone, email, address or device";
+    static final String A_VALUE = "1 to 512 printable characters";
+
+    private static final int MAX_TEXT_CHARS = 512;
+    private static final List<String> KINDS = List.of("phone", "email", "address", "device");
+    private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
+    private static final Pattern PHONE_PUNCTUATION = Pattern.compile("[ .\\p{Pd}\\p{Ps}\\p{Pe}]");
+
+    private static final Pattern ROUNDED_PHONE = Pattern.compile("\\+?\\d[\\d,]*e\\+?\\d+");
+
+    private Names() {}
+
+    /** The id of a transfer or customer, which is kept exactly. */
+    public static String id(String field, String text) {
+        if (NonValues.isMark(anyId(field, text)) || NonValues.isRounded(text)) {
+            throw unnamed(field, text);
+        }
+        return text;
+    }
+
+    static String anyId(String field, String text) {
+        if (!isPrintable(text, MAX_ID_CHARS)) {
+            throw new BadInput(field, text, AN_ID);
+        }
+        return text;
+    }
+
+    static String customer(String field, String text) {
+        if (NonValues.isNoDetail(text)) {
+            throw unnamed(field, text);
+        }
+        return id(field, text);
+    }
+
+    /** In upper case, without spaces, and in the {@linkplain Accounts one spelling} of an IBAN or a BIC. */
+    public static String account(String field, String text) {
+        var normal = anyAccount(field, text);
+        if (!Accounts.isNamed(normal)) {
+            throw unnamed(field, text);
+        }
+        return normal;
+    }
+
+    /** For looking up and taking away: it also takes what names nothing, since an earlier release may have stored that. */
+    public static String anyAccount(String field, String text) {
+        var normal = isPlainUpperCase(text) ? text : Accounts.spelling(upperCaseWithoutSpaces(text));
+        if (!isPrintable(normal, MAX_ID_CHARS)) {
+            throw new BadInput(field, text, AN_ID + " besides spaces");
+        }
+        return normal;
+    }
+
+    public static String country(String field, String text) {
+        return CountryCodes.parse(field, text);
+    }
+
+    private static BadInput unnamed(String field, String text) {
+        return new BadInput(
+                field,
+                text,
+                text.matches("(?s).*\\d[eE]\\+?\\d.*")
+                        ? "all of its digits: a spreadsheet has rounded it. Export the column as text"
+                        : "a value, not a mark for none");
+    }
+
+    /** As {@code kind:value}, in lower case and without surplus spaces; a phone without its punctuation too. */
+    static String identifier(String field, String kind, String value) {
+        if (!isKind(kind)) {
+            throw new BadInput("kind", kind, A_KIND);
+        }
+        var normalKind = keyword(kind);
+        var normal = text(field, composed(value));
+        if (normalKind.equals("phone")) {
+            normal = PHONE_PUNCTUATION.matcher(normal).replaceAll("");
+            if (normal.isEmpty()) {
+                throw new BadInput(field, value, "a phone number");
+            }
+        }
+        var name = new StringBuilder(normalKind).append(':');
+        // By way of upper case, so that letters with two small forms, such as sigma, end up as one.
+        normal.codePoints().forEach(c -> name.appendCodePoint(Character.toLowerCase(Character.toUpperCase(c))));
+        var identifier = withPlus(composed(name.toString()));
+        if (!links(identifier)) {
+            throw unnamed(field, value);
+        }
+        return identifier;
+    }
+
+    /** Writes a phone's international prefix one way, and leaves any other identifier as it is. */
+    static String withPlus(String identifier) {
+        return identifier.startsWith("phone:00") ? "phone:+" + identifier.substring("phone:00".length()) : identifier;
+    }
+
+    /** Takes an identifier in its normal form, in which a rounded phone has lost its point. */
+    static boolean links(String identifier) {
+        var value = identifier.substring(identifier.indexOf(':') + 1);
+        return !NonValues.isNoDetail(value)
+                && !NonValues.isRounded(value)
+                && !(identifier.startsWith("phone:")
+                        && ROUNDED_PHONE.matcher(value).matches());
+    }
+
+    /** A letter and its accent may be one character or two, depending on the system that wrote them. */
+    private static String composed(String text) {
+        return Normalizer.normalize(text, Normalizer.Form.NFC);
+    }
+
+    /** Takes the identifier as one text, {@code kind:value}. */
+    public static String identifier(String field, String text) {
+        if (!isIdentifier(text)) {
+            throw new BadInput(field, text, "kind:value, where the kind is " + A_KIND);
+        }
+        int colon = text.indexOf(':');
+        return identifier(field, text.substring(0, colon), text.substring(colon + 1));
+    }
+
+    static boolean isIdentifier(String text) {
+        int colon = text.indexOf(':');
+        return colon > 0 && isKind(text.substring(0, colon));
+    }
+
+    /** Free text, on one line and without surplus spaces. */
+    static String text(String field, String text) {
+        var normal = SPACES.matcher(text).replaceAll(" ").strip();
+        if (!isPrintable(normal, MAX_TEXT_CHARS)) {
+            throw new BadInput(field, text, A_VALUE);
+        }
+        return normal;
+    }
+
+    private static boolean isKind(String text) {
+        return KINDS.contains(keyword(text));
+    }
+
+    static String keyword(String text) {
+        return text.strip().toLowerCase(Locale.ROOT);
+    }
+
+    /** Half a surrogate pair is not: UTF-8 cannot hold it, so two ids that differ in one would be stored as one. */
+    static boolean isPrintable(int c) {
+        if (c < 0x7f) {
+            return c >= ' ';
+        }
+        return switch (Character.getType(c)) {
+            case Character.CONTROL,
+                    Character.FORMAT,
+                    Character.SURROGATE,
+                    Character.UNASSIGNED,
+                    Character.LINE_SEPARATOR,
+                    Character.PARAGRAPH_SEPARATOR -> false;
+            default -> true;
+        };
+    }
+
+    static boolean isPrintable(String text, int maxChars) {
+        int chars = 0;
+        for (int i = 0; i < text.length(); chars++) {
+            int c = text.codePointAt(i);
+            if (chars == maxChars || !isPrintable(c)) {
+                return false;
+            }
+            i += Character.charCount(c);
+        }
+        return chars > 0;
+    }
+
+    static boolean isPlainUpperCase(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) <= ' ' || text.charAt(i) >= 'a' || Accounts.mayVary(text.charAt(i))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Letter by letter, because {@link String#toUpperCase} would make one id of {@code ß} and {@code ss}. */
+    static String upperCaseWithoutSpaces(String text) {
+        var normal = new StringBuilder(text.length());
+        for (int i = 0; i < text.length(); ) {
+            int c = text.codePointAt(i);
+            if (Character.getType(c) != Character.SPACE_SEPARATOR) {
+                normal.appendCodePoint(Character.toUpperCase(c));
+            }
+            i += Character.charCount(c);
+        }
+        return normal.toString();
+    }
+}

@@ -1,0 +1,72 @@
+package ringwatch.base.input;
+
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+
+/** Turns what release 0.1.0 made of an input into what is made of it today. Doing so twice changes nothing. */
+public final class OldNames {
+    private OldNames() {}
+
+    /** An identifier that now links nobody becomes its own removal, since every position must keep an event. */
+    public static Event respell(Event event) {
+        return switch (event) {
+            case Event.Live(var transfer) -> new Event.Live(respell(transfer));
+            case Event.History(var transfer) -> new Event.History(respell(transfer));
+            case Event.Account(var account, var customer, var bank, var country) ->
+                new Event.Account(
+                        account(account), customer != null && isCustomer(customer) ? customer : null, bank, country);
+            case Event.Identifier(var customer, var identifier, boolean remove) ->
+                new Event.Identifier(
+                        customer,
+                        identifier(identifier),
+                        remove || !isCustomer(customer) || !Names.links(identifier.toString()));
+            case Event.Flagged(var subject, var flag, boolean remove) ->
+                new Event.Flagged(
+                        flag == Flag.EXEMPT_IDENTIFIER ? identifier(subject) : account(subject), flag, remove);
+            case Event.Acted(var action)
+            when action.target() == Action.Target.ACCOUNT -> new Event.Acted(respell(action));
+            default -> event;
+        };
+    }
+
+    public static Transfer respell(Transfer old) {
+        return new Transfer(
+                old.id(),
+                account(old.payer()),
+                account(old.payee()),
+                old.amountMinor(),
+                old.timeMicros(),
+                old.stamped(),
+                old.payeeCountry());
+    }
+
+    public static Name account(Name old) {
+        var text = old.toString();
+        var spelt = Names.isPlainUpperCase(text) ? text : Accounts.spelling(text);
+        return spelt.equals(text) ? old : Name.of(spelt);
+    }
+
+    private static Action respell(Action old) {
+        return new Action(
+                old.target(),
+                account(old.subject()),
+                old.verb(),
+                old.by(),
+                old.atMicros(),
+                old.why(),
+                old.seen(),
+                old.alertsThrough());
+    }
+
+    private static Name identifier(Name old) {
+        return Name.of(Names.withPlus(old.toString()));
+    }
+
+    private static boolean isCustomer(Name customer) {
+        var text = customer.toString();
+        return !NonValues.isNoDetail(text) && !NonValues.isRounded(text);
+    }
+}

@@ -1,0 +1,26 @@
+package ringwatch.base.loop;
+
+import java.util.concurrent.Executor;
+
+/** Runs tasks one at a time, and so owns a piece of state. A task that throws stops the node. */
+public interface Loop extends Executor {
+    /** From any thread. Tasks run in the order given. Whoever calls it bounds how many are waiting. */
+    @Override
+    void execute(Runnable task);
+
+    /** From any thread. Runs the task once, no sooner than the delay. */
+    void after(long delayNanos, Runnable task);
+
+    /** This machine's monotonic clock. */
+    long nowNanos();
+
+    /** From any thread, and cheap: how long the oldest task that has not started has been waiting, or 0 if none waits. */
+    long queueDelayNanos();
+
+    default void every(long periodNanos, Runnable task) {
+        after(periodNanos, () -> {
+            task.run();
+            every(periodNanos, task);
+        });
+    }
+}

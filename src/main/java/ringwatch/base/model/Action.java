@@ -1,0 +1,75 @@
+package ringwatch.base.model;
+
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Something that an analyst did. Whether it counted follows from the earlier actions on the same subject.
+ *
+ * @param subject a case's id, a transfer's id as the hub sees it, or an account
+ * @param by the name of the author's token
+ * @param seen the position of the last action on the subject that the author had seen, or 0
+ * @param alertsThrough the number of the last alert that closing a case deals with; 0 for other verbs
+ */
+public record Action(
+        Target target, Name subject, Verb verb, String by, long atMicros, String why, long seen, long alertsThrough) {
+
+    private static final String DESPITE = "\nReleased although ";
+
+    /** What a subject is. The order is part of the stored format. */
+    public enum Target {
+        CASE,
+        TRANSFER,
+        ACCOUNT;
+
+        public List<Verb> verbs() {
+            return switch (this) {
+                case CASE -> List.of(Verb.NOTE, Verb.TAKE, Verb.PUT_BACK, Verb.CONFIRM, Verb.FALSE_ALARM, Verb.REOPEN);
+                case TRANSFER -> List.of(Verb.NOTE, Verb.RELEASE, Verb.REJECT);
+                case ACCOUNT -> List.of(Verb.NOTE, Verb.FLAG_MULE, Verb.UNFLAG_MULE, Verb.EXEMPT, Verb.UNEXEMPT);
+            };
+        }
+    }
+
+    /** What was done. The order is part of the stored format: add at the end. */
+    public enum Verb {
+        NOTE,
+        TAKE,
+        PUT_BACK,
+        CONFIRM,
+        FALSE_ALARM,
+        REOPEN,
+        RELEASE,
+        REJECT,
+        FLAG_MULE,
+        UNFLAG_MULE,
+        EXEMPT,
+        UNEXEMPT;
+
+        public boolean closesCase() {
+            return this == CONFIRM || this == FALSE_ALARM;
+        }
+
+        public boolean resolvesTransfer() {
+            return this == RELEASE || this == REJECT;
+        }
+
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** A release that overrules objections says so in its reason, wherever that is shown or exported. */
+    public Action despite(String objections) {
+        return new Action(target, subject, verb, by, atMicros, why + DESPITE + objections + ".", seen, alertsThrough);
+    }
+
+    /** Whether its author gave this reason. */
+    public boolean hasReason(String given) {
+        return why.equals(given) || why.startsWith(given + DESPITE);
+    }
+
+    public Action withAlertsThrough(long number) {
+        return new Action(target, subject, verb, by, atMicros, why, seen, number);
+    }
+}

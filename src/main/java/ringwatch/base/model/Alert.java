@@ -1,0 +1,50 @@
+package ringwatch.base.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * The one alert for a transfer and a reason.
+ *
+ * @param number its place in the feed of alerts, from 1 and without gaps
+ * @param position the transfer's, as is {@code amountMinor}
+ */
+public record Alert(
+        long number,
+        Name transfer,
+        long position,
+        long amountMinor,
+        Evidence evidence,
+        long announcedThrough,
+        long madeAtMicros) {
+    private static final int CASE_ID_BYTES = 16;
+
+    public String id() {
+        return transfer + "/" + evidence.kind().label();
+    }
+
+    /** Follows from this alert alone, so that a replay cannot open a second case. */
+    public String caseId() {
+        return caseIdOf(evidence);
+    }
+
+    public static String caseIdOf(Evidence evidence) {
+        var accounts = evidence.accounts();
+        return switch (evidence.kind()) {
+            case RING -> "ring-" + digest(accounts);
+            case MULE, NEAR_MULE -> "mule-" + digest(List.of(accounts.getLast()));
+            case HIGH_RISK_FLOW -> "flow-" + digest(List.of(accounts.getLast()));
+            case TIMEOUT -> throw new IllegalStateException("A timeout raises no alert");
+        };
+    }
+
+    private static String digest(List<Name> accounts) {
+        var names = new String[accounts.size()];
+        Arrays.setAll(names, i -> accounts.get(i).toString());
+        Arrays.sort(names);
+        return HexFormat.of().formatHex(Digests.sha256(String.join("\n", names).getBytes(UTF_8)), 0, CASE_ID_BYTES);
+    }
+}

@@ -1,0 +1,53 @@
+package ringwatch.base.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Something that is saved at a position. The order of the kinds is part of the stored format: add at the end. */
+public sealed interface Event {
+    /** An event that carries a transfer. */
+    sealed interface Payment extends Event {
+        Transfer transfer();
+    }
+
+    /** A transfer that is owed a decision. */
+    record Live(Transfer transfer) implements Payment {}
+
+    /** A past transfer: a leg like any other, with no decision and no alert of its own. */
+    record History(Transfer transfer) implements Payment {}
+
+    /** Replaces any earlier row of the account whole. */
+    record Account(
+            Name account,
+            @Nullable Name customer,
+            @Nullable String bank,
+            @Nullable String country) implements Event {}
+
+    /** Gives a customer an identifier, named {@code kind:value}, or takes it away. */
+    record Identifier(Name customer, Name identifier, boolean remove) implements Event {}
+
+    /** Sets or clears a flag on an account or an identifier. */
+    record Flagged(Name subject, Flag flag, boolean remove) implements Event {}
+
+    record HighRisk(String country, boolean remove) implements Event {}
+
+    /** Sets the given fields of the rules to those of {@code values}, and leaves the rest. */
+    record RulesChanged(Rules values, List<Rules.Field> fields) implements Event {}
+
+    record TokenGranted(Grant grant) implements Event {}
+
+    record TokenRevoked(String tokenHash) implements Event {}
+
+    record Acted(Action action) implements Event {}
+
+    record RetentionChanged(Retention retention) implements Event {}
+
+    /** The ledger itself saves this, whenever more has outlived the retention. */
+    record Forgot(Cutoff cutoff) implements Event {}
+
+    /**
+     * The next {@code events} events of its batch are saved only if none of these cases was acted on, and none of these
+     * accounts flagged, after the position {@code readAt}. Otherwise copies of this, which change nothing, take their places.
+     */
+    record Condition(long readAt, List<Name> unchanged, int events) implements Event {}
+}

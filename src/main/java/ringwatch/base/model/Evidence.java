@@ -1,0 +1,14 @@
+package ringwatch.base.model;
+
+import java.util.List;
+
+/**
+ * Why one reason holds.
+ *
+ * @param transfers a ring's or chain's legs in time order, or the transfers among the steps to a mule
+ * @param accounts a ring's payers; a chain from its origin to the payee; or from the payee to the mule
+ * @param links the steps to a mule that are no transfers, as {@code customer:ID} or {@code kind:value}
+ * @param highestPosition of the transfers cited, or 0 if there are none
+ */
+public record Evidence(
+        Reason kind, List<Name> transfers, List<Name> accounts, List<String> links, long highestPosition) {}

@@ -1,0 +1,26 @@
+package ringwatch.base.model;
+
+import java.util.Locale;
+
+/** Why a transfer is not approved, in the order that a row lists them. */
+public enum Reason {
+    RING(Decision.HOLD),
+    MULE(Decision.HOLD),
+    NEAR_MULE(Decision.REVIEW),
+    HIGH_RISK_FLOW(Decision.REVIEW),
+    TIMEOUT(Decision.REVIEW);
+
+    private final Decision leadsTo;
+
+    Reason(Decision leadsTo) {
+        this.leadsTo = leadsTo;
+    }
+
+    public Decision leadsTo() {
+        return leadsTo;
+    }
+
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,23 @@
+package ringwatch.base.model;
+
+import java.util.List;
+
+/** The one decision on a saved live transfer. It never changes. */
+public record Row(Name id, long position, List<Reason> reasons, long decidedAtMicros, long rulesVersion) {
+    public Decision decision() {
+        return decisionFor(reasons);
+    }
+
+    public static Decision decisionFor(List<Reason> reasons) {
+        var decision = Decision.APPROVE;
+        for (int i = 0; i < reasons.size(); i++) {
+            var next = reasons.get(i).leadsTo();
+            decision = next.compareTo(decision) > 0 ? next : decision;
+        }
+        return reasons.contains(Reason.TIMEOUT) ? Decision.REVIEW : decision;
+    }
+
+    public boolean timedOut() {
+        return reasons.contains(Reason.TIMEOUT);
+    }
+}

@@ -1,0 +1,65 @@
+package ringwatch.base.model;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One payment.
+ *
+ * @param id as the hub sees it: {@code NAME:T1} for bank NAME's {@code T1}
+ * @param timeMicros since 1970 UTC. If {@code stamped}, it is 0 until the transfer is saved
+ * @param stamped the sender gave no time, so the cluster does
+ * @param resendSlackMicros how far the first transfer's time may lie from this one's, if this is a resend
+ */
+public record Transfer(
+        Name id,
+        Name payer,
+        Name payee,
+        long amountMinor,
+        long timeMicros,
+        boolean stamped,
+        @Nullable String payeeCountry,
+        @Unstored long resendSlackMicros) {
+    /** Amounts lie below 10^15 in a currency of at most three decimals, so five times one fits a long. */
+    public static final long MAX_AMOUNT_MINOR = 999_999_999_999_999_999L;
+
+    /** The last microsecond of 2199. */
+    public static final long MAX_TIME_MICROS = 7_258_118_399_999_999L;
+
+    public Transfer {
+        if (amountMinor <= 0 || amountMinor > MAX_AMOUNT_MINOR || timeMicros < 0 || timeMicros > MAX_TIME_MICROS) {
+            throw new IllegalArgumentException("Amount or time out of range: " + amountMinor + ", " + timeMicros);
+        }
+    }
+
+    /** One whose resend must give the same time. */
+    public Transfer(
+            Name id,
+            Name payer,
+            Name payee,
+            long amountMinor,
+            long timeMicros,
+            boolean stamped,
+            @Nullable String payeeCountry) {
+        this(id, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, 0);
+    }
+
+    public Transfer stampedAt(long micros) {
+        return new Transfer(id, payer, payee, amountMinor, micros, true, payeeCountry);
+    }
+
+    /** Whether this is the transfer {@code first} sent again, rather than another one under its id. */
+    public boolean repeats(Transfer first) {
+        return id.equals(first.id)
+                && payer.equals(first.payer)
+                && payee.equals(first.payee)
+                && amountMinor == first.amountMinor
+                && (stamped ? first.stamped : Math.abs(timeMicros - first.timeMicros) <= resendSlackMicros)
+                && Objects.equals(payeeCountry, first.payeeCountry);
+    }
+
+    /** A payment to the payer's own account is valid, but is no leg and no step. */
+    public boolean isLeg() {
+        return !payer.equals(payee);
+    }
+}

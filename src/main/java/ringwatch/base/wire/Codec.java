@@ -1,0 +1,32 @@
+package ringwatch.base.wire;
+
+import com.esotericsoftware.kryo.io.Input;
+import com.esotericsoftware.kryo.io.Output;
+
+/** Writes and reads one type. Safe to share between threads. */
+public interface Codec<T> {
+    int FIRST_BUFFER_BYTES = 128;
+
+    void write(Output out, T value);
+
+    T read(Input in);
+
+    /**
+     * The codec of a record, enum or sealed interface. Components may be those too, or {@code long}, {@code int},
+     * {@code boolean}, their boxes, {@code String}, {@code byte[]}, {@code int[]}, {@code long[]} or a {@code List}, and
+     * may be {@code @Nullable}. Components go in their declared order and kinds by their declared number, with no names.
+     */
+    static <T> Codec<T> of(Class<T> type) {
+        return DerivedCodecs.of(type);
+    }
+
+    default byte[] encode(T value) {
+        var out = new Output(FIRST_BUFFER_BYTES, -1);
+        write(out, value);
+        return out.toBytes();
+    }
+
+    default T decode(byte[] bytes) {
+        return read(new Input(bytes));
+    }
+}

@@ -1,0 +1,136 @@
+package ringwatch.base.wire;
+
+import com.esotericsoftware.kryo.io.Input;
+import com.esotericsoftware.kryo.io.Output;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Works out a type's codec from its declaration, once. */
+final class DerivedCodecs {
+    private static final ClassValue<Codec<?>> KNOWN = new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+            return derive(type);
+        }
+    };
+
+    private static final Codec<Long> LONG = codec((out, n) -> out.writeVarLong(n, true), in -> in.readVarLong(true));
+    private static final Codec<Integer> INT = codec((out, n) -> out.writeVarInt(n, true), in -> in.readVarInt(true));
+    private static final Codec<Boolean> BOOLEAN = codec(Output::writeBoolean, Input::readBoolean);
+    private static final Map<Class<?>, Codec<?>> PLAIN = Map.of(
+            long.class, LONG,
+            Long.class, LONG,
+            int.class, INT,
+            Integer.class, INT,
+            boolean.class, BOOLEAN,
+            Boolean.class, BOOLEAN,
+            String.class, DerivedCodecs.<String>codec(Output::writeString, Input::readString),
+            byte[].class,
+                    DerivedCodecs.<byte[]>codec(
+                            (out, a) -> sized(out, a.length).writeBytes(a), in -> in.readBytes(size(in))),
+            int[].class,
+                    DerivedCodecs.<int[]>codec(
+                            (out, a) -> sized(out, a.length).writeInts(a, 0, a.length), in -> in.readInts(size(in))),
+            long[].class,
+                    DerivedCodecs.<long[]>codec(
+                            (out, a) -> sized(out, a.length).writeLongs(a, 0, a.length), in -> in.readLongs(size(in))));
+
+    private DerivedCodecs() {}
+
+    @SuppressWarnings("unchecked") // Each codec is filed under the type that it was derived from.
+    static <T> Codec<T> of(Class<?> type) {
+        return (Codec<T>) KNOWN.get(type);
+    }
+
+    static Codec<Object> of(AnnotatedType type) {
+        if (type instanceof AnnotatedParameterizedType list) {
+            return listOf(of(list.getAnnotatedActualTypeArguments()[0]));
+        }
+        return of((Class<?>) type.getType());
+    }
+
+    private static Codec<?> derive(Class<?> type) {
+        var plain = PLAIN.get(type);
+        if (plain != null) {
+            return plain;
+        } else if (type.isRecord()) {
+            return new RecordCodec(type);
+        } else if (type.isEnum()) {
+            Object[] constants = Objects.requireNonNull(type.getEnumConstants());
+            return DerivedCodecs.<Object>codec(
+                    (out, value) -> out.writeByte(((Enum<?>) value).ordinal()), in -> constants[in.readByte()]);
+        } else if (type.isSealed()) {
+            return oneOf(kindsOf(type).distinct().toList());
+        }
+        throw new IllegalArgumentException("No codec can be derived for " + type);
+    }
+
+    private static Stream<Class<?>> kindsOf(Class<?> type) {
+        return type.isInterface()
+                ? Arrays.stream(Objects.requireNonNull(type.getPermittedSubclasses()))
+                        .flatMap(DerivedCodecs::kindsOf)
+                : Stream.of(type);
+    }
+
+    private static Codec<Object> oneOf(List<Class<?>> kinds) {
+        List<Codec<Object>> codecs =
+                kinds.stream().map(DerivedCodecs::<Object>of).toList();
+        return codec(
+                (out, value) -> {
+                    int kind = kinds.indexOf(value.getClass());
+                    out.writeByte(kind);
+                    codecs.get(kind).write(out, value);
+                },
+                in -> codecs.get(in.readByte()).read(in));
+    }
+
+    private static Codec<Object> listOf(Codec<Object> items) {
+        return codec(
+                (out, value) -> {
+                    var list = (List<?>) value;
+                    sized(out, list.size());
+                    list.forEach(item -> items.write(out, item));
+                },
+                in -> {
+                    var list = new Object[size(in)];
+                    Arrays.setAll(list, _ -> items.read(in));
+                    return List.of(list);
+                });
+    }
+
+    private static Output sized(Output out, int size) {
+        out.writeVarInt(size, true);
+        return out;
+    }
+
+    /** Every item takes a byte or more, so damaged bytes cannot ask for more memory than their own size suggests. */
+    private static int size(Input in) {
+        int size = in.readVarInt(true);
+        Objects.checkFromIndexSize(in.position(), size, in.limit());
+        return size;
+    }
+
+    private static <T> Codec<T> codec(BiConsumer<Output, T> writer, Function<Input, T> reader) {
+        return new Pair<>(writer, reader);
+    }
+
+    /** The JIT trusts a record's fields not to change, so it inlines both into the codec of a record that has such a component. */
+    private record Pair<T>(BiConsumer<Output, T> writer, Function<Input, T> reader) implements Codec<T> {
+        @Override
+        public void write(Output out, T value) {
+            writer.accept(out, value);
+        }
+
+        @Override
+        public T read(Input in) {
+            return reader.apply(in);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package ringwatch.base.wire;
+
+import com.esotericsoftware.kryo.io.Input;
+import com.esotericsoftware.kryo.io.Output;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Unstored;
+
+/**
+ * A record as its components, one after another. Writing and reading are each one composed method handle, which the
+ * JIT compiles like hand-written code.
+ */
+final class RecordCodec implements Codec<Object> {
+    private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
+
+    /** Takes (Output, Object). */
+    private final MethodHandle writer;
+
+    /** Takes (Input) and gives Object. */
+    private final MethodHandle reader;
+
+    RecordCodec(Class<?> type) {
+        RecordComponent[] components = Objects.requireNonNull(type.getRecordComponents());
+        try {
+            var access = MethodHandles.privateLookupIn(type, LOOKUP);
+            var types = Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+            var write = MethodHandles.empty(MethodType.methodType(void.class, Output.class, Object.class));
+            var read = access.findConstructor(type, MethodType.methodType(void.class, types));
+            read = MethodHandles.dropArguments(read, types.length, Input.class);
+            // Each fold runs before those made earlier, so the last component is folded first.
+            for (int i = components.length - 1; i >= 0; i--) {
+                if (components[i].isAnnotationPresent(Unstored.class)) {
+                    read = MethodHandles.foldArguments(read, i, MethodHandles.zero(types[i]));
+                    continue;
+                }
+                var field = new Field(
+                        DerivedCodecs.of(components[i].getAnnotatedType()),
+                        components[i].getAnnotatedType().isAnnotationPresent(Nullable.class));
+                var getter = access.unreflect(components[i].getAccessor()).asType(MethodType.genericMethodType(1));
+                var put = LOOKUP.bind(field, "write", MethodType.methodType(void.class, Output.class, Object.class));
+                var get = LOOKUP.bind(field, "read", MethodType.methodType(Object.class, Input.class));
+                write = MethodHandles.foldArguments(write, MethodHandles.filterArguments(put, 1, getter));
+                read = MethodHandles.foldArguments(read, i, get.asType(MethodType.methodType(types[i], Input.class)));
+            }
+            writer = write;
+            reader = read.asType(MethodType.methodType(Object.class, Input.class));
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalArgumentException("No codec can be derived for " + type, e);
+        }
+    }
+
+    @Override
+    public void write(Output out, Object value) {
+        try {
+            writer.invokeExact(out, value);
+        } catch (Throwable e) {
+            throw unchecked(e);
+        }
+    }
+
+    @Override
+    public Object read(Input in) {
+        try {
+            return (Object) reader.invokeExact(in);
+        } catch (Throwable e) {
+            throw unchecked(e);
+        }
+    }
+
+    private static RuntimeException unchecked(Throwable thrown) {
+        if (thrown instanceof Error error) {
+            throw error;
+        }
+        return thrown instanceof RuntimeException runtime ? runtime : new IllegalStateException(thrown);
+    }
+
+    record Field(Codec<Object> codec, boolean optional) {
+        void write(Output out, @Nullable Object value) {
+            if (optional) {
+                out.writeBoolean(value != null);
+            }
+            if (!optional || value != null) {
+                codec.write(out, Objects.requireNonNull(value));
+            }
+        }
+
+        @Nullable
+        Object read(Input in) {
+            return !optional || in.readBoolean() ? Objects.requireNonNull(codec.read(in)) : null;
+        }
+    }
+}

@@ -1,5 +1,0 @@
-/** Keeps the edges of hubs, which have too many to scan for each check, on the nodes that hold them. */
-@NullMarked
-package ringwatch.check.mule.hubs;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Walks from a payee towards a mule. The filter proposes each path, and it counts only once it is confirmed by name. */
-@NullMarked
-package ringwatch.check.mule.search;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Judges announced transfers. Every read names the transfer's position, so any node gives the same verdict at any time. */
-@NullMarked
-package ringwatch.check;
-
-import org.jspecify.annotations.NullMarked;

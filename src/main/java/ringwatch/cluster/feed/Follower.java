@@ -1,0 +1,203 @@
+package ringwatch.cluster.feed;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import ringwatch.base.loop.Coalescer;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.cluster.mesh.Leadership;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.mesh.Transport;
+import ringwatch.store.Damaged;
+
+/**
+ * Brings this node every committed entry, once and in order: from its own seat in the log if it has one, and from
+ * other members whenever that is silent. Owned by the front loop.
+ */
+public final class Follower {
+
+    /** The wait doubles, since each request makes another node copy its whole ledger. */
+    private static final long COPY_RETRY_NANOS = Nanos.millis(500);
+
+    private static final long LONGEST_COPY_RETRY_NANOS = Nanos.seconds(4);
+
+    /** Members trim at their own pace, so each is asked several times before this node gives up its data. */
+    private static final long TRIMMED_PATIENCE_NANOS = Nanos.millis(300);
+
+    /** Takes what the log brings. */
+    public interface Listener {
+        /** The log no longer reaches back to this empty node, which starts from another's ledger instead. Comes first, or never. */
+        void onLedgerCopy(LedgerState state);
+
+        /** Each entry must be given back to {@link #release} in the end. */
+        void onEntries(List<Envelope.Opened> entries);
+    }
+
+    /** Asks a node for its ledger. */
+    @WireId(207)
+    record LedgerWanted() {}
+
+    @WireId(208)
+    record LedgerCopy(LedgerState state) {}
+
+    private final Loop loop;
+    private final Mesh mesh;
+    private final ReplicatedLog log;
+
+    private final Presence presence;
+    private final Leadership leadership;
+    private final Listener listener;
+
+    /** Of entries that the writer has not got through yet. At the bound this node stops reading, and so falls behind. */
+    private final long maxBacklogBytes;
+
+    private final Coalescer reading;
+    private final FeedSource source;
+    private final AtomicLong backlogBytes = new AtomicLong();
+    private long through;
+
+    private long copyDueNanos;
+    private long copyRetryNanos = COPY_RETRY_NANOS;
+    private long trimmedPast;
+    private long trimmedPastNanos;
+
+    public Follower(
+            Loop loop,
+            Mesh mesh,
+            ReplicatedLog log,
+            Ledger ledger,
+            Presence presence,
+            Leadership leadership,
+            long maxBacklogBytes,
+            Listener listener) {
+        this.maxBacklogBytes = maxBacklogBytes;
+        this.loop = loop;
+        this.mesh = mesh;
+        this.log = log;
+
+        this.presence = presence;
+        this.leadership = leadership;
+        this.listener = listener;
+        this.reading = new Coalescer(loop, 0, this::readOwnSeat);
+        this.through = ledger.index();
+        this.source = new FeedSource(loop, mesh, ledger, presence, leadership, () -> through, this::isBackedUp);
+        this.copyDueNanos = loop.nowNanos();
+        mesh.listen(FeedServer.Fetched.class, loop, this::onFetched);
+        mesh.listen(LedgerCopy.class, loop, (_, copy) -> onLedgerCopy(copy.state));
+        mesh.listen(
+                LedgerWanted.class,
+                loop,
+                (from, _) -> mesh.send(from, new LedgerCopy(ledger.state()), Transport.Way.LARGE));
+    }
+
+    public void tick() {
+        source.tick();
+    }
+
+    /** From any thread. */
+    public void onLogChanged() {
+        reading.request();
+    }
+
+    /** From any thread: the writer is done with an entry. */
+    public void release(Envelope.Opened entry) {
+        if (backlogBytes.getAndAdd(-entry.bytes()) >= maxBacklogBytes) {
+            reading.request();
+        }
+    }
+
+    /** From any thread. */
+    public boolean isBackedUp() {
+        return backlogBytes.get() >= maxBacklogBytes;
+    }
+
+    private void readOwnSeat() {
+        var state = log.state();
+        leadership.hear(mesh.self(), state.term(), state.leader());
+        if (state.counts()
+                && !isBackedUp()
+                && log.read(through, FeedServer.SPAN_BYTES) instanceof ReplicatedLog.Entries span
+                && take(mesh.self(), span)) {
+            reading.request();
+        }
+    }
+
+    private void onFetched(int from, FeedServer.Fetched fetched) {
+        leadership.hear(from, fetched.term(), fetched.leader());
+        if (fetched.after() > through) {
+            return; // The span before it was lost, or it answers a request from before this node last started.
+        }
+        switch (fetched.span()) {
+            case ReplicatedLog.Entries span -> {
+                take(from, span);
+                source.onStreamed(from, FeedServer.bytesOf(span));
+            }
+            case ReplicatedLog.Trimmed _ -> {
+                if (fetched.after() == through) {
+                    source.onTrimmed(from);
+                    onTrimmedAway(from);
+                }
+            }
+        }
+    }
+
+    private void onTrimmedAway(int from) {
+        if (through == 0) {
+            askForLedger(from);
+        } else if (trimmedPast != through) {
+            trimmedPast = through;
+            trimmedPastNanos = loop.nowNanos();
+        } else if (loop.nowNanos() - trimmedPastNanos >= TRIMMED_PATIENCE_NANOS) {
+            throw new Damaged("This node's data ends at log index " + through + ", and the log is trimmed past that");
+        }
+    }
+
+    private void askForLedger(int from) {
+        if (loop.nowNanos() - copyDueNanos >= 0) {
+            copyDueNanos = loop.nowNanos() + copyRetryNanos;
+            copyRetryNanos = Math.min(2 * copyRetryNanos, LONGEST_COPY_RETRY_NANOS);
+            var newest = presence.statuses().max(Comparator.comparingLong(NodeStatus::writtenIndex));
+            mesh.send(newest.map(NodeStatus::id).orElse(from), new LedgerWanted());
+        }
+    }
+
+    private void onLedgerCopy(LedgerState state) {
+        if (through == 0 && state.index() > 0) {
+            through = state.index();
+            source.onProgress(mesh.self());
+            listener.onLedgerCopy(state);
+            reading.request();
+        }
+    }
+
+    private boolean take(int from, ReplicatedLog.Entries span) {
+        var entries = new ArrayList<Envelope.Opened>(span.entries().size());
+        long bytes = 0;
+        for (var entry : span.entries()) {
+            if (entry.index() > through) {
+                entries.add(Envelope.open(entry));
+                bytes += entry.bytes().length;
+            }
+        }
+        // An empty node stays at 0 until its first entry, so that it can still start from a copy.
+        if (span.through() <= through || (through == 0 && entries.isEmpty())) {
+            return false;
+        }
+        through = span.through();
+        source.onProgress(from);
+        if (!entries.isEmpty()) {
+            backlogBytes.addAndGet(bytes);
+            listener.onEntries(entries);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,124 @@
+package ringwatch.cluster.leader;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.leader.LeaderPoll.Opinion;
+
+/**
+ * Whether this member should take the lead, going by the nodes' opinions. There is one test: most nodes would get their
+ * batches back much sooner under this member, and have said so for a while. A leader that is starved, far away, cut off,
+ * stuck on a disk or never ready fails it alike. Where all are slow together nobody would gain, and nothing moves.
+ */
+final class Candidacy {
+    /** Differences below this are noise, and so is any within a factor of two. */
+    private static final long MARGIN_NANOS = Nanos.millis(3);
+
+    private static final long HOLD_NANOS = Nanos.millis(1500);
+
+    /** A decision takes three trips, so with longer ones transfers time out. The hold then passes faster. */
+    private static final long LATE_TRIP_NANOS = Nanos.millis(40);
+
+    private static final int LATE_HASTE = 3;
+
+    /** The hold passes this much faster where the leader is of no use at all. */
+    private static final int HASTE = 6;
+
+    /** A leader that the nodes were content with for this long on end was an improvement. */
+    private static final long PROVEN_NANOS = Nanos.seconds(3);
+
+    /** After a move that did not help, the next waits this much longer, since the cause probably lies elsewhere. */
+    private static final int BACK_OFF = 4;
+
+    private static final int MAX_CAUTION = 256;
+
+    /** A leader that is of no use is never put up with for long. */
+    private static final long LONGEST_HOLD_IN_HASTE_NANOS = Nanos.seconds(3);
+
+    /** A tick that comes later than this was held up, and the time in between proves nothing. */
+    private static final long LONGEST_STEP_NANOS = Nanos.millis(30);
+
+    private record Heard(long nanos, @Nullable Opinion opinion) {}
+
+    /** Of the nodes that would gain: how many, how many of them are late or get no service, and the sum of this member's ranks. */
+    private record Tally(int gaining, int late, int stranded, int ranks) {}
+
+    private final Map<Integer, Heard> heard = new HashMap<>();
+    private long term;
+    private long tickedNanos;
+    private long evidenceNanos;
+    private long strandedNanos;
+    private long contentNanos;
+
+    void hear(int node, @Nullable Opinion opinion, long nowNanos) {
+        heard.put(node, new Heard(nowNanos, opinion));
+    }
+
+    /** How many nodes have been heard lately. */
+    int reach() {
+        return heard.size();
+    }
+
+    /** What this member would tell the others after taking the lead from one with this caution. */
+    int cautionAfter(int leadersCaution) {
+        return Math.min(MAX_CAUTION, BACK_OFF * caution(leadersCaution));
+    }
+
+    /** Returns true when it is time to take the lead from this term's leader. */
+    boolean tick(long leadersTerm, int leadersCaution, int nodes, long staleNanos, long nowNanos) {
+        long stepNanos = Math.clamp(nowNanos - tickedNanos, 0, LONGEST_STEP_NANOS);
+        tickedNanos = nowNanos;
+        heard.values().removeIf(node -> nowNanos - node.nanos > staleNanos);
+        if (leadersTerm != term) {
+            term = leadersTerm;
+            evidenceNanos = 0;
+            strandedNanos = 0;
+            contentNanos = 0;
+        }
+        var tally = tally();
+        // A node that gets no service counts twice. Those that only keep the log may outnumber those that serve banks.
+        boolean isWanted = 2 * reach() > nodes && tally.gaining > 1 && 2 * (tally.gaining + tally.stranded) > reach();
+        int pace = 2 * tally.late > reach() ? LATE_HASTE : 1;
+        evidenceNanos = Math.max(0, evidenceNanos + (isWanted ? pace : -2) * stepNanos);
+        strandedNanos = isWanted && 4 * tally.stranded > reach() ? strandedNanos + stepNanos : 0;
+        if (contentNanos < PROVEN_NANOS) {
+            contentNanos = evidenceNanos == 0 ? contentNanos + stepNanos : 0;
+        }
+        if (!isWanted) {
+            return false;
+        }
+        // A member that the nodes rank lower waits longer, so the best comes first.
+        long holdNanos = HOLD_NANOS * caution(leadersCaution) + HOLD_NANOS * tally.ranks / (4L * tally.gaining);
+        return evidenceNanos >= holdNanos || strandedNanos >= Math.min(holdNanos / HASTE, LONGEST_HOLD_IN_HASTE_NANOS);
+    }
+
+    private int caution(int leadersCaution) {
+        return contentNanos >= PROVEN_NANOS ? 1 : Math.max(1, leadersCaution);
+    }
+
+    private Tally tally() {
+        int gaining = 0;
+        int late = 0;
+        int stranded = 0;
+        int ranks = 0;
+        for (var node : heard.values()) {
+            var opinion = node.opinion;
+            if (opinion != null && opinion.term() == term && gains(opinion)) {
+                gaining++;
+                late += opinion.tripNanos() >= LATE_TRIP_NANOS ? 1 : 0;
+                stranded += opinion.leaderNanos() >= LeaderPoll.USELESS_NANOS ? 1 : 0;
+                ranks += opinion.rank();
+            }
+        }
+        return new Tally(gaining, late, stranded, ranks);
+    }
+
+    /** The leader is much slower than this member, the node's trips show it, and it is a good part of them. */
+    private static boolean gains(Opinion opinion) {
+        long gainNanos = opinion.leaderNanos() - opinion.yoursNanos();
+        return gainNanos > opinion.yoursNanos() + MARGIN_NANOS
+                && opinion.tripNanos() > opinion.yoursNanos() + MARGIN_NANOS
+                && gainNanos > Math.min(opinion.tripNanos() / 4, LeaderPoll.USELESS_NANOS);
+    }
+}

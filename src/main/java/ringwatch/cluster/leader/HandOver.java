@@ -1,0 +1,140 @@
+package ringwatch.cluster.leader;
+
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.mesh.Transport;
+
+/**
+ * Moves the lead to where it serves best. A member takes it when its {@link Candidacy} says so, and passes it on when it
+ * is not fit to lead. Nothing has to drain first, since the nodes send again whatever the log has not shown them. Owned by
+ * the front loop.
+ */
+public final class HandOver {
+    private static final Logger LOG = LoggerFactory.getLogger(HandOver.class);
+
+    /** The log gives an attempt 300 ms. */
+    private static final long RETRY_NANOS = Nanos.millis(400);
+
+    /** Such a writer will soon fill the backlog, and a leader whose backlog is full announces nothing. */
+    private static final long STUCK_WRITER_NANOS = Nanos.seconds(5);
+
+    private static final long BACKED_UP_NANOS = Nanos.millis(500);
+
+    /** A node that has been silent for this many gaps between pings no longer counts. */
+    private static final int SILENT_GAPS = 4;
+
+    private final Loop loop;
+    private final int self;
+    private final ReplicatedLog log;
+    private final Ledger ledger;
+    private final Presence presence;
+    private final LeaderPoll poll;
+    private final BooleanSupplier isBackedUp;
+    private final Candidacy candidacy = new Candidacy();
+    private boolean caughtUp;
+    private boolean stopping;
+    private long triedNanos;
+
+    /** For the term that this member has asked for or taken. */
+    private int caution = 1;
+
+    public HandOver(
+            Loop loop,
+            Mesh mesh,
+            ReplicatedLog log,
+            Ledger ledger,
+            Presence presence,
+            LeaderPoll poll,
+            BooleanSupplier isBackedUp) {
+        this.loop = loop;
+        this.self = mesh.self();
+        this.log = log;
+        this.ledger = ledger;
+        this.presence = presence;
+        this.poll = poll;
+        this.isBackedUp = isBackedUp;
+        triedNanos = loop.nowNanos() - RETRY_NANOS;
+        mesh.listen(LeaderPoll.Ping.class, loop, (from, ping) -> {
+            candidacy.hear(from, ping.opinion(), loop.nowNanos());
+            var pong = new LeaderPoll.Pong(
+                    ping.sentNanos(), log.diskLagNanos(), couldLead() ? candidacy.reach() : 0, caution);
+            mesh.send(from, pong, Transport.Way.AT_ONCE);
+        });
+    }
+
+    /** This node's ledger has all that was committed before it started. */
+    public void onCaughtUp() {
+        caughtUp = true;
+    }
+
+    /** From now on this node passes on the lead whenever it has it. */
+    public void onStopping() {
+        stopping = true;
+        tick();
+    }
+
+    /** Whether this node has a lead that it should pass on, and could. When all stop at once, there is nobody to take it. */
+    public boolean isOwed() {
+        return log.state().leader() == self && !isFit() && successor() != ReplicatedLog.NOBODY;
+    }
+
+    public void tick() {
+        long now = loop.nowNanos();
+        var state = log.state();
+        poll.tick(caughtUp && !isBackedUp.getAsBoolean());
+        int nodes = ledger.placement().members().size();
+        boolean isWanted = candidacy.tick(
+                state.term(), poll.leadersCaution(), nodes, SILENT_GAPS * LeaderPoll.gapNanos(ledger), now);
+        if (now - triedNanos < RETRY_NANOS) {
+            return;
+        }
+        if (state.leader() != self) {
+            caution = 1;
+        }
+        if (isOwed()) {
+            LOG.info(
+                    "Passing the lead on, since this node {}",
+                    stopping ? "is stopping" : isLeaving() ? "is leaving" : "has a stuck writer");
+            triedNanos = now;
+            log.handOver(successor());
+        } else if (isWanted && state.leader() != self && couldLead()) {
+            LOG.warn(
+                    "Taking the lead from node {}, since the nodes' batches come back slowly or not at all",
+                    state.leader());
+            triedNanos = now;
+            caution = candidacy.cautionAfter(poll.leadersCaution());
+            log.handOver(self);
+        }
+    }
+
+    private int successor() {
+        return poll.rivals(loop.nowNanos()).stream()
+                .filter(presence::isUp)
+                .findFirst()
+                .orElse(ReplicatedLog.NOBODY);
+    }
+
+    /** Only a member that the leader reaches on the log's port has a log that is long enough. */
+    private boolean couldLead() {
+        var state = log.state();
+        return caughtUp && state.counts() && state.leader() != ReplicatedLog.NOBODY && isFit();
+    }
+
+    private boolean isFit() {
+        long writerLagNanos = presence.lastStatus(self).orElseThrow().writerLagNanos();
+        return !stopping
+                && !isLeaving()
+                && writerLagNanos <= (isBackedUp.getAsBoolean() ? BACKED_UP_NANOS : STUCK_WRITER_NANOS);
+    }
+
+    private boolean isLeaving() {
+        return ledger.placement().retired().contains(self);
+    }
+}

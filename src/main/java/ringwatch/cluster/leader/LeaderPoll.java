@@ -1,0 +1,162 @@
+package ringwatch.cluster.leader;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.mesh.Leadership;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.Transport;
+import ringwatch.cluster.uplink.Outbox;
+
+/**
+ * One node's opinion of the leader. It pings the five members, and works out what each would add to a batch's trip if it
+ * led. Each ping tells its member whether this node's batches would come back much sooner under it. Owned by the front loop.
+ */
+public final class LeaderPoll {
+    /** A large cluster pings less often. */
+    private static final long GAP_NANOS = Nanos.millis(65);
+
+    private static final long GAP_NANOS_PER_NODE = Nanos.millis(5);
+
+    /** Each gap is longer by a few of these. A starved machine runs at fixed periods, and a steady beat could always meet it awake. */
+    private static final long STAGGER_NANOS = Nanos.millis(10);
+
+    /** A trip meets the leader's network and processor about this often: as a batch, as acknowledgements, as a commit. */
+    private static final int MEETINGS_PER_TRIP = 3;
+
+    /** A longer round trip was a stall, and says little about the next. */
+    private static final long LONGEST_ROUND_TRIP_NANOS = Nanos.millis(100);
+
+    /** A leader that costs this much gets no transfer decided in time. */
+    static final long USELESS_NANOS = Nanos.millis(150);
+
+    /**
+     * @param term of the leader that the opinion is about
+     * @param tripNanos how long this node's batches take to come back committed
+     * @param leaderNanos what the leader adds to this node's trips
+     * @param yoursNanos what the member that is pinged would add in its place
+     * @param rank how many other members would add less
+     */
+    record Opinion(long term, long tripNanos, long leaderNanos, long yoursNanos, int rank) {}
+
+    /** Carries no opinion for a member that could not lead. */
+    @WireId(101)
+    record Ping(long sentNanos, @Nullable Opinion opinion) {}
+
+    /**
+     * @param diskNanos how long its entries wait for its disk
+     * @param reach how many nodes it hears, or 0 if it is not fit to lead
+     * @param caution from a leader, how much longer than usual the others should wait before they take its lead
+     */
+    @WireId(102)
+    record Pong(long sentNanos, long diskNanos, int reach, int caution) {}
+
+    /** Averages over the last four pings or so. */
+    private static final class Member {
+        long roundTripNanos;
+        long diskNanos;
+        int reach;
+        int caution;
+        boolean owesAnswer;
+        long askedNanos;
+
+        /** An answer that is overdue already shows that the member is at least that slow. */
+        long costNanos(long nowNanos) {
+            return diskNanos + Math.max(MEETINGS_PER_TRIP * roundTripNanos, owesAnswer ? nowNanos - askedNanos : 0);
+        }
+    }
+
+    private final Loop loop;
+    private final Mesh mesh;
+    private final Ledger ledger;
+    private final Leadership leadership;
+    private final Outbox outbox;
+    private final Map<Integer, Member> members = new HashMap<>();
+    private long pingedNanos;
+    private long rounds;
+    private long seenIndex;
+    private long seenTerm;
+
+    /** When the log last moved, or this node last had nothing to wait for. */
+    private long movedNanos;
+
+    public LeaderPoll(Loop loop, Mesh mesh, Ledger ledger, Leadership leadership, Outbox outbox) {
+        this.loop = loop;
+        this.mesh = mesh;
+        this.ledger = ledger;
+        this.leadership = leadership;
+        this.outbox = outbox;
+        pingedNanos = loop.nowNanos();
+        movedNanos = loop.nowNanos();
+        mesh.listen(Pong.class, loop, this::onPong);
+    }
+
+    static long gapNanos(Ledger ledger) {
+        return GAP_NANOS + GAP_NANOS_PER_NODE * ledger.placement().members().size();
+    }
+
+    /** A node that is catching up or has stopped reading the log has slow trips of its own making, and so no opinion. */
+    public void tick(boolean keepsUp) {
+        long now = loop.nowNanos();
+        var leader = leadership.current();
+        if (ledger.index() != seenIndex || leader.term() != seenTerm || outbox.unsavedBytes() == 0 || !keepsUp) {
+            seenIndex = ledger.index();
+            seenTerm = leader.term();
+            movedNanos = now;
+        }
+        if (now - pingedNanos < gapNanos(ledger) + rounds % 5 * STAGGER_NANOS) {
+            return;
+        }
+        rounds++;
+        pingedNanos = now;
+        var rivals = rivals(now);
+        long leaderNanos = Math.max(member(leader.node()).costNanos(now), now - movedNanos - USELESS_NANOS / 2);
+        for (int seat : ledger.placement().seats()) {
+            var member = member(seat);
+            int rank = rivals.indexOf(seat);
+            var opinion = rank < 0 || !keepsUp
+                    ? null
+                    : new Opinion(leader.term(), outbox.tripNanos(), leaderNanos, member.costNanos(now), rank);
+            mesh.send(seat, new Ping(now, opinion), Transport.Way.AT_ONCE);
+            member.askedNanos = member.owesAnswer ? member.askedNanos : now;
+            member.owesAnswer = true;
+        }
+    }
+
+    /** The members that could take the lead, best first. One that hears fewer nodes than another is left out. */
+    List<Integer> rivals(long nowNanos) {
+        var answering = ledger.placement().seats().stream()
+                .filter(seat -> !member(seat).owesAnswer || nowNanos - member(seat).askedNanos < gapNanos(ledger) / 2)
+                .toList();
+        int reach =
+                answering.stream().mapToInt(seat -> member(seat).reach).max().orElse(0);
+        return answering.stream()
+                .filter(seat -> seat != leadership.current().node() && reach > 0 && member(seat).reach == reach)
+                .sorted(Comparator.comparingLong(seat -> member(seat).costNanos(nowNanos)))
+                .toList();
+    }
+
+    int leadersCaution() {
+        return member(leadership.current().node()).caution;
+    }
+
+    private void onPong(int from, Pong pong) {
+        var member = member(from);
+        long roundTripNanos = Math.clamp(loop.nowNanos() - pong.sentNanos, 0, LONGEST_ROUND_TRIP_NANOS);
+        member.roundTripNanos += (roundTripNanos - member.roundTripNanos) / 4;
+        member.diskNanos = pong.diskNanos;
+        member.reach = pong.reach;
+        member.caution = pong.caution;
+        member.owesAnswer = false;
+    }
+
+    private Member member(int node) {
+        return members.computeIfAbsent(node, _ -> new Member());
+    }
+}

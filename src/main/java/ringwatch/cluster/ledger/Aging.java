@@ -1,0 +1,115 @@
+package ringwatch.cluster.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Retention;
+
+/**
+ * Turns a retention, which is a time, into a cutoff, which is a position. It keeps a clock of the cluster's running time,
+ * and marks how far the ledger had come at some moments. Both follow from the log alone.
+ */
+public final class Aging {
+    /** Even an idle cluster has entries closer than this, so a longer gap is a leader's clock that jumped. */
+    private static final long LONGEST_STEP_MICROS = 120_000_000;
+
+    private static final long MARK_EVERY_MICROS = 250_000;
+
+    /** Marks lie apart by at most this part of their age, which bounds both their number and how late forgetting comes. */
+    private static final int PRECISION = 16;
+
+    /** Every transfer through a position had its row and its alerts, of which there were so many in all. */
+    public record Progress(long position, long rows, long alerts) {
+        static final Progress NONE = new Progress(0, 0, 0);
+    }
+
+    /** The ledger had come so far by this time of the clock. */
+    public record Mark(long clockMicros, Progress progress) {}
+
+    /** The marks come oldest first. */
+    public record State(Retention retention, long clockMicros, long wallMicros, List<Mark> marks) {
+        static final State FIRST = new State(Retention.KEEP_ALL, 0, 0, List.of(new Mark(0, Progress.NONE)));
+    }
+
+    private final List<Mark> marks;
+    private Retention retention;
+    private long clockMicros;
+    private long wallMicros;
+
+    Aging(State state) {
+        retention = state.retention;
+        clockMicros = state.clockMicros;
+        wallMicros = state.wallMicros;
+        marks = new ArrayList<>(state.marks);
+    }
+
+    public Retention retention() {
+        return retention;
+    }
+
+    /** The cutoff that a retention calls for now, if it is beyond the one in force. It would be saved at {@code position}. */
+    public Optional<Cutoff> beyond(Cutoff inForce, Retention wanted, long position) {
+        long edges = Math.max(inForce.edges(), progressAtAge(wanted.edgesMicros()).position);
+        var old = progressAtAge(wanted.recordsMicros());
+        long records = Math.max(inForce.records(), old.position);
+        long rows = Math.max(inForce.rows(), old.rows);
+        long alerts = Math.max(inForce.alerts(), old.alerts);
+        if (edges == inForce.edges()
+                && records == inForce.records()
+                && rows == inForce.rows()
+                && alerts == inForce.alerts()) {
+            return Optional.empty();
+        }
+        // An id that is free again must go to another generation than the one that holds its last use.
+        boolean turns = records > inForce.generationSince();
+        return Optional.of(new Cutoff(
+                position,
+                edges,
+                records,
+                rows,
+                alerts,
+                inForce.generation() + (turns ? 1 : 0),
+                turns ? position : inForce.generationSince()));
+    }
+
+    void set(Retention next) {
+        retention = next;
+    }
+
+    /** Before an entry takes effect. Two leaders' clocks cannot be compared, so the time between them does not count. */
+    void onEntry(long entryWallMicros, boolean hasNewLeader, Supplier<Progress> progress) {
+        long before = clockMicros;
+        clockMicros += hasNewLeader ? 0 : Math.clamp(entryWallMicros - wallMicros, 0, LONGEST_STEP_MICROS);
+        wallMicros = entryWallMicros;
+        if (clockMicros - marks.getLast().clockMicros >= MARK_EVERY_MICROS) {
+            var mark = new Mark(before, progress.get());
+            if (!mark.progress.equals(marks.getLast().progress)) {
+                marks.add(mark);
+                thinOut();
+            }
+        }
+    }
+
+    State state() {
+        return new State(retention, clockMicros, wallMicros, List.copyOf(marks));
+    }
+
+    private void thinOut() {
+        for (int i = marks.size() - 2; i > 0; i--) {
+            long newer = marks.get(i + 1).clockMicros;
+            if (newer - marks.get(i - 1).clockMicros <= (clockMicros - newer) / PRECISION) {
+                marks.remove(i);
+            }
+        }
+    }
+
+    private Progress progressAtAge(long micros) {
+        var progress = Progress.NONE;
+        for (int i = 0; i < marks.size() && clockMicros - marks.get(i).clockMicros >= micros; i++) {
+            progress = marks.get(i).progress;
+        }
+        return progress;
+    }
+}

@@ -1,0 +1,51 @@
+package ringwatch.cluster.ledger;
+
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Reason;
+
+/** An alert was raised. Its evidence stays in the log's bytes until a node that stores it asks. Immutable. */
+public final class Alerted implements Change {
+    private final long number;
+    private final Reason kind;
+    private final Block block;
+    private final long position;
+    private final int caseShard;
+    private final byte[] packed;
+    private final int evidenceOffset;
+    private final long announcedThrough;
+    private final long madeAtMicros;
+
+    /** Takes the next finding of the outcome. */
+    Alerted(long number, Block block, Outcomes outcome, long announcedThrough, long madeAtMicros) {
+        this.number = number;
+        this.kind = outcome.passFinding();
+        this.block = block;
+        this.position = outcome.position();
+        this.caseShard = outcome.caseShard;
+        this.packed = outcome.packed;
+        this.evidenceOffset = outcome.evidenceOffset;
+        this.announcedThrough = announcedThrough;
+        this.madeAtMicros = madeAtMicros;
+    }
+
+    public Reason kind() {
+        return kind;
+    }
+
+    /** Or {@link Outcomes#ANY_SHARD}. */
+    public int caseShard() {
+        return caseShard;
+    }
+
+    public long idKey(Keys keys) {
+        return block.idKey(position, keys);
+    }
+
+    public Alert alert() {
+        var transfer = block.transfer(position);
+        var evidence = Outcomes.unpack(packed, evidenceOffset);
+        return new Alert(
+                number, transfer.id(), position, transfer.amountMinor(), evidence, announcedThrough, madeAtMicros);
+    }
+}

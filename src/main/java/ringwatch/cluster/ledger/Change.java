@@ -1,0 +1,34 @@
+package ringwatch.cluster.ledger;
+
+import java.util.List;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Saved;
+
+/** What an entry meant, once the ledger has set aside all that was repeated or stale. */
+public sealed interface Change
+        permits Change.Accepted, Change.OutOfTurn, Change.Announced, Rows, Alerted, Change.Placed, Change.Trimmed {
+    /**
+     * Batches counted, and these are their events in order. A batch has none if it was empty, or a chunk that was saved before.
+     *
+     * @param senders of each batch, as are the sequences and the sizes
+     */
+    record Accepted(long[] senders, long[] sequences, int[] sizes, SavedEvents events) implements Change {
+        public Accepted(BatchId id, SavedEvents events) {
+            this(new long[] {id.sender()}, new long[] {id.sequence()}, new int[] {events.size()}, events);
+        }
+    }
+
+    /** A batch came before one that its sender had sent earlier, which is therefore lost. Neither is saved. */
+    record OutOfTurn(BatchId id) implements Change {}
+
+    /** A notice covered more: these events, leaving out the void ones. */
+    record Announced(long through, long[] voids, List<Saved> events) implements Change {}
+
+    /** One of the {@link Rows}, at its place in the feed of decisions. */
+    record Decided(long number, Row row) {}
+
+    /** The placement changed when the last event saved was at this position. */
+    record Placed(Placement placement, long lastPosition) implements Change {}
+
+    record Trimmed(long throughIndex) implements Change {}
+}

@@ -1,0 +1,84 @@
+package ringwatch.cluster.ledger;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Saved;
+
+/**
+ * Rules on each {@link Event.Condition} at its place in the log: a compare-and-set across shards. A condition is only
+ * milliseconds old when it arrives, so the last few changes to cases and flags are enough. An older one fails, and its
+ * sender reads again.
+ */
+final class Conditions {
+    static final int KEPT = 256;
+
+    private final ArrayDeque<Saved> changes = new ArrayDeque<>();
+
+    Conditions(List<Saved> past) {
+        past.forEach(saved -> note(saved.position(), saved.event()));
+    }
+
+    /** Takes a batch's events before they are saved, and overwrites those whose condition fails with copies of it. */
+    void rule(long firstPosition, List<Event> events) {
+        for (int i = 0; i < events.size(); i++) {
+            if (events.get(i) instanceof Event.Condition condition && !holds(condition)) {
+                int end = Math.min(events.size(), i + 1 + condition.events());
+                Collections.fill(events.subList(i, end), condition);
+                i = end - 1;
+            } else {
+                note(firstPosition + i, events.get(i));
+            }
+        }
+    }
+
+    /** The changes through the announced position, and then all later events. */
+    SavedEvents before(SavedEvents unannounced, long announcedThrough) {
+        var stretches = new ArrayList<SavedEvents.Stretch>();
+        Stream.concat(
+                        changes.stream()
+                                .filter(saved -> saved.position() <= announcedThrough)
+                                .map(saved -> SavedEvents.of(List.of(saved))),
+                        Stream.of(unannounced))
+                .forEach(events -> stretches.addAll(events.stretches()));
+        return new SavedEvents(stretches);
+    }
+
+    private boolean holds(Event.Condition condition) {
+        for (var change : changes.reversed()) {
+            if (change.position() <= condition.readAt()) {
+                return true;
+            } else if (changedBy(change.event())
+                    .filter(condition.unchanged()::contains)
+                    .isPresent()) {
+                return false;
+            }
+        }
+        return changes.size() < KEPT;
+    }
+
+    private void note(long position, Event event) {
+        if (changedBy(event).isPresent()) {
+            changes.add(new Saved(position, event));
+            if (changes.size() > KEPT) {
+                changes.remove();
+            }
+        }
+    }
+
+    private static Optional<Name> changedBy(Event event) {
+        return switch (event) {
+            case Event.Flagged flagged -> Optional.of(flagged.subject());
+            case Event.Acted(var action)
+            when action.target() == Action.Target.CASE && action.verb() != Action.Verb.NOTE ->
+                Optional.of(action.subject());
+            default -> Optional.empty();
+        };
+    }
+}

@@ -1,0 +1,317 @@
+package ringwatch.cluster.ledger;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Grant;
+import ringwatch.base.model.Invariant;
+import ringwatch.base.model.Policy;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.OwedChecks.Moment;
+
+/** A pure function of the log's entries. Owned by the front loop; the placement and the tokens may be read anywhere. */
+public final class Ledger {
+    private Unannounced unannounced;
+    private long index;
+    private long term;
+    private long lastPosition;
+    private long lastStampMicros;
+    private long announcedThrough;
+    private long placementIndex;
+    private long trimmedThrough;
+    private OwedChecks owed;
+    private Repeats repeats;
+    private Conditions conditions;
+    private Policy policy;
+    private Aging aging;
+    private Cutoff announcedCutoff;
+    private volatile Map<String, Grant> grants;
+    private volatile Placement placement;
+
+    public Ledger(LedgerState state) {
+        load(state);
+    }
+
+    /** Becomes another node's ledger. */
+    public void load(LedgerState state) {
+        index = state.index();
+        term = state.term();
+        lastPosition = state.lastPosition();
+        lastStampMicros = state.lastStampMicros();
+        announcedThrough = state.announcedThrough();
+        placementIndex = state.placementIndex();
+        unannounced = new Unannounced();
+        unannounced.add(SavedEvents.of(state.unannounced()));
+        owed = new OwedChecks(state.decisions());
+        repeats = new Repeats(state.seen());
+        conditions = new Conditions(state.kept());
+        policy = state.policy();
+        aging = new Aging(state.aging());
+        announcedCutoff = state.announcedCutoff();
+        grants = byHash(state.grants().stream());
+        placement = state.placement();
+    }
+
+    public LedgerState state() {
+        return new LedgerState(
+                index,
+                term,
+                lastPosition,
+                lastStampMicros,
+                announcedThrough,
+                conditions.before(unannounced.all(), announcedThrough),
+                owed.state(),
+                repeats.state(),
+                policy,
+                grants(),
+                placement,
+                placementIndex,
+                aging.state(),
+                announcedCutoff);
+    }
+
+    public List<Change> apply(Envelope.Opened entry) {
+        Invariant.check(entry.index() > index, "entries come in order", entry.index());
+        index = entry.index();
+        var changes = new ArrayList<Change>();
+        age(entry, changes);
+        long wallMicros = entry.wallMicros();
+        if (entry.term() > term && entry.format() == Envelope.FORMAT_0_1_0) {
+            // That release showed a timeout for all that a change of leader found undecided.
+            owed.onOverdue(lastPosition, new Moment(wallMicros, announcedThrough, changes));
+        }
+        term = Math.max(term, entry.term());
+        for (var proposal : entry.proposals()) {
+            var moment = new Moment(wallMicros, announcedThrough, changes);
+            switch (proposal) {
+                case Proposal.Transfers(var packed) -> save(packed, wallMicros, changes);
+                case Proposal.Batch batch -> save(batch, wallMicros, changes);
+                case Proposal.Notice notice -> announce(notice, wallMicros, changes);
+                case Proposal.Judged judged -> owed.onJudged(new Outcomes(judged), moment);
+                case Proposal.Overdue(long through) -> owed.onOverdue(through, moment);
+                case Proposal.Verdicts verdicts -> owed.onJudged(new Outcomes(verdicts.asVouched()), moment);
+                case Proposal.Expired(var batches) -> owed.onExpired(Set.copyOf(batches), moment);
+                case Proposal.Place(var next) -> place(next, changes);
+                case Proposal.Trim(long throughIndex) -> {
+                    trimmedThrough = Math.max(trimmedThrough, throughIndex);
+                    changes.add(new Change.Trimmed(throughIndex));
+                }
+            }
+        }
+        return changes;
+    }
+
+    public long index() {
+        return index;
+    }
+
+    public long term() {
+        return term;
+    }
+
+    public long lastPosition() {
+        return lastPosition;
+    }
+
+    public long announcedThrough() {
+        return announcedThrough;
+    }
+
+    /** The highest trim among the entries applied here. Earlier ones lie below the state that this ledger began from. */
+    public long trimmedThrough() {
+        return trimmedThrough;
+    }
+
+    public OwedChecks owed() {
+        return owed;
+    }
+
+    public Policy policy() {
+        return policy;
+    }
+
+    public Aging aging() {
+        return aging;
+    }
+
+    /** Every transfer through this position is announced, and its checks have ended. */
+    public long checkedThrough() {
+        return Math.min(announcedThrough, owed.oldest() - 1);
+    }
+
+    public Placement placement() {
+        return placement;
+    }
+
+    /** The index of the entry that set the placement. */
+    public long placementIndex() {
+        return placementIndex;
+    }
+
+    public List<Grant> grants() {
+        return List.copyOf(grants.values());
+    }
+
+    public Optional<Grant> grant(String tokenHash) {
+        return Optional.ofNullable(grants.get(tokenHash));
+    }
+
+    public List<Integer> chunksOf(String fileDigest) {
+        return repeats.chunksOf(fileDigest);
+    }
+
+    private void age(Envelope.Opened entry, List<Change> changes) {
+        aging.onEntry(
+                entry.wallMicros(),
+                entry.term() > term,
+                () -> new Aging.Progress(checkedThrough(), owed.rows(), owed.alerts()));
+        aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1).ifPresent(cutoff -> {
+            var saved = new Saved(++lastPosition, new Event.Forgot(cutoff));
+            policy = policy.after(saved);
+            var events = SavedEvents.of(List.of(saved));
+            unannounced.add(events);
+            changes.add(new Change.Accepted(BatchId.LEDGER, events));
+        });
+    }
+
+    /** Whether remembering the chunk would keep the ledger within its bound. */
+    public boolean hasRoomFor(Chunk chunk) {
+        return repeats.hasRoomFor(chunk);
+    }
+
+    /** Makes no object for a batch or a transfer. */
+    private void save(byte[] packed, long wallMicros, List<Change> changes) {
+        var senders = new LongArrayList();
+        var sequences = new LongArrayList();
+        var sizes = new IntArrayList();
+        var offsets = new IntArrayList();
+        var stamps = new LongArrayList();
+        for (var batch = new LiveBatches(packed); batch.nextBatch(); ) {
+            boolean counts = isInTurn(batch.sender, batch.sequence, changes);
+            if (counts) {
+                senders.add(batch.sender);
+                sequences.add(batch.sequence);
+                sizes.add(batch.size);
+            }
+            for (int i = 0; i < batch.size; i++) {
+                int offset = batch.passTransfer();
+                if (counts) {
+                    offsets.add(offset);
+                    stamps.add(batch.needsStamp ? nextStamp(wallMicros) : 0);
+                }
+            }
+        }
+        var transfers = new SavedEvents.Batch(new Events.Live(packed, offsets.toIntArray(), stamps.elements()));
+        var events = SavedEvents.of(lastPosition + 1, transfers);
+        if (!events.isEmpty()) {
+            owed.add(new Block(lastPosition + 1, transfers, policy), BatchId.ANY);
+            unannounced.add(events);
+            lastPosition += events.size();
+        }
+        changes.add(new Change.Accepted(senders.toLongArray(), sequences.toLongArray(), sizes.toIntArray(), events));
+    }
+
+    private boolean isInTurn(long sender, long sequence, List<Change> changes) {
+        if (repeats.isAhead(sender, sequence)) {
+            changes.add(new Change.OutOfTurn(new BatchId(sender, sequence)));
+        }
+        return repeats.take(sender, sequence);
+    }
+
+    private void save(Proposal.Batch batch, long wallMicros, List<Change> changes) {
+        if (!isInTurn(batch.id().sender(), batch.id().sequence(), changes)) {
+            return;
+        }
+        boolean isNew = batch.chunk() == null || repeats.take(batch.chunk());
+        var events = SavedEvents.of(
+                lastPosition + 1, isNew ? stamp(batch.events(), wallMicros) : new Events.Plain(List.of()));
+        lastPosition += events.size();
+        events.forEachPlain(saved -> takeEffect(saved, batch.id()));
+        unannounced.add(events);
+        changes.add(new Change.Accepted(batch.id(), events));
+    }
+
+    private Events stamp(Events events, long wallMicros) {
+        if (!(events instanceof Events.Plain(var plain))) {
+            return events;
+        }
+        var stamped = new ArrayList<Event>(plain.size());
+        plain.forEach(event -> stamped.add(stamp(event, wallMicros)));
+        conditions.rule(lastPosition + 1, stamped);
+        return new Events.Plain(stamped);
+    }
+
+    private Event stamp(Event event, long wallMicros) {
+        if (event instanceof Event.Live(var transfer) && transfer.stamped()) {
+            return new Event.Live(transfer.stampedAt(nextStamp(wallMicros)));
+        }
+        return event;
+    }
+
+    /** Half the range is kept free, so that not even a clock set centuries ahead can use up the stamps. */
+    private long nextStamp(long wallMicros) {
+        lastStampMicros = Math.max(lastStampMicros + 1, Math.min(wallMicros, Transfer.MAX_TIME_MICROS / 2));
+        return lastStampMicros;
+    }
+
+    private void takeEffect(Saved saved, BatchId batch) {
+        switch (saved.event()) {
+            case Event.Live(var transfer) -> owed.add(Block.of(new Subject(saved.position(), transfer, policy)), batch);
+            case Event.TokenGranted(var grant) -> grants = byHash(Stream.concat(grants().stream(), Stream.of(grant)));
+            case Event.TokenRevoked(var hash) ->
+                grants = byHash(
+                        grants().stream().filter(grant -> !grant.tokenHash().equals(hash)));
+            case Event.RetentionChanged(var retention) -> aging.set(retention);
+            default -> policy = policy.after(saved);
+        }
+    }
+
+    /** Counts only without a gap, so that a lost notice cannot turn a resend into a leg. */
+    private void announce(Proposal.Notice notice, long wallMicros, List<Change> changes) {
+        if (notice.from() > announcedThrough || notice.through() <= announcedThrough) {
+            return;
+        }
+        Invariant.check(notice.through() <= lastPosition, "only what is saved is announced", notice.through());
+        long from = announcedThrough + 1;
+        long[] voids = notice.voids().length == 0
+                ? notice.voids()
+                : Arrays.stream(notice.voids())
+                        .filter(position -> position >= from)
+                        .toArray();
+        announcedThrough = notice.through();
+        var events = unannounced.takeThrough(announcedThrough, voids);
+        events.forEachPlain(saved -> {
+            if (saved.event() instanceof Event.Forgot(var cutoff)) {
+                announcedCutoff = cutoff;
+            }
+        });
+        changes.add(new Change.Announced(announcedThrough, voids, events));
+        owed.onAnnounced(from, voids, new Moment(wallMicros, announcedThrough, changes));
+    }
+
+    private void place(Placement next, List<Change> changes) {
+        if (next.version() == placement.version() + 1) {
+            placement = next;
+            placementIndex = index;
+            changes.add(new Change.Placed(next, lastPosition));
+        }
+    }
+
+    private static Map<String, Grant> byHash(Stream<Grant> grants) {
+        return grants.collect(
+                Collectors.toMap(Grant::tokenHash, grant -> grant, (first, _) -> first, LinkedHashMap::new));
+    }
+}

@@ -1,0 +1,130 @@
+package ringwatch.cluster.ledger;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Grant;
+import ringwatch.base.model.Policy;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Subject;
+import ringwatch.cluster.log.RestoredLog;
+
+/**
+ * The whole ledger after the entry at an index: what a checkpoint stores, and what an empty node starts from.
+ *
+ * @param kept the announced events that {@link Conditions} still needs, and then all that are not announced
+ */
+public record LedgerState(
+        long index,
+        long term,
+        long lastPosition,
+        long lastStampMicros,
+        long announcedThrough,
+        List<Saved> kept,
+        Decisions decisions,
+        Seen seen,
+        Policy policy,
+        List<Grant> grants,
+        Placement placement,
+        long placementIndex,
+        Aging.State aging,
+        Cutoff announcedCutoff) {
+
+    /** The counts of results, and the checks still owed. */
+    public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {}
+
+    /** A check still owed. It has a row already if it timed out. */
+    public record Debt(
+            Subject subject, BatchId batch, @Nullable Row timeout) {}
+
+    /** The last batch of each sender, and the saved chunks of each imported file. */
+    public record Seen(List<BatchId> batches, List<SeenFile> files) {}
+
+    /** The chunks are the bits of a {@link java.util.BitSet}. */
+    public record SeenFile(String digest, long[] chunks) {}
+
+    public static LedgerState first(ClusterConfig config) {
+        return new LedgerState(
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                new Decisions(0, 0, 0, List.of()),
+                new Seen(List.of(), List.of()),
+                Policy.DEFAULT,
+                List.of(),
+                Placement.first(config),
+                0,
+                Aging.State.FIRST,
+                Cutoff.NONE);
+    }
+
+    public List<Saved> unannounced() {
+        return kept.stream()
+                .filter(saved -> saved.position() > announcedThrough)
+                .toList();
+    }
+
+    /** What neither an owed check nor a replay from this state can need. */
+    public Cutoff erasable() {
+        return decisions.owed.isEmpty()
+                ? announcedCutoff
+                : announcedCutoff.orEarlier(
+                        decisions.owed.getFirst().subject.policy().cutoff());
+    }
+
+    /** With a change made to each event that it holds. A live transfer must stay one. */
+    public LedgerState withEvents(UnaryOperator<Event> change) {
+        var owed = decisions.owed.stream().map(debt -> {
+            var transfer = ((Event.Live) change.apply(new Event.Live(debt.subject.transfer()))).transfer();
+            return new Debt(
+                    new Subject(debt.subject.position(), transfer, debt.subject.policy()), debt.batch, debt.timeout);
+        });
+        return new LedgerState(
+                index,
+                term,
+                lastPosition,
+                lastStampMicros,
+                announcedThrough,
+                kept.stream()
+                        .map(saved -> new Saved(saved.position(), change.apply(saved.event())))
+                        .toList(),
+                new Decisions(decisions.liveTransfers, decisions.rows, decisions.alerts, owed.toList()),
+                seen,
+                policy,
+                grants,
+                placement,
+                placementIndex,
+                aging,
+                announcedCutoff);
+    }
+
+    /** The same past as the start of a new cluster, whose log, senders and placement begin afresh. */
+    public LedgerState restoredInto(ClusterConfig config, Grant furtherGrant) {
+        var owed = decisions.owed.stream()
+                .map(debt -> new Debt(debt.subject, BatchId.INHERITED, debt.timeout))
+                .toList();
+        return new LedgerState(
+                RestoredLog.BACKUP_INDEX,
+                0,
+                lastPosition,
+                lastStampMicros,
+                announcedThrough,
+                kept,
+                new Decisions(decisions.liveTransfers, decisions.rows, decisions.alerts, owed),
+                new Seen(List.of(), seen.files),
+                policy,
+                Stream.concat(grants.stream(), Stream.of(furtherGrant)).toList(),
+                Placement.first(config),
+                0,
+                aging,
+                announcedCutoff);
+    }
+}

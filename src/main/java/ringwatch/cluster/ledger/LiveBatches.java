@@ -1,0 +1,94 @@
+package ringwatch.cluster.ledger;
+
+import com.esotericsoftware.kryo.io.Input;
+import com.esotericsoftware.kryo.io.Output;
+import java.util.List;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Codec;
+
+/**
+ * Reads batches of live transfers in place, one after another. Each is its sender, its sequence number and its size, and then
+ * its transfers. Each of those is its length, with a bit that says whether it needs a time stamp, and its stored bytes. Two runs
+ * of batches are joined by putting one after the other.
+ */
+final class LiveBatches {
+    private static final Codec<Transfer> TRANSFER = Codec.of(Transfer.class);
+
+    /** A transfer's bytes begin with its id, its payer and its payee. */
+    static final int NAMES = 3;
+
+    private static final int USUAL_TRANSFER_BYTES = 80;
+
+    private final Input in;
+    long sender;
+    long sequence;
+    int size;
+
+    /** Of the transfer that was last passed. */
+    boolean needsStamp;
+
+    LiveBatches(byte[] packed) {
+        in = new Input(packed);
+    }
+
+    static byte[] pack(BatchId id, List<Transfer> transfers) {
+        var out = new Output((transfers.size() + 1) * USUAL_TRANSFER_BYTES, -1);
+        var one = new Output(USUAL_TRANSFER_BYTES, -1);
+        out.writeLong(id.sender());
+        out.writeVarLong(id.sequence(), true);
+        out.writeVarInt(transfers.size(), true);
+        for (var transfer : transfers) {
+            one.reset();
+            TRANSFER.write(one, transfer);
+            out.writeVarIntFlag(transfer.stamped(), one.position(), true);
+            out.writeBytes(one.getBuffer(), 0, one.position());
+        }
+        return out.toBytes();
+    }
+
+    static Transfer unpack(byte[] packed, int offset) {
+        return TRANSFER.read(new Input(packed, offset, packed.length - offset));
+    }
+
+    static Name unpackId(byte[] packed, int offset) {
+        var in = new Input(packed, offset, packed.length - offset);
+        return new Name(in.readBytes(in.readVarInt(true)));
+    }
+
+    /** The keys of each transfer's {@link #NAMES}. */
+    static long[] keys(byte[] packed, int[] offsets, Keys keys) {
+        var all = new long[NAMES * offsets.length];
+        var in = new Input(packed);
+        for (int i = 0; i < offsets.length; i++) {
+            in.setPosition(offsets[i]);
+            for (int name = 0; name < NAMES; name++) {
+                int length = in.readVarInt(true);
+                all[NAMES * i + name] = keys.key(packed, in.position(), length);
+                in.skip(length);
+            }
+        }
+        return all;
+    }
+
+    /** Moves to the next batch, once all the transfers of the last are passed. */
+    boolean nextBatch() {
+        if (in.position() == in.limit()) {
+            return false;
+        }
+        sender = in.readLong();
+        sequence = in.readVarLong(true);
+        size = in.readVarInt(true);
+        return true;
+    }
+
+    /** Gives its offset. */
+    int passTransfer() {
+        needsStamp = in.readVarIntFlag();
+        int length = in.readVarIntFlag(true);
+        int offset = in.position();
+        in.skip(length);
+        return offset;
+    }
+}

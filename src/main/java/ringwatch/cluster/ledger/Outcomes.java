@@ -1,0 +1,131 @@
+package ringwatch.cluster.ledger;
+
+import com.esotericsoftware.kryo.io.Input;
+import com.esotericsoftware.kryo.io.Output;
+import java.util.function.ToIntFunction;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Reason;
+import ringwatch.base.wire.Codec;
+
+/**
+ * Reads how checks ended in place, one after another. Each outcome is a position, a byte with its kind and its reasons, and for
+ * each reason the shard of its case and its evidence. Only a node that stores the alert unpacks the evidence. Two runs of
+ * outcomes are joined by putting one after the other.
+ */
+public final class Outcomes {
+    /** Stands for the shard of a case that 0.1.0 recorded, which only its evidence tells. */
+    public static final int ANY_SHARD = -1;
+
+    private static final Codec<Evidence> EVIDENCE = Codec.of(Evidence.class);
+    private static final Kind[] KINDS = Kind.values();
+    private static final int KIND_BITS = 2;
+
+    /** The order is part of the stored format. */
+    public enum Kind {
+        /** A verdict that the owner of the transfer had before its deadline. */
+        VOUCHED,
+        /** Any other verdict: it raises its alerts, and the row is a timeout. */
+        UNVOUCHED,
+        /** The owner had no verdict by the deadline. */
+        TIMED_OUT
+    }
+
+    /** Packs outcomes. */
+    public static final class Writer {
+        private final Output out = new Output(Codec.FIRST_BUFFER_BYTES, -1);
+        private final ToIntFunction<Evidence> caseShard;
+
+        public Writer(ToIntFunction<Evidence> caseShard) {
+            this.caseShard = caseShard;
+        }
+
+        /** A timeout is a verdict with no findings. */
+        @SuppressWarnings("EnumOrdinal") // The order of the kinds is fixed.
+        public Writer add(Kind kind, Verdict verdict) {
+            int reasons = 0;
+            for (var evidence : verdict.findings()) {
+                reasons |= Rows.bitOf(evidence.kind());
+            }
+            out.writeVarLong(verdict.position(), true);
+            out.writeVarInt(reasons << KIND_BITS | kind.ordinal(), true);
+            for (var evidence : verdict.findings()) {
+                var bytes = EVIDENCE.encode(evidence);
+                out.writeVarInt(caseShard.applyAsInt(evidence), false);
+                out.writeVarInt(bytes.length, true);
+                out.writeBytes(bytes);
+            }
+            return this;
+        }
+
+        public int bytes() {
+            return out.position();
+        }
+
+        /** Gives all that was added, and starts afresh. */
+        public Proposal.Judged take() {
+            var judged = new Proposal.Judged(out.toBytes());
+            out.reset();
+            return judged;
+        }
+    }
+
+    final byte[] packed;
+    private final Input in;
+    private long position;
+    private int header;
+    private int reasonsLeft;
+
+    /** Of the finding that was last passed. */
+    int caseShard;
+
+    int evidenceOffset;
+
+    public Outcomes(Proposal.Judged judged) {
+        packed = judged.packed();
+        in = new Input(packed);
+    }
+
+    static Evidence unpack(byte[] packed, int offset) {
+        return EVIDENCE.read(new Input(packed, offset, packed.length - offset));
+    }
+
+    public boolean next() {
+        while (hasFinding()) {
+            passFinding();
+        }
+        if (in.position() == in.limit()) {
+            return false;
+        }
+        position = in.readVarLong(true);
+        header = in.readVarInt(true);
+        reasonsLeft = reasons();
+        return true;
+    }
+
+    public long position() {
+        return position;
+    }
+
+    public Kind kind() {
+        return KINDS[header & ((1 << KIND_BITS) - 1)];
+    }
+
+    /** As bits: see {@link Rows#bitOf}. */
+    int reasons() {
+        return header >>> KIND_BITS;
+    }
+
+    boolean hasFinding() {
+        return reasonsLeft != 0;
+    }
+
+    Reason passFinding() {
+        var reason = Rows.reasonsOf(reasonsLeft).getFirst();
+        reasonsLeft &= reasonsLeft - 1;
+        caseShard = in.readVarInt(false);
+        int length = in.readVarInt(true);
+        evidenceOffset = in.position();
+        in.skip(length);
+        return reason;
+    }
+}

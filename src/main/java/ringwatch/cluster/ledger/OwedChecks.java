@@ -1,0 +1,212 @@
+package ringwatch.cluster.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Subject;
+import ringwatch.cluster.ledger.Debts.Page;
+import ringwatch.cluster.ledger.LedgerState.Debt;
+
+/**
+ * The live transfers whose verdict is not in the log yet, and the rule that gives each exactly one row: a verdict or a
+ * timeout, whichever the log has first. A transfer that timed out stays owed, so its alerts still come.
+ */
+public final class OwedChecks {
+    private static final int TIMEOUT = Rows.bitOf(Reason.TIMEOUT);
+
+    /** The entry that is being applied: its time, how far notices reach, and where its changes go. */
+    record Moment(long wallMicros, long announcedThrough, List<Change> changes) {}
+
+    private final Debts debts = new Debts();
+    private long liveTransfers;
+    private long rows;
+    private long alerts;
+    private long highestTimeout;
+
+    /** The rows of the proposal that is being applied. */
+    private @Nullable Rows newRows;
+
+    OwedChecks(LedgerState.Decisions state) {
+        liveTransfers = state.liveTransfers();
+        rows = state.rows();
+        alerts = state.alerts();
+        for (var debt : state.owed()) {
+            var page = debts.add(Block.of(debt.subject()), debt.batch());
+            if (debt.timeout() != null) {
+                highestTimeout = debt.subject().position();
+                page.timeOut(highestTimeout, debt.timeout().decidedAtMicros());
+            }
+        }
+    }
+
+    public boolean contains(long position) {
+        return debts.find(position) != null;
+    }
+
+    /** Whether it is owed, and has no row yet. */
+    public boolean isUndecided(long position) {
+        var page = debts.find(position);
+        return page != null && page.state(position) == Debts.UNDECIDED;
+    }
+
+    /** The position must be owed. */
+    public Subject subject(long position) {
+        return Objects.requireNonNull(debts.find(position)).block.subject(position);
+    }
+
+    /** The row of a transfer that timed out and is still owed its check. */
+    public Optional<Row> timeoutRow(long position) {
+        return Optional.ofNullable(debts.find(position)).map(page -> timeoutRow(page, position));
+    }
+
+    /** Visits the positions that are owed through a position, oldest first. */
+    public void forEachThrough(long through, LongConsumer action) {
+        debts.forEach(debts.oldest(), through, (_, position) -> action.accept(position));
+    }
+
+    /** The owed checks at or below a position, oldest first. Each is unpacked as the stream comes to it. */
+    public Stream<Subject> through(long position) {
+        var positions = LongStream.builder();
+        forEachThrough(position, positions);
+        return positions.build().mapToObj(this::subject);
+    }
+
+    /** The position of the oldest owed check, or {@link Long#MAX_VALUE}. */
+    public long oldest() {
+        return debts.oldest();
+    }
+
+    /**
+     * Whether a transfer that is not announced yet has timed out. Its row has no place in the feed until it is. No debt
+     * is settled before its notice, so the highest timeout tells.
+     */
+    public boolean hasTimeoutAbove(long announcedThrough) {
+        return highestTimeout > announcedThrough;
+    }
+
+    /** Whether a transfer through this position could still time out. */
+    public boolean hasUndecidedThrough(long position) {
+        long oldest = debts.oldestUndecided();
+        return oldest != Long.MAX_VALUE && oldest <= position;
+    }
+
+    public int size() {
+        return debts.size();
+    }
+
+    /** How many live transfers are announced and are the first with their id. */
+    public long liveTransfers() {
+        return liveTransfers;
+    }
+
+    public long rows() {
+        return rows;
+    }
+
+    public long alerts() {
+        return alerts;
+    }
+
+    void add(Block block, BatchId batch) {
+        debts.add(block, batch);
+    }
+
+    /** A transfer that timed out before its notice gets its place in the feed only now that it is known to be no resend. */
+    void onAnnounced(long from, long[] voids, Moment moment) {
+        for (long position : voids) {
+            var page = position <= moment.announcedThrough ? debts.find(position) : null;
+            if (page != null) {
+                debts.settle(page, position);
+            }
+        }
+        newRows = null;
+        debts.forEach(from, moment.announcedThrough, (page, position) -> {
+            liveTransfers++;
+            if (page.state(position) == Debts.TIMED_OUT) {
+                addRow(page, position, TIMEOUT, page.timedOutMicros(position), moment);
+            }
+        });
+    }
+
+    void onJudged(Outcomes outcome, Moment moment) {
+        newRows = null;
+        while (outcome.next()) {
+            long position = outcome.position();
+            var page = debts.find(position);
+            if (page != null && outcome.kind() != Outcomes.Kind.VOUCHED) {
+                timeOut(page, position, moment);
+            }
+            if (page != null && outcome.kind() != Outcomes.Kind.TIMED_OUT) {
+                settle(page, outcome, moment);
+            }
+        }
+    }
+
+    void onOverdue(long through, Moment moment) {
+        newRows = null;
+        debts.forEach(debts.oldestUndecided(), through, (page, position) -> timeOut(page, position, moment));
+    }
+
+    void onExpired(Set<BatchId> batches, Moment moment) {
+        newRows = null;
+        debts.forEach(debts.oldestUndecided(), Long.MAX_VALUE, (page, position) -> {
+            if (batches.contains(page.batch)) {
+                timeOut(page, position, moment);
+            }
+        });
+    }
+
+    LedgerState.Decisions state() {
+        var owed = new ArrayList<Debt>(debts.size());
+        debts.forEach(
+                0,
+                Long.MAX_VALUE,
+                (page, position) ->
+                        owed.add(new Debt(page.block.subject(position), page.batch, timeoutRow(page, position))));
+        return new LedgerState.Decisions(liveTransfers, rows, alerts, owed);
+    }
+
+    private void timeOut(Page page, long position, Moment moment) {
+        if (page.canTimeOut() && page.state(position) == Debts.UNDECIDED) {
+            page.timeOut(position, moment.wallMicros);
+            highestTimeout = Math.max(highestTimeout, position);
+            if (position <= moment.announcedThrough) {
+                addRow(page, position, TIMEOUT, moment.wallMicros, moment);
+            }
+        }
+    }
+
+    private void settle(Page page, Outcomes verdict, Moment moment) {
+        long position = verdict.position();
+        if (page.state(position) == Debts.UNDECIDED) {
+            addRow(page, position, verdict.reasons(), moment.wallMicros, moment);
+        }
+        debts.settle(page, position);
+        while (verdict.hasFinding()) {
+            moment.changes.add(new Alerted(++alerts, page.block, verdict, moment.announcedThrough, moment.wallMicros));
+        }
+    }
+
+    private void addRow(Page page, long position, int reasons, long atMicros, Moment moment) {
+        if (newRows == null) {
+            newRows = new Rows(rows + 1);
+            moment.changes.add(newRows);
+        }
+        rows++;
+        newRows.add(page.block, position, reasons, atMicros);
+    }
+
+    private static @Nullable Row timeoutRow(Page page, long position) {
+        return page.state(position) == Debts.TIMED_OUT
+                ? Rows.row(page.block, position, TIMEOUT, page.timedOutMicros(position))
+                : null;
+    }
+}

@@ -1,0 +1,141 @@
+package ringwatch.cluster.ledger;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.model.Member;
+
+/**
+ * Who the nodes are, which hold the log's seats, and which hold each shard.
+ *
+ * @param copies for each shard, its nodes. While it moves there are more than three: the last three are to stay
+ * @param retired every node that was ever told to leave. It stays a member until its shards and its seat have moved
+ */
+public record Placement(
+        long version, List<Member> members, List<Integer> seats, List<List<Integer>> copies, List<Integer> retired) {
+    public static final int COPIES = 3;
+
+    /** With fewer nodes than this, zones would be too uneven, and a search has few peers anyway. */
+    public static final int MIN_NODES_FOR_ZONES = 9;
+
+    public static Placement first(ClusterConfig config) {
+        var holders = holders(config.members());
+        var copies = Boolean.TRUE.equals(config.groupsOfThree()) && holders.size() >= MIN_NODES_FOR_ZONES
+                ? inGroups(holders, config.shards())
+                : inTurn(holders, config.shards());
+        return new Placement(
+                0,
+                config.members(),
+                config.firstSeats().stream().map(Member::id).toList(),
+                copies,
+                List.of());
+    }
+
+    /** Each zone holds about one whole graph, so that a search talks to a third of the nodes. */
+    public static int zone(int node) {
+        return node % COPIES;
+    }
+
+    /** The nodes that may hold shards and run checks. */
+    public List<Integer> holders() {
+        return holders(staying());
+    }
+
+    /** The members that are not leaving. */
+    public List<Member> staying() {
+        return retired.isEmpty()
+                ? members
+                : members.stream()
+                        .filter(member -> !retired.contains(member.id()))
+                        .toList();
+    }
+
+    /** Above every id that was ever used. */
+    public int nextId() {
+        return 1
+                + Stream.concat(members.stream().map(Member::id), retired.stream())
+                        .reduce(0, Math::max);
+    }
+
+    public List<Member> seatedMembers() {
+        return members.stream().filter(member -> seats.contains(member.id())).toList();
+    }
+
+    /** How many shards are being copied to another node. */
+    public long moving() {
+        return copies.stream().filter(nodes -> nodes.size() > COPIES).count();
+    }
+
+    /**
+     * 0, 1 or 2 if the node is the shard's first, second or third copy, more if it is being built, and -1 if it is none. In a
+     * whole group of three it is the same for all of a node's shards. By it the copies can take turns at heavy work.
+     */
+    public int rankOf(int node, int shard) {
+        return copies.get(shard).indexOf(node);
+    }
+
+    public BitSet shardsOf(int node) {
+        var shards = new BitSet();
+        IntStream.range(0, copies.size())
+                .filter(shard -> copies.get(shard).contains(node))
+                .forEach(shards::set);
+        return shards;
+    }
+
+    private static List<Integer> holders(List<Member> members) {
+        return members.stream().filter(Member::holdsGraph).map(Member::id).toList();
+    }
+
+    /**
+     * Three neighbours, one of each zone, hold the same shards. If one or two nodes are left over, the last four or five
+     * stand in a circle, and each shares a smaller group with the next two. Each shard goes to the emptiest group.
+     */
+    private static List<List<Integer>> inGroups(List<Integer> holders, int shards) {
+        int left = holders.size() % COPIES;
+        int grouped = left == 0 ? holders.size() : holders.size() - left - COPIES;
+        var circle = holders.subList(grouped, holders.size());
+        var groups = Stream.concat(
+                        holders.stream().limit(grouped).gather(Gatherers.windowFixed(COPIES)),
+                        Collections.nCopies(2, circle).stream()
+                                .flatMap(List::stream)
+                                .gather(Gatherers.windowSliding(COPIES))
+                                .limit(circle.size()))
+                .map(group -> group.stream()
+                        .sorted(Comparator.comparingInt(Placement::zone))
+                        .toList())
+                .toList();
+        var load = new int[Collections.max(holders) + 1];
+        var copies = new ArrayList<List<Integer>>();
+        while (copies.size() < shards) {
+            var emptiest = Collections.min(
+                    groups,
+                    Comparator.comparingInt(
+                            group -> group.stream().mapToInt(node -> load[node]).sum()));
+            emptiest.forEach(node -> load[node]++);
+            copies.add(emptiest);
+        }
+        return List.copyOf(copies);
+    }
+
+    private static List<List<Integer>> inTurn(List<Integer> holders, int shards) {
+        return IntStream.range(0, shards)
+                .mapToObj(shard -> IntStream.range(0, COPIES)
+                        .mapToObj(copy -> firstHolder(holders, shard, copy))
+                        .toList())
+                .toList();
+    }
+
+    private static int firstHolder(List<Integer> holders, int shard, int copy) {
+        if (holders.size() < MIN_NODES_FOR_ZONES) {
+            return holders.get((shard * COPIES + copy) % holders.size());
+        }
+        var zone = holders.stream().filter(node -> zone(node) == copy).toList();
+        return zone.get(shard % zone.size());
+    }
+}

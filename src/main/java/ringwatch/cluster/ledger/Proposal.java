@@ -1,0 +1,54 @@
+package ringwatch.cluster.ledger;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Codec;
+
+/** What a node can ask the log to record. Recording one twice changes nothing. Add new kinds at the end. */
+public sealed interface Proposal {
+    Codec<Proposal> CODEC = Codec.of(Proposal.class);
+
+    /** Events to save. It counts only as its sender's next batch, and if it is a chunk, only the first time. */
+    record Batch(BatchId id, @Nullable Chunk chunk, Events events) implements Proposal {
+        public Batch(BatchId id, @Nullable Chunk chunk, List<Event> events) {
+            this(id, chunk, chunk == null ? new Events.Plain(events) : Events.packed(events));
+        }
+    }
+
+    /** The committed notice: for every shard, some copy holds everything through a position. It lists the void positions above {@code from}. */
+    record Notice(long from, long through, long[] voids) implements Proposal {}
+
+    /** Written only by 0.1.0, whose leader kept the deadlines: each verdict is in time unless an expiry came first. */
+    record Verdicts(int checker, List<Verdict> verdicts) implements Proposal {
+        Judged asVouched() {
+            var outcomes = new Outcomes.Writer(_ -> Outcomes.ANY_SHARD);
+            verdicts.forEach(verdict -> outcomes.add(Outcomes.Kind.VOUCHED, verdict));
+            return outcomes.take();
+        }
+    }
+
+    /** Written only by 0.1.0: what is still undecided in these batches times out. */
+    record Expired(List<BatchId> batches) implements Proposal {}
+
+    /** The next placement. It counts only if its version follows the current one. */
+    record Place(Placement placement) implements Proposal {}
+
+    /** Three disks hold every shard through this index, so the log may forget up to it. */
+    record Trim(long throughIndex) implements Proposal {}
+
+    /** How checks ended, as {@link Outcomes}. For each position the first in the log gives the row, and the first verdict the alerts. */
+    record Judged(byte[] packed) implements Proposal {}
+
+    /** The leader's backstop for owners that are gone: what is still undecided through this position times out. */
+    record Overdue(long through) implements Proposal {}
+
+    /** Batches that hold only live transfers, or nothing, as {@link LiveBatches}. Each counts only as its sender's next. */
+    record Transfers(byte[] packed) implements Proposal {
+        public Transfers(BatchId id, List<Transfer> transfers) {
+            this(LiveBatches.pack(id, transfers));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package ringwatch.cluster.ledger;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+
+/**
+ * Announced transfers have their rows, at consecutive places in the feed of decisions. A row is unpacked only for the node
+ * that answers its sender and those that store it. It does not change once the ledger has given it out.
+ */
+public final class Rows implements Change {
+    private static final List<List<Reason>> REASONS = IntStream.range(0, 1 << Reason.values().length)
+            .mapToObj(bits -> Arrays.stream(Reason.values())
+                    .filter(reason -> (bits & bitOf(reason)) != 0)
+                    .toList())
+            .toList();
+
+    private final long firstNumber;
+    private final List<Block> blocks = new ArrayList<>();
+    private final LongArrayList positions = new LongArrayList();
+    private final LongArrayList decidedAtMicros = new LongArrayList();
+    private final IntArrayList reasons = new IntArrayList();
+
+    Rows(long firstNumber) {
+        this.firstNumber = firstNumber;
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The order of the reasons is part of the stored format.
+    static int bitOf(Reason reason) {
+        return 1 << reason.ordinal();
+    }
+
+    static List<Reason> reasonsOf(int bits) {
+        return REASONS.get(bits);
+    }
+
+    static Row row(Block block, long position, int reasons, long atMicros) {
+        return new Row(
+                block.id(position),
+                position,
+                reasonsOf(reasons),
+                atMicros,
+                block.policy().rules().version());
+    }
+
+    public int size() {
+        return positions.size();
+    }
+
+    public long position(int i) {
+        return positions.getLong(i);
+    }
+
+    public List<Reason> reasons(int i) {
+        return reasonsOf(reasons.getInt(i));
+    }
+
+    public long decidedAtMicros(int i) {
+        return decidedAtMicros.getLong(i);
+    }
+
+    public long idKey(int i, Keys keys) {
+        return blocks.get(i).idKey(position(i), keys);
+    }
+
+    public Decided get(int i) {
+        return new Decided(firstNumber + i, row(blocks.get(i), position(i), reasons.getInt(i), decidedAtMicros(i)));
+    }
+
+    public List<Row> unpack() {
+        return IntStream.range(0, size()).mapToObj(i -> get(i).row()).toList();
+    }
+
+    void add(Block block, long position, int reasonBits, long atMicros) {
+        blocks.add(block);
+        positions.add(position);
+        reasons.add(reasonBits);
+        decidedAtMicros.add(atMicros);
+    }
+}

@@ -1,0 +1,68 @@
+package ringwatch.cluster.log;
+
+import java.util.List;
+import ringwatch.base.model.Member;
+
+/**
+ * One node's view of the log. Every node has one, and it is idle on a node without a seat. Entries are opaque. Any
+ * thread may call, and only {@link #read} may wait for a disk.
+ */
+public interface ReplicatedLog {
+    int NOBODY = -1;
+
+    /** A committed entry. Indexes rise from 1, with gaps where the log keeps entries of its own. */
+    record Entry(long index, long term, byte[] bytes) {}
+
+    /**
+     * Where this node stands.
+     *
+     * @param leader the node that is believed to lead, or {@link #NOBODY}. This node itself only once it can append
+     * @param seated this node believes that it is one of the five members
+     * @param counts it has passed the guard against old disks and has caught up, so it counts toward a commit
+     * @param waitingFor the members that the guard has yet to hear from
+     */
+    record State(long term, int leader, boolean seated, boolean counts, List<Integer> waitingFor) {}
+
+    /** The result of a read. */
+    sealed interface Span {}
+
+    /** Every committed entry above the index asked for, through {@code through}. That is the index asked for if this node has nothing newer. */
+    record Entries(List<Entry> entries, long through) implements Span {}
+
+    /** This member no longer holds the entries that come next. */
+    record Trimmed() implements Span {}
+
+    /** Sets who is told, on any thread, when more is committed or the state changes. It must not block. */
+    void onChange(Runnable listener);
+
+    State state();
+
+    /** Proposes an entry, if this node leads. Proposals keep their order, but any may be lost: only a read tells. */
+    void append(byte[] entry);
+
+    /** Reads committed entries: about {@code maxBytes} of them, and at least one if there is one. */
+    Span read(long afterIndex, int maxBytes);
+
+    /** Lets this member forget the entries through a committed index. It may keep more. */
+    void trim(long throughIndex);
+
+    /**
+     * States which five nodes should hold the seats. Every node calls it whenever that changes, and once it has caught
+     * up after a start. A node that is named gets ready to join; the leader moves the seats, never through fewer than five.
+     */
+    void seat(List<Member> seats);
+
+    /** Asks the leader, on this node or another, to pass the lead to a member. Only the state tells whether it did. */
+    void handOver(int successor);
+
+    /** If this node leads, passes the lead to any other member. */
+    default void handOver() {
+        handOver(NOBODY);
+    }
+
+    /** How long entries have lately waited for this member's disk. A few milliseconds may count as none. */
+    long diskLagNanos();
+
+    /** An operator's word that a member's disk is gone for good, so that the guard stops waiting for it. */
+    void declareLost(int node);
+}

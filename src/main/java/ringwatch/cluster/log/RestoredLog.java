@@ -1,0 +1,72 @@
+package ringwatch.cluster.log;
+
+import java.util.List;
+import ringwatch.base.model.Member;
+
+/**
+ * The log of a cluster that was made from a backup. The backup stands for its first entry, which is trimmed from the
+ * start. So an empty node never takes the log for the whole past: it copies from the others, as after any trim.
+ */
+public final class RestoredLog implements ReplicatedLog {
+    /** The index of the restored ledger. The entries of the log beneath follow it. */
+    public static final long BACKUP_INDEX = 1;
+
+    private final ReplicatedLog beneath;
+
+    public RestoredLog(ReplicatedLog beneath) {
+        this.beneath = beneath;
+    }
+
+    @Override
+    public Span read(long afterIndex, int maxBytes) {
+        if (afterIndex >= BACKUP_INDEX
+                && beneath.read(afterIndex - BACKUP_INDEX, maxBytes) instanceof Entries(var entries, long through)) {
+            var shifted =
+                    entries.stream().map(entry -> new Entry(entry.index() + BACKUP_INDEX, entry.term(), entry.bytes()));
+            return new Entries(shifted.toList(), through + BACKUP_INDEX);
+        }
+        return new Trimmed();
+    }
+
+    @Override
+    public void trim(long throughIndex) {
+        if (throughIndex > BACKUP_INDEX) {
+            beneath.trim(throughIndex - BACKUP_INDEX);
+        }
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        beneath.onChange(listener);
+    }
+
+    @Override
+    public State state() {
+        return beneath.state();
+    }
+
+    @Override
+    public void append(byte[] entry) {
+        beneath.append(entry);
+    }
+
+    @Override
+    public void seat(List<Member> seats) {
+        beneath.seat(seats);
+    }
+
+    @Override
+    public void handOver(int successor) {
+        beneath.handOver(successor);
+    }
+
+    @Override
+    public long diskLagNanos() {
+        return beneath.diskLagNanos();
+    }
+
+    @Override
+    public void declareLost(int node) {
+        beneath.declareLost(node);
+    }
+}

@@ -1,0 +1,205 @@
+package ringwatch.cluster.log.ratis;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.log.ReplicatedLog;
+
+/**
+ * Opens the {@link Gate} once a {@link Survey} of the other members allows it, and finds out whether this node has a
+ * seat. One thread takes the steps, which wait for the network. Any thread may call the rest.
+ */
+final class Guard {
+
+    private static final Duration RETRY = Duration.ofMillis(100);
+
+    /** How long a round waits for the slow, once it has heard enough to do without them. */
+    private static final Duration GRACE = Duration.ofMillis(200);
+
+    /** Longer than an election takes, so that a fence does not break into one. */
+    private static final Duration LEADERLESS = Duration.ofMillis(600);
+
+    private static final Duration COMPLAIN_AFTER = Duration.ofSeconds(3);
+
+    private final Context context;
+    private final Gate gate;
+    private final Peers peers;
+    private final Set<Integer> lost = ConcurrentHashMap.newKeySet();
+    private final Stopwatch sinceRound = new Stopwatch();
+    private final Stopwatch sinceLeader = new Stopwatch();
+    private final Stopwatch sinceStart = new Stopwatch();
+    private volatile List<Integer> waitingFor = List.of();
+    private volatile boolean unseated;
+    private Seating seating;
+    private @Nullable Stopwatch fenceWanted;
+    private Survey.@Nullable Ruling complainedOf;
+
+    Guard(Context context, Gate gate, Peers peers) {
+        this.context = context;
+        this.gate = gate;
+        this.peers = peers;
+        seating = Seating.first(context.config());
+    }
+
+    List<Integer> waitingFor() {
+        return waitingFor;
+    }
+
+    /** A member that is removed is not told so, and its own log goes on listing it. */
+    boolean foundUnseated() {
+        return unseated;
+    }
+
+    /** Holds until this member counts. A later start must be told again, since the machine may be back by then. */
+    void declareLost(int node) {
+        lost.add(node);
+    }
+
+    void onStart() {
+        gate.shut();
+        sinceStart.reset();
+        sinceLeader.reset();
+    }
+
+    /**
+     * A spare may have taken a seat and then lost its disk. If the whole cluster starts, the others wait for it before
+     * anyone can name it. So it asks, until a leader has answered.
+     */
+    Optional<Seat> findOwnSeat() throws InterruptedException {
+        if (unseated || !sinceRound.passed(LEADERLESS)) {
+            return Optional.empty();
+        }
+        var nothing = new Report(context.node(), 0, Place.NOWHERE, seating, false, false, false);
+        noteSeat(survey(nothing, Seat.of(context.config().members()), Survey.NO_FENCE));
+        sinceRound.reset();
+        return Seat.find(seating.everyone(), context.node());
+    }
+
+    /** Surveys the members while the gate is shut, and while there is no leader: the floor or the seats may be stale. */
+    void step(Replica replica, List<Seat> named) throws IOException, InterruptedException {
+        boolean isNamed = Seat.among(named, context.node());
+        if (gate.counts()) {
+            lost.clear();
+        }
+        if (gate.isOpen() && replica.leader() != ReplicatedLog.NOBODY && replica.isSeated()) {
+            unseated = false;
+            sinceLeader.reset();
+        } else if ((isNamed || !unseated) && isDue()) {
+            round(replica, named, isNamed);
+            sinceRound.reset();
+        }
+    }
+
+    private boolean isDue() {
+        if (gate.isOpen()) {
+            return sinceLeader.passed(LEADERLESS) && sinceRound.passed(LEADERLESS);
+        }
+        // By then, every election in which this member voted before it started has ended.
+        return sinceStart.passed(Settings.ELECTION_MAX) && sinceRound.passed(RETRY);
+    }
+
+    private void round(Replica replica, List<Seat> named, boolean isNamed) throws IOException, InterruptedException {
+        var inbox = replica.rpc().inbox();
+        var survey = survey(inbox.report(), named, Survey.NO_FENCE);
+        var ruling = survey.rule(seating);
+        noteSeat(survey);
+        if (gate.counts() || (!seating.holds(context.node()) && !isNamed)) {
+            waitingFor = List.of();
+            return;
+        }
+        if (!(ruling instanceof Survey.Fence(long term))) {
+            fenceWanted = null;
+        } else if (fenceWanted == null) {
+            fenceWanted = new Stopwatch();
+        } else if (fenceWanted.passed(LEADERLESS)) {
+            fenceWanted = null;
+            ruling = survey(inbox.report(), named, term).rule(seating);
+        }
+        switch (ruling) {
+            case Survey.Floor floor -> {
+                inbox.moveToTerm(floor.term());
+                open(floor);
+            }
+            case Survey.Fence _ -> {}
+            case Survey.Unheard(var nodes) ->
+                waitFor(
+                        nodes,
+                        ruling,
+                        "The log waits to hear from nodes {}, since this disk may be older than theirs. Start them, or declare them lost");
+            case Survey.Emptied(var nodes) ->
+                waitFor(
+                        nodes,
+                        ruling,
+                        "The log waits, since the folders of nodes {} are empty and the cluster is not new. Put their data back, or restore a backup");
+        }
+    }
+
+    /** Without a leader's word a move may yet be undone, and this member be needed. */
+    private void noteSeat(Survey survey) {
+        unseated = !seating.holds(context.node())
+                && survey.others().values().stream().anyMatch(Report::leads);
+    }
+
+    private void open(Survey.Floor floor) {
+        if (!gate.isOpen()) {
+            context.logger()
+                    .info(
+                            "Node {} passed the guard at term {}; the longest log ends at {}",
+                            context.node(),
+                            floor.term(),
+                            floor.last().index());
+        }
+        gate.open(floor);
+        waitingFor = List.of();
+        sinceLeader.reset();
+    }
+
+    private void waitFor(List<Integer> nodes, Survey.Ruling ruling, String complaint) {
+        waitingFor = nodes;
+        if (sinceStart.passed(COMPLAIN_AFTER) && !ruling.equals(complainedOf)) {
+            complainedOf = ruling;
+            context.logger().warn(complaint, nodes);
+        }
+    }
+
+    /** Asks the members, and any further ones that their answers name, until all have answered or enough have. */
+    private Survey survey(Report own, List<Seat> also, long fence) throws InterruptedException {
+        var began = new Stopwatch();
+        var asked = new HashSet<>(Set.of(context.node()));
+        var reports = new HashMap<Integer, Report>();
+        var answers = new LinkedBlockingQueue<Optional<Report>>();
+        for (int answered = 1; ; ) {
+            var survey = new Survey(own, Map.copyOf(reports), Set.copyOf(lost), fence);
+            var known = seating;
+            seating = survey.seating().orElse(known);
+            Stream.of(known.everyone(), seating.everyone(), also)
+                    .flatMap(List::stream)
+                    .forEach(seat -> {
+                        if (asked.add(seat.node())) {
+                            var _ = peers.ask(seat, fence)
+                                    .whenComplete((report, _) ->
+                                            answers.add(Objects.requireNonNullElse(report, Optional.empty())));
+                        }
+                    });
+            if (answered == asked.size() || (began.passed(GRACE) && survey.rule(seating) instanceof Survey.Floor)) {
+                return survey;
+            }
+            var answer = answers.poll(RETRY.toMillis(), TimeUnit.MILLISECONDS);
+            if (answer != null) {
+                answered++;
+                answer.ifPresent(report -> reports.put(report.node(), report));
+            }
+        }
+    }
+}

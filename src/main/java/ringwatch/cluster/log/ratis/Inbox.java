@@ -1,0 +1,374 @@
+package ringwatch.cluster.log.ratis;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.RaftException;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.files.Folders;
+
+/**
+ * Every message from another member passes here on its way into Ratis.
+ *
+ * <p>Ratis checks the term of an append under its lock but adds the entries after releasing it. A vote in between would
+ * be cast without them, and the old leader would still get its acknowledgement. So all that changes the log or reads its
+ * end takes one lock here. Nothing holds it while waiting for entries to be synced.
+ */
+final class Inbox {
+    /** A member that has restarted knows of no commit, and must not ask for the whole log again. */
+    static final int LONGEST_STEP_BACK = 64;
+
+    private static final Message YES = new Message.Answer(true);
+
+    private final Context context;
+    private final Gate gate;
+    private final TrimPoint trimPoint;
+    private final RaftServer server;
+    private final Object order = new Object();
+
+    /** Guarded by {@link #order}. */
+    private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
+
+    /** The highest entry here that a leader has called committed. */
+    private final AtomicLong committed = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
+
+    /** Whether the present election was begun without a pre-vote. */
+    private volatile boolean outOfTurn;
+
+    /** Owned by the loop. */
+    private boolean mayStand = true;
+
+    Inbox(Context context, Gate gate, TrimPoint trimPoint, RaftServer server) {
+        this.context = context;
+        this.gate = gate;
+        this.trimPoint = trimPoint;
+        this.server = server;
+    }
+
+    /** On the loop. */
+    CompletableFuture<Message> answer(int from, Frame frame) throws IOException {
+        if (!context.hazards().hears(from)) {
+            throw new RaftException("Cut off from node " + from);
+        }
+        if (frame.message() instanceof Message.Append append) {
+            return append(from, append, frame.entries());
+        }
+        return CompletableFuture.completedFuture(
+                switch (frame.message()) {
+                    case Message.Commit commit -> onNotice(commit);
+                    case Message.Vote(var request) -> vote(RequestVoteRequestProto.parseFrom(request));
+                    case Message.Install(var request) -> install(InstallSnapshotRequestProto.parseFrom(request));
+                    case Message.Stand(var leadersLast) -> new Message.Answer(stand(Seat.id(from), leadersLast));
+                    case Message.HandOver request -> handOver(request);
+                    case Message.Bid(var last) -> new Message.Answer(backs(from, last));
+                    case Message.Ask(long fence) -> new Message.Reported(report(fence));
+                    case Message.Ping _ -> YES;
+                    default -> throw new RaftException("That is no call");
+                });
+    }
+
+    private CompletableFuture<Message> append(int from, Message.Append append, List<LogEntryProto> entries)
+            throws IOException {
+        var commit = append.commit();
+        var log = division().getRaftLog();
+        gate.admitLeader(commit.term(), division().getInfo().getCurrentTerm());
+        if (!entries.isEmpty() && context.vigil().shuns(commit.term(), System.nanoTime())) {
+            throw new RaftException("This member backs another for the lead");
+        }
+        var request = request(from, append, entries);
+        long agreed = append.previous().index() + entries.size();
+        long lastIndex = log.getNextIndex() - 1;
+        CompletableFuture<Message> answer;
+        if (entries.isEmpty()) {
+            // While writes are queued, the flush index may still count entries that are about to be cut off.
+            long synced = isWriting() ? RaftLog.INVALID_LOG_INDEX : log.getFlushIndex();
+            answer = submit(request).thenApply(reply -> answer(reply, Math.min(agreed, synced), lastIndex));
+        } else {
+            answer = appendInOrder(request)
+                    .thenApply(reply -> answer(reply, Math.min(agreed, log.getFlushIndex()), lastIndex));
+        }
+        onCommit(commit);
+        standOnlyIfSeated();
+        return answer.whenComplete((_, failure) -> {
+            stopIfDiskFailed(failure);
+            showCommit(log);
+        });
+    }
+
+    private AppendEntriesRequestProto request(int from, Message.Append append, List<LogEntryProto> entries) {
+        var request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(headerFrom(Seat.id(from)))
+                .setLeaderTerm(append.commit().term())
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .setInitializing(append.joining())
+                .addAllEntries(entries);
+        if (!append.previous().equals(Place.NOWHERE)) {
+            request.setPreviousLog(append.previous().toTermIndex().toProto());
+        }
+        return request.build();
+    }
+
+    /**
+     * Ratis's own acknowledgement is not passed on. After it has cut off disputed entries, it takes their replacements
+     * for synced as soon as they are buffered.
+     *
+     * <p>Where two logs differ, it goes back by one entry for each round trip. A leader that was cut off leaves dozens of
+     * such entries, but the logs are sure to agree through this member's last commit.
+     */
+    private static Message answer(AppendEntriesReplyProto reply, long synced, long lastIndex) {
+        return switch (reply.getResult()) {
+            case SUCCESS -> new Message.Holds(synced);
+            case INCONSISTENCY -> {
+                long next = reply.getNextIndex();
+                yield new Message.Differs(
+                        Math.max(reply.getFollowerCommit() + 1, next > lastIndex ? next : next - LONGEST_STEP_BACK));
+            }
+            case NOT_LEADER, UNRECOGNIZED -> new Message.Deposed(reply.getTerm());
+        };
+    }
+
+    /** Ratis acknowledges a resent entry at once, though its first copy may still be waiting for the disk. */
+    private CompletableFuture<AppendEntriesReplyProto> appendInOrder(AppendEntriesRequestProto request)
+            throws IOException {
+        synchronized (order) {
+            var reply = submit(request).thenCombine(lastAppend, (own, _) -> own);
+            lastAppend = reply.exceptionally(_ -> null);
+            return reply;
+        }
+    }
+
+    private boolean isWriting() {
+        synchronized (order) {
+            return !lastAppend.isDone();
+        }
+    }
+
+    /** The server's method of the same name goes through another thread and back. */
+    private CompletableFuture<AppendEntriesReplyProto> submit(AppendEntriesRequestProto request) throws IOException {
+        return ((RaftServerAsynchronousProtocol) division()).appendEntriesAsync(request);
+    }
+
+    private Message onNotice(Message.Commit commit) throws IOException {
+        gate.admitLeader(commit.term(), division().getInfo().getCurrentTerm());
+        onCommit(commit);
+        return YES;
+    }
+
+    /**
+     * A log that holds a committed entry agrees with every leader's up to there (Raft's Log Matching Property). Moving the
+     * commit index here saves waking two of Ratis's threads, which have nothing to do with it.
+     */
+    private void onCommit(Message.Commit commit) throws IOException {
+        context.vigil().onWord(commit.term(), commit.index(), commit.idle(), System.nanoTime());
+        var log = division().getRaftLog();
+        if (commit.sent().index() > committed.get()
+                && log.contains(commit.sent().toTermIndex())) {
+            committed.set(commit.sent().index());
+        }
+        showCommit(log);
+    }
+
+    /** Ratis commits nothing that this member has not synced, so this is called after each sync too. */
+    private void showCommit(RaftLog log) {
+        if (committed.get() > log.getLastCommittedIndex()) {
+            log.updateCommitIndex(committed.get(), 0, false);
+        }
+        context.changed().run();
+    }
+
+    private Message vote(RequestVoteRequestProto request) throws IOException {
+        gate.admitVote(request);
+        return new Message.Vote(voteInOrder(request).toByteArray());
+    }
+
+    private RequestVoteReplyProto voteInOrder(RequestVoteRequestProto request) throws IOException {
+        synchronized (order) {
+            try {
+                return server.requestVote(request);
+            } catch (IOException e) {
+                stopIfDiskFailed(e);
+                throw e;
+            }
+        }
+    }
+
+    private Message install(InstallSnapshotRequestProto request) throws IOException {
+        gate.admitLeader(request.getLeaderTerm(), division().getInfo().getCurrentTerm());
+        synchronized (trimPoint) {
+            synchronized (order) {
+                // Ratis would drop the writes that are still queued, and leave their replies hanging.
+                if (!lastAppend.isDone()) {
+                    throw new RaftException("Still syncing earlier entries");
+                }
+                server.installSnapshot(request);
+                try {
+                    Folders.force(context.folder().group());
+                    Folders.force(context.folder().segments());
+                    trimPoint.load();
+                } catch (IOException e) {
+                    context.fatal().accept(e);
+                    throw e;
+                }
+                standOnlyIfSeated();
+                return YES;
+            }
+        }
+    }
+
+    private Message handOver(Message.HandOver request) throws IOException {
+        if (request.term() == division().getInfo().getCurrentTerm()) {
+            context.handOver().accept(request.successor());
+        }
+        return YES;
+    }
+
+    /** Starts an election as if the leader had asked for it, unless a term later than the entry's has begun. */
+    boolean stand(Place last) throws IOException {
+        return stand(Objects.requireNonNullElse(division().getInfo().getLeaderId(), Seat.id(context.node())), last);
+    }
+
+    private boolean stand(RaftPeerId leader, Place last) throws IOException {
+        gate.admitHandOver();
+        var request = StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(headerFrom(leader))
+                .setLeaderLastEntry(last.toTermIndex().toProto());
+        synchronized (order) {
+            outOfTurn = true;
+            return server.startLeaderElection(request.build()).getServerReply().getSuccess();
+        }
+    }
+
+    /**
+     * A newcomer's log lists it only once it has caught up. Until then Ratis would close it at the first silence of the
+     * leader, and the entry that seats it may be arriving just then.
+     */
+    private void standOnlyIfSeated() throws IOException {
+        var division = division();
+        boolean seated = division.getRaftConf().getCurrentPeers().contains(division.getPeer());
+        if (seated != mayStand && division.getInfo().getLifeCycleState().isRunning()) {
+            var request = seated
+                    ? LeaderElectionManagementRequest.newResume(
+                            ClientId.emptyClientId(), division.getId(), context.group(), 0)
+                    : LeaderElectionManagementRequest.newPause(
+                            ClientId.emptyClientId(), division.getId(), context.group(), 0);
+            server.leaderElectionManagement(request);
+            mayStand = seated;
+        }
+    }
+
+    boolean isCandidate() throws IOException {
+        return division().getInfo().isCandidate();
+    }
+
+    /** Whether this member's own request belongs to an election without a pre-vote. */
+    boolean isOutOfTurn(RequestVoteRequestProto request) {
+        if (request.getPreVote()) {
+            outOfTurn = false;
+        }
+        return outOfTurn;
+    }
+
+    /** Of two with the same log, only the lower id is backed. */
+    private boolean backs(int bidder, Place bid) throws IOException {
+        var division = division();
+        var last = Replica.last(division);
+        return gate.counts()
+                && division.getInfo().getCurrentTerm() == bid.term()
+                && (last.isBelow(bid) || (last.equals(bid) && bidder < context.node()))
+                && context.vigil().back(bidder, System.nanoTime());
+    }
+
+    /** Answers another member's guard. */
+    private Report report(long fence) throws IOException {
+        if (gate.counts()) {
+            moveToTerm(fence);
+        }
+        return report();
+    }
+
+    Report report() throws IOException {
+        var division = division();
+        boolean founder = context.founding().permitted();
+        boolean counts = gate.counts();
+        synchronized (order) {
+            // Ratis changes term and role under this lock.
+            synchronized (division) {
+                var info = division.getInfo();
+                return new Report(
+                        context.node(),
+                        info.getCurrentTerm(),
+                        Replica.last(division),
+                        Seating.of(division.getRaftConf()),
+                        founder,
+                        counts,
+                        info.isLeader());
+            }
+        }
+    }
+
+    /** Ratis's only way in from outside is a request for a vote. This one is from a candidate with no log, so it fails. */
+    void moveToTerm(long term) throws IOException {
+        var division = division();
+        if (division.getInfo().getCurrentTerm() < term
+                && division.getInfo().getLifeCycleState().isRunning()) {
+            voteInOrder(RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(headerFrom(Seat.id(context.node())))
+                    .setCandidateTerm(term)
+                    .setCandidateLastEntry(TermIndexProto.newBuilder().setIndex(-1))
+                    .build());
+        }
+    }
+
+    /** Trims through an entry that Ratis has applied, unless the leader's trim point has come first. */
+    void trim(long index) throws IOException {
+        synchronized (trimPoint) {
+            var log = division().getRaftLog();
+            var entry = log.getTermIndex(index);
+            var point = trimPoint.getLatestSnapshot();
+            if (entry != null && (point == null || point.getIndex() < index)) {
+                Folders.force(context.folder().segments());
+                trimPoint.advance(Place.of(entry));
+                log.updateSnapshotIndex(index);
+                var _ = log.purge(index).whenComplete((_, failure) -> stopIfDiskFailed(failure));
+            }
+        }
+    }
+
+    private RaftRpcRequestProto.Builder headerFrom(RaftPeerId sender) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(sender.toByteString())
+                .setReplyId(Seat.id(context.node()).toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(context.group()));
+    }
+
+    private RaftServer.Division division() throws IOException {
+        return server.getDivision(context.group());
+    }
+
+    /** Ratis's refusals have a type of their own. Any other I/O error here comes from a file. */
+    private void stopIfDiskFailed(@Nullable Throwable failure) {
+        var cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (cause instanceof IOException && !(cause instanceof RaftException)) {
+            context.fatal().accept(cause);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package ringwatch.cluster.log.ratis;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.files.Folders;
+
+/** One member's files: Ratis's folder for the cluster, a lock, and whatever was last found damaged. */
+final class LogFolder implements AutoCloseable {
+    private final Path root;
+    private final Path group;
+    private final FileChannel lock;
+
+    /** The segment being written when the folder was last synced. Owned by the thread that syncs entries. */
+    private @Nullable OpenSegment synced;
+
+    /** A segment that is cut and begun anew gets the same name, and perhaps the same inode. */
+    private record OpenSegment(Path file, Object key, Object created) {
+        static OpenSegment at(Path file) throws IOException {
+            var attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            return new OpenSegment(file, attributes.fileKey(), attributes.creationTime());
+        }
+
+        boolean isStillOpen() throws IOException {
+            return Files.exists(file) && equals(at(file));
+        }
+    }
+
+    LogFolder(Path folder, UUID cluster) throws IOException {
+        root = Files.createDirectories(folder.toAbsolutePath().normalize());
+        group = root.resolve(cluster.toString());
+        lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (lock.tryLock() == null) {
+            lock.close();
+            throw new IOException("Another process is using " + root);
+        }
+    }
+
+    Path root() {
+        return root;
+    }
+
+    Path group() {
+        return group;
+    }
+
+    Path segments() {
+        return group.resolve("current");
+    }
+
+    Path trimPoints() {
+        return group.resolve("sm");
+    }
+
+    Path incoming() {
+        return group.resolve("tmp");
+    }
+
+    Path damaged() {
+        return root.resolve("damaged");
+    }
+
+    boolean holdsLog() {
+        return Files.exists(group);
+    }
+
+    /** After a crash Ratis takes all that it can read for durable, though the last of it may only be in memory. */
+    void syncAll() throws IOException {
+        syncTree(root);
+        Folders.force(Objects.requireNonNull(root.getParent()));
+    }
+
+    /** Ratis never syncs a folder, so a new segment could vanish with its entries. This costs two stats otherwise. */
+    void syncIfSegmentIsNew() throws IOException {
+        if (synced != null && synced.isStillOpen()) {
+            return;
+        }
+        Folders.force(segments());
+        for (var file : list(segments())) {
+            if (file.getFileName().toString().startsWith("log_inprogress_")) {
+                synced = OpenSegment.at(file);
+            }
+        }
+    }
+
+    static void syncTree(Path path) throws IOException {
+        if (Files.isDirectory(path)) {
+            for (var child : list(path)) {
+                // Closing any channel to a locked file would give up the lock.
+                if (!child.getFileName().toString().endsWith("lock")) {
+                    syncTree(child);
+                }
+            }
+        }
+        Folders.force(path);
+    }
+
+    /** The children of a folder that may not exist yet. */
+    static List<Path> list(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return List.of();
+        }
+        try (var children = Files.list(folder)) {
+            return children.toList();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}

@@ -1,0 +1,60 @@
+package ringwatch.cluster.log.ratis;
+
+/** All that members of the log say to each other. A byte array is one of Ratis's own messages. */
+sealed interface Message {
+    /** Opens a connection. It keeps a node of another cluster on the same port from answering. */
+    record Hello(String cluster, int from, int to) implements Message {}
+
+    /**
+     * The entries that follow {@code previous} travel with it. Without any it is a heartbeat, which also finds out whether
+     * the logs agree that far. The answer is {@link Holds}, {@link Differs} or {@link Deposed}.
+     *
+     * @param joining the follower is being caught up for a seat, and must not stand
+     */
+    record Append(Place previous, Commit commit, boolean joining) implements Message {}
+
+    /**
+     * A leader's word on what is committed. Sent alone, it gets no answer.
+     *
+     * @param index the leader's commit index
+     * @param sent the last committed entry that this follower has been sent
+     * @param idle no earlier entry is waiting to be committed
+     */
+    record Commit(long term, long index, Place sent, boolean idle) implements Message {}
+
+    /** The logs agree, and this member has synced all through an index. So a later answer makes up for a lost one. */
+    record Holds(long through) implements Message {}
+
+    /** The logs do not agree at the previous entry. */
+    record Differs(long tryFrom) implements Message {}
+
+    record Deposed(long term) implements Message {}
+
+    /** A request for a vote, and also its answer. */
+    record Vote(byte[] bytes) implements Message {}
+
+    /** The leader's trim point, for a follower that lacks that entry. */
+    record Install(byte[] bytes) implements Message {}
+
+    /** Asks the leader of a term to hand over. */
+    record HandOver(long term, int successor) implements Message {}
+
+    /** The leader hands over: stand for election now. */
+    record Stand(Place leadersLast) implements Message {}
+
+    /** Asks for a report, from a member that has first moved to the term {@code fence} if it counts. */
+    record Ask(long fence) implements Message {}
+
+    record Reported(Report report) implements Message {}
+
+    /** Asks a member to back the sender, whose log ends at an entry of the term that it would end. */
+    record Bid(Place last) implements Message {}
+
+    /** Asks for any answer, to keep a connection ready. Sent unasked, it says that a long message is still arriving. */
+    record Ping() implements Message {}
+
+    record Answer(boolean yes) implements Message {}
+
+    /** The answer to any call that was not carried out. */
+    record Refused(String why) implements Message {}
+}

@@ -1,0 +1,42 @@
+package ringwatch.cluster.log.ratis;
+
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+
+/** Entries on their way into the leader's log. They enter it on the loop, which then sends them without another wake-up. */
+final class Proposals {
+    /** Past this, new proposals are dropped. */
+    private static final int MAX_QUEUED_BYTES = 32 << 20;
+
+    private static final int OVERHEAD_BYTES = 128;
+
+    private final Context context;
+    private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES);
+
+    Proposals(Context context) {
+        this.context = context;
+    }
+
+    /** From any thread. A proposal that outlives its term is dropped. */
+    void add(Replica replica, byte[] entry) {
+        long term = replica.info().getCurrentTerm();
+        if (replica.leads() && room.tryAcquire(entry.length + OVERHEAD_BYTES)) {
+            context.loop().execute(() -> submit(replica, term, entry));
+        }
+    }
+
+    private void submit(Replica replica, long term, byte[] entry) {
+        room.release(entry.length + OVERHEAD_BYTES);
+        try {
+            if (replica.info().getCurrentTerm() == term) {
+                replica.propose(entry);
+            }
+        } catch (IOException e) {
+            context.logger().debug("A proposal was refused", e);
+        } catch (RuntimeException e) {
+            if (replica.info().isAlive()) {
+                throw e;
+            }
+        }
+    }
+}

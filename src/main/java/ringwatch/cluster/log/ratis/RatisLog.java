@@ -1,0 +1,288 @@
+package ringwatch.cluster.log.ratis;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.Credentials;
+import ringwatch.base.model.Invariant;
+import ringwatch.base.model.Member;
+import ringwatch.base.tls.MutualTls;
+import ringwatch.cluster.log.ReplicatedLog;
+
+/**
+ * The log of a real node. Beside Ratis's threads it runs two: the {@link Keeper} does what may wait for a disk or the
+ * network (starting, the guard, trimming), and the {@link LogLoop} all else.
+ */
+public final class RatisLog implements ReplicatedLog, AutoCloseable {
+    /** A node without a seat has little to look at. */
+    private static final Duration IDLE_TICK = Duration.ofMillis(100);
+
+    private final Context context;
+    private final Consumer<Throwable> fatal;
+    private final Gate gate = new Gate();
+    private final Peers peers;
+    private final Guard guard;
+    private final Keeper keeper;
+    private final Leadership leadership;
+    private final Succession succession;
+    private final Proposals proposals;
+    private final DiskLag diskLag = new DiskLag();
+    private final AtomicBoolean stopped = new AtomicBoolean();
+    private final AtomicReference<@Nullable Shown> shown = new AtomicReference<>();
+    private final Thread keeping;
+
+    private volatile Runnable listener = () -> {};
+    private volatile List<Seat> named = List.of();
+
+    /** What the listener was last told of. */
+    private record Shown(long commit, State state) {}
+
+    private RatisLog(
+            ClusterConfig config,
+            int node,
+            LogFolder folder,
+            Optional<Credentials> tls,
+            Founding founding,
+            Consumer<Throwable> fatal,
+            Hazards hazards,
+            Logger logger) {
+        this.fatal = fatal;
+        context = new Context(
+                config,
+                node,
+                folder,
+                tls.map(MutualTls::of),
+                new LogLoop(this::fail),
+                founding,
+                hazards,
+                new Vigil(System.nanoTime()),
+                logger,
+                this::show,
+                this::passTheLead,
+                this::fail);
+        peers = new Peers(context);
+        guard = new Guard(context, gate, peers);
+        keeper = new Keeper(context, gate, peers, guard);
+        leadership = new Leadership(node, logger);
+        succession = new Succession(context, gate, peers);
+        proposals = new Proposals(context);
+        keeping = Thread.ofPlatform()
+                .name("log-keeper")
+                .daemon()
+                .uncaughtExceptionHandler((_, e) -> fail(e))
+                .unstarted(this::keep);
+    }
+
+    /**
+     * Returns at once, and joins the other members in the background.
+     *
+     * @param fatal is told, once and on any thread, of a failed write or another fault that the node must stop for
+     * @throws UncheckedIOException if the folder cannot be made, or another process is using it
+     */
+    public static RatisLog open(
+            ClusterConfig config,
+            int node,
+            Path folder,
+            Optional<Credentials> tls,
+            Founding founding,
+            Consumer<Throwable> fatal) {
+        return open(config, node, folder, tls, founding, fatal, Hazards.NONE, LoggerFactory.getLogger(RatisLog.class));
+    }
+
+    static RatisLog open(
+            ClusterConfig config,
+            int node,
+            Path folder,
+            Optional<Credentials> tls,
+            Founding founding,
+            Consumer<Throwable> fatal,
+            Hazards hazards,
+            Logger logger) {
+        try {
+            var log = new RatisLog(
+                    config, node, new LogFolder(folder, config.id()), tls, founding, fatal, hazards, logger);
+            log.start();
+            return log;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void start() {
+        keeping.start();
+        context.loop().execute(this::tick);
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        this.listener = listener;
+    }
+
+    @Override
+    public State state() {
+        var running = keeper.replica();
+        if (running == null) {
+            return new State(
+                    0,
+                    NOBODY,
+                    Seat.among(Seating.first(context.config()).current(), context.node()) && !guard.foundUnseated(),
+                    false,
+                    List.of());
+        }
+        boolean seated = running.isSeated() && !guard.foundUnseated();
+        long term = running.info().getCurrentTerm();
+        int leader = running.leader();
+        boolean sameTerm = running.info().getCurrentTerm() == term;
+        return new State(term, sameTerm ? leader : NOBODY, seated, seated && gate.counts(), guard.waitingFor());
+    }
+
+    /** The caller gives up the array. */
+    @Override
+    public void append(byte[] entry) {
+        Invariant.check(entry.length <= Settings.MAX_ENTRY_BYTES, "an entry is at most 4 MiB", entry.length);
+        var running = keeper.replica();
+        if (running != null) {
+            proposals.add(running, entry);
+        }
+    }
+
+    @Override
+    public Span read(long afterIndex, int maxBytes) {
+        var running = keeper.replica();
+        try {
+            if (running != null) {
+                return running.read(afterIndex, maxBytes);
+            }
+        } catch (RaftLogIOException | IllegalStateException e) {
+            if (running != null && running.info().isAlive()) {
+                fail(e);
+            }
+        }
+        return new Entries(List.of(), afterIndex);
+    }
+
+    @Override
+    public void trim(long throughIndex) {
+        keeper.trim(throughIndex);
+    }
+
+    @Override
+    public void seat(List<Member> seats) {
+        Invariant.check(
+                seats.stream().map(Member::id).distinct().count() == ClusterConfig.LOG_SEATS, "the log has five seats");
+        named = Seat.of(seats);
+    }
+
+    @Override
+    public void handOver(int successor) {
+        context.loop()
+                .execute(() -> onReplica(running -> {
+                    var request = new Message.HandOver(running.info().getCurrentTerm(), successor);
+                    int leader = running.leader();
+                    if (leader == context.node()) {
+                        passTheLead(successor);
+                    } else if (successor != NOBODY) {
+                        Seat.find(running.seating().everyone(), leader).ifPresent(seat -> {
+                            var _ = peers.link(seat).call(request);
+                        });
+                    }
+                }));
+    }
+
+    private void passTheLead(int successor) {
+        onReplica(running -> leadership.handOver(running, named, successor));
+    }
+
+    @Override
+    public long diskLagNanos() {
+        return diskLag.latelyNanos();
+    }
+
+    @Override
+    public void declareLost(int node) {
+        guard.declareLost(node);
+    }
+
+    private void keep() {
+        try {
+            while (!stopped.get()) {
+                keeper.step(named);
+            }
+        } catch (IOException | InterruptedException e) {
+            fail(e);
+        }
+    }
+
+    private void tick() {
+        peers.tick();
+        onReplica(running -> {
+            var log = running.log();
+            running.lastIfOpen().ifPresent(gate::onLogEndsAt);
+            running.rpc().appenders().tick();
+            leadership.tick(running, named);
+            succession.tick(running, diskLag.tick(log.getFlushIndex(), log.getNextIndex() - 1, System.nanoTime()));
+        });
+        show();
+        context.loop().after(keeper.replica() == null ? IDLE_TICK : LogLoop.TICK, this::tick);
+    }
+
+    /** Ratis may close the log at any moment. */
+    private void onReplica(Consumer<Replica> step) {
+        var running = keeper.replica();
+        try {
+            if (running != null && !stopped.get() && running.log().isOpened()) {
+                step.accept(running);
+            }
+        } catch (RuntimeException e) {
+            if (running == null || running.info().isAlive()) {
+                throw e;
+            }
+        }
+    }
+
+    private void show() {
+        var running = keeper.replica();
+        var now = new Shown(running == null ? 0 : running.log().getLastCommittedIndex(), state());
+        if (!now.equals(shown.getAndSet(now))) {
+            listener.run();
+        }
+    }
+
+    private void fail(Throwable cause) {
+        gate.shut();
+        if (stopped.compareAndSet(false, true)) {
+            fatal.accept(cause);
+        }
+    }
+
+    @Override
+    public void close() {
+        stopped.set(true);
+        try (var _ = context.folder();
+                var _ = context.loop()) {
+            if (!keeping.equals(Thread.currentThread())) {
+                keeping.join(Settings.CALL_TIMEOUT.multipliedBy(5));
+            }
+            gate.shut();
+            var running = keeper.replica();
+            if (running != null) {
+                running.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package ringwatch.cluster.log.ratis;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.log.ReplicatedLog;
+
+/** A running Ratis server and its copy of the log. Any thread may call. */
+final class Replica implements AutoCloseable {
+    private final Context context;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ClientId client = ClientId.randomId();
+    private final AtomicLong calls = new AtomicLong();
+
+    private Replica(Context context, RaftServer server) throws IOException {
+        this.context = context;
+        this.server = server;
+        division = server.getDivision(context.group());
+        VoteFile.install(division);
+    }
+
+    static Replica start(Context context, Seat self, Gate gate, Peers peers) throws IOException {
+        Inspection.repair(context.folder());
+        var first = Seating.first(context.config());
+        // A spare starts with no members, and learns them from the log.
+        var members = first.holds(self.node()) ? first.current() : List.<Seat>of();
+        var trimPoint = new TrimPoint(context.folder().trimPoints());
+        var threads = new RatisThreads(context);
+        var server = RaftServer.newBuilder()
+                .setThreadGroup(threads)
+                .setServerId(Seat.id(self.node()))
+                .setGroup(RaftGroup.valueOf(
+                        context.group(), members.stream().map(Seat::peer).toList()))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(Settings.of(context.folder().root()))
+                .setParameters(new Rpc.Factory(context, self, gate, peers, trimPoint).asParameters())
+                .setStateMachine(new Hooks(context, trimPoint))
+                .build();
+        try {
+            threads.runWhile(server.getDivision(context.group()).getInfo()::isAlive);
+            server.start();
+            return new Replica(context, server);
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    static Place last(RaftServer.Division division) {
+        var entry = Place.of(division.getRaftLog().getLastEntryTermIndex());
+        var trimmed = trimPoint(division);
+        return entry.isBelow(trimmed) ? trimmed : entry;
+    }
+
+    static Place trimPoint(RaftServer.Division division) {
+        var point = division.getStateMachine().getLatestSnapshot();
+        return point == null ? Place.NOWHERE : Place.of(point.getTermIndex());
+    }
+
+    /** Ratis may close the log at any moment. */
+    Optional<Place> lastIfOpen() {
+        try {
+            return Optional.of(last(division));
+        } catch (IllegalStateException closed) {
+            return Optional.empty();
+        }
+    }
+
+    DivisionInfo info() {
+        return division.getInfo();
+    }
+
+    RaftLog log() {
+        return division.getRaftLog();
+    }
+
+    Rpc rpc() {
+        return Rpc.of(division);
+    }
+
+    Seating seating() {
+        return Seating.of(division.getRaftConf());
+    }
+
+    boolean isSeated() {
+        return division.getRaftConf().getPeer(division.getId()) != null;
+    }
+
+    /** Whether this member leads and can append. */
+    boolean leads() {
+        return info().isLeaderReady();
+    }
+
+    int leader() {
+        var id = info().getLeaderId();
+        return id == null || info().isCandidate() || (id.equals(division.getId()) && !leads())
+                ? ReplicatedLog.NOBODY
+                : Seat.node(id);
+    }
+
+    ReplicatedLog.Span read(long afterIndex, int maxBytes) throws RaftLogIOException {
+        var log = log();
+        long committed = log.getLastCommittedIndex();
+        var entries = new ArrayList<ReplicatedLog.Entry>();
+        long through = afterIndex;
+        long bytes = 0;
+        while (through < committed && (entries.isEmpty() || bytes < maxBytes)) {
+            var entry = entryAboveTrimPoint(log, through + 1);
+            if (entry == null) {
+                return through == afterIndex
+                        ? new ReplicatedLog.Trimmed()
+                        : new ReplicatedLog.Entries(entries, through);
+            }
+            if (entry.hasStateMachineLogEntry()) {
+                var data = entry.getStateMachineLogEntry().getLogData().toByteArray();
+                entries.add(new ReplicatedLog.Entry(entry.getIndex(), entry.getTerm(), data));
+                bytes += data.length;
+            }
+            through++;
+        }
+        return new ReplicatedLog.Entries(entries, through);
+    }
+
+    /** The point may pass the entry at any moment, so it is checked after a failure too. */
+    static @Nullable LogEntryProto entryAboveTrimPoint(RaftLog log, long index) throws RaftLogIOException {
+        try {
+            return index <= log.getSnapshotIndex() ? null : log.get(index);
+        } catch (RaftLogIOException e) {
+            if (index <= log.getSnapshotIndex()) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    /** Returns once the entry is in this member's log, or refused. */
+    void propose(byte[] entry) throws IOException {
+        var request = RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setServerId(division.getId())
+                .setGroupId(context.group())
+                .setCallId(calls.incrementAndGet())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        // The server's method of the same name goes through another thread and back.
+        var _ = ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+    }
+
+    CompletableFuture<RaftClientReply> handOverTo(RaftPeerId successor) throws IOException {
+        return server.transferLeadershipAsync(new TransferLeadershipRequest(
+                client,
+                division.getId(),
+                context.group(),
+                calls.incrementAndGet(),
+                successor,
+                Settings.ELECTION_MAX.toMillis()));
+    }
+
+    CompletableFuture<RaftClientReply> reseat(List<Seat> seats) throws IOException {
+        return server.setConfigurationAsync(new SetConfigurationRequest(
+                client,
+                division.getId(),
+                context.group(),
+                calls.incrementAndGet(),
+                seats.stream().map(Seat::peer).toList()));
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+}

@@ -1,0 +1,45 @@
+package ringwatch.cluster.log.ratis;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+
+/**
+ * How much of one of Ratis's segment files is sound. After a header come the entries, each a length, that many bytes and
+ * a CRC32C of both, and then zeros. Ratis's own reader does not say where it stopped, and sums without the CPU's help.
+ *
+ * @param torn something other than zeros follows the good bytes
+ */
+record SegmentContent(int entries, int goodBytes, boolean torn) {
+    static SegmentContent of(byte[] file) {
+        int header = SegmentedRaftLogFormat.getHeaderLength();
+        int entries = 0;
+        int end = 0;
+        if (file.length >= header
+                && ByteBuffer.wrap(file, 0, header).equals(SegmentedRaftLogFormat.getHeaderBytebuffer())) {
+            end = header;
+            for (int next; (next = endOfEntry(file, end)) > end; end = next) {
+                entries++;
+            }
+        }
+        return new SegmentContent(
+                entries, end, IntStream.range(end, file.length).anyMatch(at -> file[at] != 0));
+    }
+
+    /** Returns {@code start} if no sound entry starts there. */
+    private static int endOfEntry(byte[] file, int start) {
+        try {
+            var in = CodedInputStream.newInstance(file, start, file.length - start);
+            in.skipRawBytes(in.readRawVarint32());
+            var checksum = new CRC32C();
+            checksum.update(file, start, in.getTotalBytesRead());
+            boolean sound = Integer.reverseBytes(in.readFixed32()) == (int) checksum.getValue();
+            return sound ? start + in.getTotalBytesRead() : start;
+        } catch (IOException cutShort) {
+            return start;
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package ringwatch.cluster.mesh;
+
+import com.esotericsoftware.kryo.io.Input;
+import com.esotericsoftware.kryo.io.Output;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import ringwatch.base.model.Invariant;
+import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.WireId;
+
+/** Typed messages between nodes. A message to this node itself is handed over as it is. Any may be lost. */
+public final class Mesh {
+    /** Most messages of questions fit. */
+    private static final int FIRST_BUFFER_BYTES = 512;
+
+    /** Gets a message on the loop that was named for its kind. */
+    public interface Handler<M> {
+        void on(int from, M message);
+    }
+
+    private record Kind<M>(int tag, Class<M> type, Codec<M> codec, Handler<M> handler) {
+        void receive(int from, Input in) {
+            handler.on(from, codec.read(in));
+        }
+
+        void deliver(int from, Object message) {
+            handler.on(from, type.cast(message));
+        }
+
+        byte[] frame(Object message) {
+            var out = new Output(FIRST_BUFFER_BYTES, -1);
+            out.writeInt(tag);
+            codec.write(out, type.cast(message));
+            return out.toBytes();
+        }
+    }
+
+    private final int self;
+    private final Transport transport;
+    private final Map<Class<?>, Kind<?>> byType = new ConcurrentHashMap<>();
+    private final Map<Integer, Kind<?>> byTag = new ConcurrentHashMap<>();
+
+    public Mesh(int self, Transport transport) {
+        this.self = self;
+        this.transport = transport;
+    }
+
+    /** What stands for a type on the wire. */
+    public static int tagOf(Class<?> type) {
+        return Objects.requireNonNull(type.getAnnotation(WireId.class), () -> type + " needs a @WireId")
+                .value();
+    }
+
+    public int self() {
+        return self;
+    }
+
+    public <M> void listen(Class<M> type, Executor loop, Handler<M> handler) {
+        listen(type, Codec.of(type), (from, message) -> loop.execute(() -> handler.on(from, message)));
+    }
+
+    /** The handler runs on the thread that the message arrives on, and must only pass it on. */
+    public <M> void listen(Class<M> type, Codec<M> codec, Handler<M> handler) {
+        var kind = new Kind<>(tagOf(type), type, codec, handler);
+        Invariant.check(
+                byTag.put(kind.tag, kind) == null,
+                "each kind of message has its own @WireId and one listener",
+                kind.tag);
+        byType.put(type, kind);
+    }
+
+    /** Call it once all listeners are set. */
+    public void open() {
+        transport.listen((from, frame) -> {
+            var in = new Input(frame);
+            var kind = byTag.get(in.readInt());
+            if (kind != null) {
+                kind.receive(from, in);
+            }
+        });
+    }
+
+    /** In the link's next packet, which leaves at once if the link is idle. */
+    public void send(int to, Object message) {
+        send(to, message, Transport.Way.NEXT_PACKET);
+    }
+
+    /** Encodes a message once, for {@link #sendFrame} to send to several other nodes. */
+    public byte[] frame(Object message) {
+        return Objects.requireNonNull(byType.get(message.getClass())).frame(message);
+    }
+
+    public void sendFrame(int to, byte[] frame, Transport.Way way) {
+        transport.send(to, frame, way);
+    }
+
+    public void send(int to, Object message, Transport.Way way) {
+        var kind = Objects.requireNonNull(byType.get(message.getClass()));
+        if (to == self) {
+            kind.deliver(self, message);
+        } else {
+            transport.send(to, kind.frame(message), way);
+        }
+    }
+}

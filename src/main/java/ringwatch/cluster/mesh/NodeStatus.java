@@ -1,0 +1,40 @@
+package ringwatch.cluster.mesh;
+
+import java.util.List;
+import ringwatch.base.wire.WireId;
+
+/**
+ * What a node says of itself.
+ *
+ * @param problem why it is not ready, for people; empty if it is
+ * @param leader the log's, as far as it knows, or -1
+ * @param edges how many list entries it holds: a transfer makes one at its payer and one at its payee
+ * @param writtenIndex the log index that its writer has applied
+ * @param hardChecks for each sender that has any here
+ * @param wholeShards those that it can answer for
+ * @param durableShards those that its last checkpoint, at {@code checkpointIndex}, holds whole
+ * @param shortage why it has no room for more, for people; empty if it has
+ * @param rehearsing its cores are busy with the warm-up
+ */
+@WireId(4)
+public record NodeStatus(
+        int id,
+        String problem,
+        long term,
+        int leader,
+        boolean seated,
+        long edges,
+        long announcedThrough,
+        long writtenIndex,
+        long writerLagNanos,
+        List<HardChecks> hardChecks,
+        long checkpointIndex,
+        int[] wholeShards,
+        int[] durableShards,
+        long freeDiskBytes,
+        String shortage,
+        boolean rehearsing) {
+    public boolean ready() {
+        return problem.isEmpty();
+    }
+}

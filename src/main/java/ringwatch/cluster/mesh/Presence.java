@@ -1,0 +1,174 @@
+package ringwatch.cluster.mesh;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Member;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.ledger.Ledger;
+
+/**
+ * Which nodes answer, and what they say of themselves. It asks everyone a few times a second, and at once when work
+ * seems stuck at a node. It only steers work: a wrong guess costs time, never an answer.
+ *
+ * <p>Owned by the front loop. The questions about peers may be asked from any thread.
+ */
+public final class Presence {
+    private static final long ROUTINE_NANOS = Nanos.millis(250);
+    private static final long URGENT_NANOS = Nanos.millis(20);
+
+    /** A node that leaves a ping unanswered for this long is silent. One that is merely slow is left to {@code Timings}. */
+    private static final long SILENT_NANOS = Nanos.millis(100);
+
+    private static final long PROMPT_NANOS = Nanos.millis(30);
+    private static final long STALE_NANOS = Nanos.seconds(2);
+
+    @WireId(3)
+    record Ping() {}
+
+    private static final class Peer {
+        volatile @Nullable NodeStatus status;
+        volatile boolean silent = true;
+        volatile boolean doubted;
+        volatile long heardNanos;
+        long askedNanos;
+        long unansweredSinceNanos;
+        boolean unanswered;
+
+        Peer(long nowNanos) {
+            heardNanos = nowNanos;
+            askedNanos = nowNanos - ROUTINE_NANOS;
+        }
+    }
+
+    private final Loop loop;
+    private final Mesh mesh;
+    private final Ledger ledger;
+    private final Leadership leadership;
+    private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+    private volatile List<Member> introduced = List.of();
+
+    private long tickedNanos;
+
+    public Presence(Loop loop, Mesh mesh, Ledger ledger, Leadership leadership) {
+        this.loop = loop;
+        this.mesh = mesh;
+        this.ledger = ledger;
+        this.leadership = leadership;
+        this.tickedNanos = loop.nowNanos();
+        mesh.listen(NodeStatus.class, loop, (_, status) -> hear(status));
+        mesh.listen(Ping.class, loop, (from, _) -> lastStatus(mesh.self()).ifPresent(own -> mesh.send(from, own)));
+    }
+
+    /** Names nodes that an old or empty ledger may not know yet. They may be the only ones left to catch up from. */
+    public void introduce(List<Member> members) {
+        introduced = members;
+    }
+
+    public void tick() {
+        long now = loop.nowNanos();
+        // After a pause of its own, the answers may be waiting in this node's queue.
+        boolean wasPaused = now - tickedNanos > SILENT_NANOS / 2;
+        tickedNanos = now;
+        for (var member : members()) {
+            if (member.id() != mesh.self()) {
+                watch(member.id(), now, wasPaused);
+            }
+        }
+    }
+
+    /** Tells everyone how this node is, without being asked. */
+    public void tellAll() {
+        var own = lastStatus(mesh.self()).orElseThrow();
+        members().forEach(member -> mesh.send(member.id(), own));
+    }
+
+    /** Something that the node should have done is overdue. */
+    public void doubt(int node) {
+        peer(node).doubted = true;
+    }
+
+    /** It has left a ping unanswered, or has not been heard yet. */
+    public boolean isSilent(int node) {
+        return peer(node).silent;
+    }
+
+    /** It answers, and says that it is ready. */
+    public boolean isUp(int node) {
+        var peer = peer(node);
+        var status = peer.status;
+        return !peer.silent && status != null && status.ready();
+    }
+
+    /** It is up, and its writer kept pace when it last spoke. */
+    public boolean isPrompt(int node) {
+        return isUp(node) && lastStatus(node).orElseThrow().writerLagNanos() < PROMPT_NANOS;
+    }
+
+    /** How long it has said nothing, at most since this node started. */
+    public long awayNanos(int node) {
+        return loop.nowNanos() - peer(node).heardNanos;
+    }
+
+    /** However old. */
+    public Optional<NodeStatus> lastStatus(int node) {
+        return Optional.ofNullable(peer(node).status);
+    }
+
+    /** Of all nodes heard from lately, this one included. */
+    public Stream<NodeStatus> statuses() {
+        return members().stream()
+                .filter(member -> awayNanos(member.id()) < STALE_NANOS)
+                .flatMap(member -> lastStatus(member.id()).stream());
+    }
+
+    private List<Member> members() {
+        var placement = ledger.placement();
+        if (introduced.isEmpty()) {
+            return placement.members();
+        }
+        int nextId = placement.nextId();
+        return Stream.concat(placement.members().stream(), introduced.stream().filter(member -> member.id() >= nextId))
+                .toList();
+    }
+
+    private void watch(int node, long now, boolean wasPaused) {
+        var peer = peer(node);
+        if (wasPaused) {
+            peer.unanswered = false;
+        } else if (peer.unanswered && now - peer.unansweredSinceNanos > SILENT_NANOS) {
+            peer.silent = true;
+        }
+        // A ping may be lost, so it is repeated, but only a few times before the node counts as silent.
+        boolean urgent = !peer.silent && (peer.doubted || peer.unanswered);
+        if (now - peer.askedNanos >= (urgent ? URGENT_NANOS : ROUTINE_NANOS)) {
+            peer.askedNanos = now;
+            peer.doubted = false;
+            if (!peer.unanswered) {
+                peer.unanswered = true;
+                peer.unansweredSinceNanos = now;
+            }
+            mesh.send(node, new Ping());
+        }
+    }
+
+    /** Also for this node's own status. */
+    public void hear(NodeStatus status) {
+        var peer = peer(status.id());
+        peer.status = status;
+        peer.heardNanos = loop.nowNanos();
+        peer.unanswered = false;
+        peer.silent = false;
+        leadership.hear(status.id(), status.term(), status.leader());
+    }
+
+    private Peer peer(int node) {
+        var peer = peers.get(node);
+        return peer != null ? peer : peers.computeIfAbsent(node, _ -> new Peer(loop.nowNanos()));
+    }
+}

@@ -1,0 +1,42 @@
+package ringwatch.cluster.mesh;
+
+import java.util.List;
+import ringwatch.base.model.Member;
+
+/**
+ * Carries frames between nodes. Those on one connection keep their order, but any may be lost: when the node is away, or
+ * too much already waits for it.
+ */
+public interface Transport {
+    int MAX_FRAME_BYTES = 64 << 20;
+
+    /** How a frame travels. The first two share a connection, and each of the others has its own. */
+    enum Way {
+        /** For a sender that has gathered a batch by its own clock. It takes along all that waits for the next packet. */
+        AT_ONCE,
+        /** A busy link sends one packet a tick, and an idle one sends at once. */
+        NEXT_PACKET,
+        /** For a large frame that someone waits for, so that small ones do not stand behind it. */
+        LARGE,
+        /** For work that nobody waits for. */
+        BACKGROUND
+    }
+
+    /** Gets frames on any thread, and must not block. */
+    interface Receiver {
+        void receive(int from, byte[] frame);
+    }
+
+    void listen(Receiver receiver);
+
+    /** States who the nodes are. Called before the first send, and again when they change. */
+    void meet(List<Member> members);
+
+    /** From any thread, to another node. Never blocks. */
+    void send(int to, byte[] frame);
+
+    /** The same, for a transport that has several ways. */
+    default void send(int to, byte[] frame, Way way) {
+        send(to, frame);
+    }
+}

@@ -1,0 +1,34 @@
+package ringwatch.cluster.reads;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** What this node's copies can answer for. The writer sets it, and any thread reads it. */
+public final class Copies {
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private volatile BitSet whole = new BitSet();
+    private volatile long writtenIndex;
+
+    /** The shards that may be read. Each change gives a new object, which is never altered. */
+    public BitSet whole() {
+        return whole;
+    }
+
+    public long writtenIndex() {
+        return writtenIndex;
+    }
+
+    public void setWhole(BitSet shards) {
+        whole = (BitSet) shards.clone();
+    }
+
+    public void setWrittenIndex(long index) {
+        writtenIndex = index;
+        listeners.forEach(Runnable::run);
+    }
+
+    void onWritten(Runnable listener) {
+        listeners.add(listener);
+    }
+}

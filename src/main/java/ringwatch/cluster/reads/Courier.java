@@ -1,0 +1,350 @@
+package ringwatch.cluster.reads;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Coalescer;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.reads.Peers.Standing;
+import ringwatch.cluster.reads.Question.Lane;
+import ringwatch.cluster.reads.Questions.Asks;
+import ringwatch.cluster.reads.Questions.Label;
+import ringwatch.cluster.reads.Questions.Replies;
+import ringwatch.cluster.reads.Questions.Slots;
+import ringwatch.cluster.reads.Shards.Sent;
+
+/**
+ * Gets one loop's questions in one lane answered, with one message to each group for each turn of the loop.
+ *
+ * <p>A node that holds a batch is never sent it again. It is sent a <i>reminder</i>, an empty message of the same name, which
+ * takes the same connection and queue: a reply to that which comes first proves that the batch or its answers were lost. A
+ * second copy gets the batch if all that hold it are silent, or as a hedge, within a budget. Owned by its router's loop.
+ */
+final class Courier {
+    /** Each new batch earns one credit, and a hedge costs this many. */
+    private static final int HEDGE_COST = 33;
+
+    /** Enough for what a node has been sent by the time that its stall is noticed. */
+    private static final int MOST_HEDGES = 100;
+
+    /** When all copies are slow, a hedge waits for this many of their round trips. */
+    private static final int HEDGE_TRIPS = 2;
+
+    /**
+     * A check this old is one of the few that need many rounds, and so may time out. Its questions and their answers wait for no
+     * tick, which lets the tick be long for all the others.
+     */
+    private static final long URGENT_NANOS = Nanos.millis(15);
+
+    private static final long FIRST_PAUSE_NANOS = Nanos.millis(10);
+    private static final int MOST_DOUBLINGS = 5;
+
+    /** One message. A ping has no batch. */
+    private static final class Attempt {
+        final long id;
+        final @Nullable Batch batch;
+        final int node;
+        final long index;
+        final long sentNanos;
+        int reminders;
+        long remindedNanos;
+
+        Attempt(long id, @Nullable Batch batch, int node, long index, long sentNanos) {
+            this.id = id;
+            this.batch = batch;
+            this.node = node;
+            this.index = index;
+            this.sentNanos = sentNanos;
+            this.remindedNanos = sentNanos;
+        }
+    }
+
+    private final Loop loop;
+    private final Lane lane;
+    private final LongFunction<Label> labels;
+    private final Shards shards;
+    private final Peers peers;
+    private final Coalescer flushing;
+    private final int batchSize;
+    private final long sweepNanos;
+
+    /** No node gets a new batch while it holds this many. The rest wait here, where calling them off costs nobody. */
+    private final int window;
+
+    /** By group, the batch that still takes questions. */
+    private @Nullable Batch[] filling = new Batch[0];
+
+    private final ArrayDeque<Batch> unsent = new ArrayDeque<>();
+    private final Long2ObjectLinkedOpenHashMap<Attempt> attempts = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** Those that all copies have handed back, or that have none to go to. */
+    private final List<Batch> resting = new ArrayList<>();
+
+    /** For this loop's own desk. They are answered after the others have left, with no further wait in the loop's queue. */
+    private final ArrayDeque<Asks> own = new ArrayDeque<>();
+
+    private boolean sweeping;
+    private long lastId;
+    private int credit = MOST_HEDGES * HEDGE_COST;
+
+    Courier(Loop loop, Lane lane, LongFunction<Label> labels, Shards shards) {
+        this.loop = loop;
+        this.lane = lane;
+        this.labels = labels;
+        this.shards = shards;
+        this.peers = new Peers(shards.presence());
+        this.flushing = new Coalescer(loop, 0, this::flush);
+        boolean isQuick = lane == Lane.QUICK;
+        this.batchSize = isQuick ? 256 : 16;
+        this.window = isQuick ? 256 : 16;
+        this.sweepNanos = Nanos.millis(isQuick ? 5 : 25);
+    }
+
+    void ask(Job job, Groups groups, int shard, Question<?> question, Consumer<?> taker) {
+        var group = groups.of(shard);
+        if (filling.length < groups.count()) {
+            filling = new Batch[groups.count()];
+        }
+        var batch = filling[group.number()];
+        if (batch == null || batch.version != groups.version() || batch.size() == batchSize) {
+            batch = new Batch(group, groups.version());
+            filling[group.number()] = batch;
+            unsent.add(batch);
+            flushing.request();
+        }
+        batch.add(job, shard, shards.questions().kindOf(question), question, taker);
+    }
+
+    /** For a question whose batch found no copy that could answer it all. */
+    void askAlone(Job job, int shard, Question<?> question, Consumer<?> taker) {
+        var groups = shards.groups();
+        var only = new BitSet();
+        only.set(shard);
+        var batch = new Batch(groups.of(shard).only(only), groups.version());
+        batch.add(job, shard, shards.questions().kindOf(question), question, taker);
+        batch.isAlone = true;
+        unsent.add(batch);
+        flushing.request();
+    }
+
+    void onReplies(Replies replies, long arrivedNanos) {
+        var attempt = attempts.remove(replies.label().id());
+        if (attempt == null) {
+            return;
+        }
+        long now = loop.nowNanos();
+        var peer = peers.get(attempt.node);
+        peer.open--;
+        peer.stalled = replies.behind();
+        peer.repliedId = attempt.id;
+        peer.repliedNanos = arrivedNanos;
+        peer.queueDelayNanos = replies.queueDelayNanos();
+        if (attempt.batch == null ? !replies.behind() : replies.answers().size() > 0) {
+            peers.timings.onReply(attempt.node, arrivedNanos - attempt.sentNanos, now);
+        }
+        var batch = attempt.batch;
+        if (batch != null) {
+            batch.heldBy.rem(attempt.node);
+            batch.take(replies.answers(), shards.mishaps());
+            if (batch.isWanted()) {
+                onHandedBack(batch, attempt.node, replies.behind(), now);
+            }
+        }
+        if (!unsent.isEmpty()) {
+            flushing.request();
+        }
+    }
+
+    private void flush() {
+        long now = loop.nowNanos();
+        for (int left = unsent.size(); left > 0; left--) {
+            var batch = unsent.remove();
+            int node = lane == Lane.QUICK ? peers.steered(batch, now) : peers.best(batch);
+            boolean isWanted = batch.isWanted();
+            if (isWanted && peers.get(node).open >= window) {
+                unsent.add(batch);
+                continue;
+            }
+            if (batch.group.number() < filling.length && batch.equals(filling[batch.group.number()])) {
+                filling[batch.group.number()] = null;
+            }
+            if (isWanted) {
+                credit = Math.min(credit + 1, MOST_HEDGES * HEDGE_COST);
+                send(batch, node, Sent.FIRST, now);
+                pingUnknown(batch, now);
+            }
+        }
+        for (var asks = own.poll(); asks != null; asks = own.poll()) {
+            shards.deskFor(shards.self(), asks).answerNow(asks, replies -> onReplies(replies, loop.nowNanos()));
+        }
+    }
+
+    /** A copy that gets no questions is asked whether, and how soon, it could answer them. */
+    private void pingUnknown(Batch batch, long now) {
+        for (int node : batch.group.copies()) {
+            var peer = peers.get(node);
+            boolean isUnknown = peer.stalled || (lane == Lane.QUICK && peers.timings.isStale(node, now));
+            if (isUnknown && peer.open == 0 && peers.standing(node) != Standing.SILENT) {
+                sendEmpty(begin(null, node, batch.index(), now), false);
+            }
+        }
+    }
+
+    private void send(Batch batch, int node, Sent why, long now) {
+        batch.heldBy.add(node);
+        batch.dueNanos = now;
+        var label = labels.apply(begin(batch, node, batch.index(), now).id);
+        var asks = batch.asks(lane == Lane.QUICK && batch.hasJobOlderThan(URGENT_NANOS, now) ? label.urgent() : label);
+        shards.count(asks, why);
+        if (why == Sent.FIRST
+                && node == shards.self()
+                && shards.deskFor(node, asks).isOn(loop)) {
+            own.add(asks);
+        } else {
+            shards.send(node, asks);
+        }
+    }
+
+    private void sendEmpty(Attempt attempt, boolean isReminder) {
+        var asks = new Asks(labels.apply(attempt.id), isReminder, attempt.index, new long[0], new int[0], Slots.NONE);
+        shards.count(asks, Sent.PING);
+        shards.send(attempt.node, asks);
+    }
+
+    private Attempt begin(@Nullable Batch batch, int node, long index, long now) {
+        var attempt = new Attempt(++lastId, batch, node, index, now);
+        attempts.put(attempt.id, attempt);
+        peers.get(node).open++;
+        sweepSoon(now);
+        return attempt;
+    }
+
+    private void onHandedBack(Batch batch, int node, boolean behind, long now) {
+        for (int i = 0; i < batch.group.copies().length; i++) {
+            batch.handedBack |= batch.group.copies()[i] == node ? 1 << i : 0;
+        }
+        batch.refused |= !behind;
+        moveOn(batch, now);
+    }
+
+    /** Unless a node that is answering holds it, a batch goes to the next copy, or rests if there is none. */
+    private void moveOn(Batch batch, long now) {
+        if (batch.isResting
+                || batch.heldBy
+                        .intStream()
+                        .anyMatch(node -> peers.standing(node).compareTo(Standing.STALLED) < 0)) {
+            return;
+        }
+        int next = peers.best(batch);
+        if (next != Peers.NONE && peers.standing(next) != Standing.SILENT) {
+            send(batch, next, Sent.RETRY, now);
+        } else {
+            batch.isResting = true;
+            batch.dueNanos = now + (batch.refused ? doubled(FIRST_PAUSE_NANOS, batch.rounds++) : 0);
+            resting.add(batch);
+            sweepSoon(now);
+        }
+    }
+
+    /** Each copy may lack only some of the group's shards, or fail at one question. So a refused batch is taken apart. */
+    private void beginRound(Batch batch, long now) {
+        batch.isResting = false;
+        if (!batch.isWanted()) {
+            return;
+        } else if (batch.version != shards.groups().version() || (batch.refused && !batch.isAlone)) {
+            batch.scatter(this);
+            return;
+        }
+        batch.handedBack = 0;
+        batch.refused = false;
+        moveOn(batch, now);
+    }
+
+    private void sweepSoon(long now) {
+        if (!sweeping) {
+            sweeping = true;
+            loop.after(sweepNanos, () -> sweep(now + sweepNanos));
+        }
+    }
+
+    /** It judges as of the time that it was due. If this node was paused since, the replies may be in its own queue. */
+    private void sweep(long due) {
+        long now = loop.nowNanos();
+        credit += credit < HEDGE_COST ? 1 : 0; // So that a batch at a stuck loop gets its hedge in the end.
+        long hedgeNanos = Math.max(lane.hedgeNanos, HEDGE_TRIPS * peers.timings.usualNanos());
+        var overdue = new ArrayList<Attempt>();
+        for (var attempt : attempts.values()) {
+            if (due - attempt.sentNanos < 3 * sweepNanos) {
+                break; // All the rest were sent later still.
+            }
+            overdue.add(attempt);
+        }
+        overdue.forEach(attempt -> chase(attempt, due, hedgeNanos, now));
+        var rested = List.copyOf(resting);
+        resting.clear();
+        for (var batch : rested) {
+            if (now - batch.dueNanos >= 0) {
+                beginRound(batch, now);
+            } else {
+                resting.add(batch);
+            }
+        }
+        flush();
+        sweeping = false;
+        if (!attempts.isEmpty() || !resting.isEmpty() || !unsent.isEmpty()) {
+            sweepSoon(now);
+        }
+    }
+
+    private void chase(Attempt attempt, long due, long hedgeNanos, long now) {
+        var peer = peers.get(attempt.node);
+        var batch = attempt.batch;
+        boolean isWanted = batch != null && batch.isWanted();
+        if (peers.standing(attempt.node) == Standing.SILENT) {
+            if (batch != null && isWanted) {
+                moveOn(batch, now);
+            } else {
+                attempts.remove(attempt.id);
+                peer.open--;
+            }
+            return;
+        }
+        long quietNanos = due
+                - (peer.repliedId == 0 || peer.repliedNanos - attempt.sentNanos < 0
+                        ? attempt.sentNanos
+                        : peer.repliedNanos);
+        peer.stalled |= quietNanos >= hedgeNanos;
+        // A node that is replying to earlier messages has merely not reached this one.
+        boolean mayBeLost = quietNanos >= 3 * sweepNanos || peer.repliedId > attempt.id;
+        if (mayBeLost && due - attempt.remindedNanos >= doubled(3 * sweepNanos, attempt.reminders)) {
+            attempt.reminders++;
+            attempt.remindedNanos = now;
+            shards.presence().doubt(attempt.node);
+            sendEmpty(attempt, true);
+        }
+        if (batch != null && isWanted && due - batch.dueNanos >= hedgeNanos) {
+            hedge(batch, hedgeNanos, now);
+        }
+    }
+
+    /** Not to a copy that has a long queue itself, which would only feed an overload. */
+    private void hedge(Batch batch, long hedgeNanos, long now) {
+        int next = credit >= HEDGE_COST ? peers.best(batch) : Peers.NONE;
+        if (next != Peers.NONE
+                && peers.standing(next) != Standing.SILENT
+                && (peers.get(next).open == 0 || peers.get(next).queueDelayNanos < hedgeNanos)) {
+            credit -= HEDGE_COST;
+            send(batch, next, Sent.HEDGE, now);
+        }
+    }
+
+    private static long doubled(long nanos, int times) {
+        return nanos << Math.min(times, MOST_DOUBLINGS);
+    }
+}

@@ -1,0 +1,108 @@
+package ringwatch.cluster.reads;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import ringwatch.cluster.ledger.Placement;
+
+/** One placement as one node routes by it: the shards that have the same copies form a group. It never changes. */
+final class Groups {
+    /**
+     * @param shards as {@link BitSet#toLongArray}
+     * @param copies this node's home copy first, and those that are being built last
+     */
+    record Group(int number, long[] shards, int[] copies) {
+        Group only(BitSet some) {
+            return new Group(number, some.toLongArray(), copies);
+        }
+    }
+
+    private final long version;
+    private final Group[] byShard;
+    private final int count;
+
+    Groups(Placement placement, int self) {
+        var shardsByCopies = new LinkedHashMap<List<Set<Integer>>, BitSet>();
+        for (int shard = 0; shard < placement.copies().size(); shard++) {
+            var copies = placement.copies().get(shard);
+            var key = List.of(Set.copyOf(copies.subList(0, Placement.COPIES)), Set.copyOf(copies));
+            shardsByCopies.computeIfAbsent(key, _ -> new BitSet()).set(shard);
+        }
+        version = placement.version();
+        byShard = new Group[placement.copies().size()];
+        int number = 0;
+        for (var shards : shardsByCopies.values()) {
+            var copies = homeFirst(placement.copies().get(shards.nextSetBit(0)), placement.holders(), self);
+            var group = new Group(number++, shards.toLongArray(), copies);
+            shards.stream().forEach(shard -> byShard[shard] = group);
+        }
+        count = number;
+    }
+
+    long version() {
+        return version;
+    }
+
+    int count() {
+        return count;
+    }
+
+    Group of(int shard) {
+        return byShard[shard];
+    }
+
+    /** Sorts some items by group. Item {@code i} lies on {@code shards[i]}, and each part is ascending. */
+    static int[][] split(int[] shards, int[] items, IntUnaryOperator groupOf) {
+        var keyed = new long[items.length];
+        Arrays.setAll(keyed, i -> (long) groupOf.applyAsInt(shards[items[i]]) << Integer.SIZE | items[i]);
+        Arrays.sort(keyed);
+        var parts = new int[items.length][];
+        int count = 0;
+        for (int start = 0, end = 0; start < keyed.length; start = end) {
+            while (end < keyed.length && keyed[end] >>> Integer.SIZE == keyed[start] >>> Integer.SIZE) {
+                end++;
+            }
+            var part = new int[end - start];
+            for (int i = 0; i < part.length; i++) {
+                part[i] = (int) keyed[start + i];
+            }
+            parts[count++] = part;
+        }
+        return Arrays.copyOf(parts, count);
+    }
+
+    static int[] allOf(int[] shards) {
+        var items = new int[shards.length];
+        Arrays.setAll(items, i -> i);
+        return items;
+    }
+
+    private static int[] homeFirst(List<Integer> copies, List<Integer> holders, int self) {
+        var built = new ArrayList<>(copies.subList(0, Placement.COPIES));
+        int home = built.indexOf(home(built, holders, self));
+        return IntStream.range(0, copies.size())
+                .map(i -> copies.get(i < Placement.COPIES ? (home + i) % Placement.COPIES : i))
+                .toArray();
+    }
+
+    /** This node, or else the copy in its zone. Where zones do not decide, the askers are dealt out evenly. */
+    private static int home(List<Integer> copies, List<Integer> holders, int self) {
+        if (copies.contains(self)) {
+            return self;
+        } else if (holders.size() >= Placement.MIN_NODES_FOR_ZONES
+                && copies.stream().map(Placement::zone).distinct().count() == Placement.COPIES) {
+            return copies.stream()
+                    .sorted(Comparator.comparingInt(Placement::zone))
+                    .toList()
+                    .get(Placement.zone(self));
+        }
+        var askers = holders.stream().filter(node -> !copies.contains(node)).toList();
+        return copies.get((askers.contains(self) ? askers.indexOf(self) : self) % Placement.COPIES);
+    }
+}

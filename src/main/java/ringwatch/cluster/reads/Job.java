@@ -1,0 +1,114 @@
+package ringwatch.cluster.reads;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Some work that reads the shards as of an entry of the log, until it is done or any thread calls it off. */
+public final class Job {
+    /** What follows from an exception in a job that the node can do without. */
+    record Fallback(Mishaps.Work work, Runnable onFailure) {}
+
+    private final long index;
+    private final @Nullable Fallback fallback;
+    private final AtomicBoolean calledOff;
+    private boolean late;
+
+    // Another thread reads these only to count a timeout, for which a stale value will do.
+    private boolean hasStepped;
+    private long firstStepNanos;
+    private long lastStepEndedNanos;
+    private long workNanos;
+    private long longestWaitNanos;
+
+    /** What most of a job's time went on. */
+    public enum Delay {
+        OWN_WORK,
+        /** One wait for answers, which is a slow peer's. */
+        ONE_WAIT,
+        MANY_ROUNDS
+    }
+
+    /** A job that builds the node's own state, so an exception in it stops the node. */
+    public Job(long index) {
+        this(index, null, new AtomicBoolean());
+    }
+
+    /** An exception calls this job off and then runs {@code onFailure}, on any thread. The node goes on. */
+    public static Job expendable(long index, Mishaps.Work work, Runnable onFailure) {
+        return new Job(index, new Fallback(work, onFailure), new AtomicBoolean());
+    }
+
+    private Job(long index, @Nullable Fallback fallback, AtomicBoolean calledOff) {
+        this.fallback = fallback;
+        this.index = index;
+        this.calledOff = calledOff;
+    }
+
+    /** The same job, as of another entry. Calling off either calls off both. */
+    public Job asOf(long otherIndex) {
+        return new Job(otherIndex, fallback, calledOff);
+    }
+
+    public long index() {
+        return index;
+    }
+
+    public void callOff() {
+        calledOff.set(true);
+    }
+
+    /** Says that its deadline has passed, before its first step. */
+    public void markLate() {
+        late = true;
+    }
+
+    boolean isLate() {
+        return late;
+    }
+
+    /** How long ago its first step began. */
+    long ageNanos(long nowNanos) {
+        return hasStepped ? nowNanos - firstStepNanos : 0;
+    }
+
+    public boolean isCalledOff() {
+        return calledOff.get();
+    }
+
+    /** For a job that has run so long and has not ended. */
+    public Delay mainDelay(long nowNanos, long ageNanos) {
+        long waitNanos = Math.max(longestWaitNanos, hasStepped ? nowNanos - lastStepEndedNanos : 0);
+        if (!hasStepped || workNanos >= Math.max(waitNanos, ageNanos / 3)) {
+            return Delay.OWN_WORK;
+        }
+        return waitNanos >= ageNanos / 3 ? Delay.ONE_WAIT : Delay.MANY_ROUNDS;
+    }
+
+    /** Runs the job's next step, unless it is called off. */
+    <T> void step(Consumer<T> step, T input, Mishaps mishaps) {
+        try {
+            if (!isCalledOff()) {
+                long beganNanos = mishaps.nowNanos();
+                step.accept(input);
+                onStepped(beganNanos, mishaps.nowNanos());
+            }
+        } catch (RuntimeException | StackOverflowError failure) {
+            if (fallback == null) {
+                throw failure;
+            }
+            mishaps.survive(fallback.work, failure);
+            if (!calledOff.getAndSet(true)) {
+                fallback.onFailure.run();
+            }
+        }
+    }
+
+    private void onStepped(long beganNanos, long endedNanos) {
+        longestWaitNanos = hasStepped ? Math.max(longestWaitNanos, beganNanos - lastStepEndedNanos) : 0;
+        firstStepNanos = hasStepped ? firstStepNanos : beganNanos;
+        workNanos += endedNanos - beganNanos;
+        lastStepEndedNanos = endedNanos;
+        hasStepped = true;
+    }
+}

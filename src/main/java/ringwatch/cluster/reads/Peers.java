@@ -1,0 +1,87 @@
+package ringwatch.cluster.reads;
+
+import java.util.ArrayList;
+import java.util.List;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.mesh.Presence;
+
+/** What one courier knows of the nodes that it asks, and which copy should get a batch. Owned by its router's loop. */
+final class Peers {
+    static final int NONE = -1;
+
+    static final class Peer {
+        /** It let a message pass its hedge delay in silence, or said that it is behind, and has not done better since. */
+        boolean stalled;
+
+        /** Messages without a reply. */
+        int open;
+
+        /** The latest message that it replied to, and when. */
+        long repliedId;
+
+        long repliedNanos;
+        long queueDelayNanos;
+    }
+
+    /** From best to worst. */
+    enum Standing {
+        READY,
+        /** Nodes ask each other in order to get ready. */
+        NOT_READY,
+        STALLED,
+        SILENT
+    }
+
+    private final Presence presence;
+    private final List<Peer> peers = new ArrayList<>();
+    final Timings timings = new Timings();
+
+    Peers(Presence presence) {
+        this.presence = presence;
+    }
+
+    Peer get(int node) {
+        while (peers.size() <= node) {
+            peers.add(new Peer());
+        }
+        return peers.get(node);
+    }
+
+    Standing standing(int node) {
+        if (presence.isSilent(node)) {
+            return Standing.SILENT;
+        } else if (get(node).stalled) {
+            return Standing.STALLED;
+        }
+        return presence.isUp(node) ? Standing.READY : Standing.NOT_READY;
+    }
+
+    /** For a check's first try: by timings, among the built copies that are ready. */
+    int steered(Batch batch, long now) {
+        int[] copies = batch.group.copies();
+        boolean first = standing(copies[1]) == Standing.READY;
+        boolean second = standing(copies[2]) == Standing.READY;
+        if (standing(copies[0]) != Standing.READY || !(first || second)) {
+            return best(batch);
+        }
+        return timings.choose(copies[0], copies[first ? 1 : 2], copies[second ? 2 : 1], now);
+    }
+
+    /** Of the copies that neither hold the batch nor have handed it back, or {@link #NONE}. Home wins among equals. */
+    int best(Batch batch) {
+        int[] copies = batch.group.copies();
+        int best = NONE;
+        for (int i = 0; i < copies.length; i++) {
+            int node = copies[i];
+            if ((batch.handedBack & 1 << i) != 0 || batch.heldBy.contains(node)) {
+                continue;
+            }
+            int order = best == NONE ? -1 : standing(node).compareTo(standing(best));
+            boolean mayOvertake = best != copies[0] && i < Placement.COPIES;
+            if (order < 0 || (order == 0 && mayOvertake && timings.tripNanos(node) < timings.tripNanos(best))) {
+                best = node;
+            }
+        }
+        return best;
+    }
+}

@@ -1,0 +1,166 @@
+package ringwatch.cluster.reads;
+
+import com.esotericsoftware.kryo.io.Input;
+import com.esotericsoftware.kryo.io.Output;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.IdentityHashMap;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Invariant;
+import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.Transport;
+
+/** The kinds of question that nodes answer, and how questions and answers travel. Filled before the node starts. */
+public final class Questions implements Answers {
+    /** Stands in place of a kind where a slot is empty. */
+    private static final int NOTHING = 0;
+
+    /** One kind of question. */
+    record Kind(int tag, Codec<Object> question, Codec<Object> answer, Handler<Object, Object> handler) {}
+
+    /** Names one message. It has the asker's start in it, so that a reply to an earlier start is not taken for its own. */
+    record Label(long incarnation, int router, Question.Lane lane, long id, boolean isUrgent) {
+        Label urgent() {
+            return new Label(incarnation, router, lane, id, true);
+        }
+
+        /** For the message and its reply. */
+        Transport.Way way() {
+            return isUrgent ? Transport.Way.AT_ONCE : lane.way;
+        }
+    }
+
+    /** Questions or their answers, in numbered slots. An empty slot has no value. */
+    record Slots(Kind[] kinds, @Nullable Object[] values) {
+        static final Slots NONE = new Slots(new Kind[0], new Object[0]);
+
+        int size() {
+            return values.length;
+        }
+    }
+
+    /**
+     * Questions to answer once the log's entry at {@code index} is written. With none it is a ping or a reminder.
+     *
+     * @param isReminder it has the label of an earlier message, and its reply comes after any to that
+     * @param needs the shards that must be whole, as {@link java.util.BitSet#toLongArray}
+     * @param shards the one to name to each question's handler
+     */
+    @WireId(1)
+    record Asks(Label label, boolean isReminder, long index, long[] needs, int[] shards, Slots questions) {}
+
+    /**
+     * @param behind the writer did not reach the index in time, and nothing was answered
+     * @param queueDelayNanos of the loop that answered
+     * @param answers none if a shard is not whole there, and an empty slot for one that it failed to work out
+     */
+    @WireId(2)
+    record Replies(Label label, boolean behind, long queueDelayNanos, Slots answers) {}
+
+    private static final Codec<long[]> LONGS = Codec.of(long[].class);
+    private static final Question.Lane[] LANES = Question.Lane.values();
+
+    private final IdentityHashMap<Class<?>, Kind> byType = new IdentityHashMap<>();
+    private final Int2ObjectOpenHashMap<Kind> byTag = new Int2ObjectOpenHashMap<>();
+
+    @Override
+    @SuppressWarnings("unchecked") // A kind only ever meets questions of the type that it is filed under.
+    public <A, Q extends Question<A>> void serve(Class<Q> type, Class<A> answerType, Handler<Q, A> handler) {
+        var kind = new Kind(
+                Mesh.tagOf(type),
+                (Codec<Object>) (Codec<?>) Codec.of(type),
+                (Codec<Object>) Codec.of(answerType),
+                (Handler<Object, Object>) (Handler<?, ?>) handler);
+        // Checks that share a search each serve its questions, in the same way.
+        if (byType.putIfAbsent(type, kind) == null) {
+            Invariant.check(byTag.put(kind.tag, kind) == null, "each kind of question has its own @WireId", kind.tag);
+        }
+    }
+
+    Kind kindOf(Question<?> question) {
+        return Objects.requireNonNull(byType.get(question.getClass()));
+    }
+
+    Codec<Asks> asksCodec() {
+        return new Codec<>() {
+            @Override
+            public void write(Output out, Asks asks) {
+                writeLabel(out, asks.label);
+                out.writeBoolean(asks.isReminder);
+                out.writeVarLong(asks.index, true);
+                LONGS.write(out, asks.needs);
+                writeSlots(out, asks.questions, Kind::question);
+                out.writeInts(asks.shards, 0, asks.shards.length, true);
+            }
+
+            @Override
+            public Asks read(Input in) {
+                var label = readLabel(in);
+                boolean isReminder = in.readBoolean();
+                long index = in.readVarLong(true);
+                long[] needs = LONGS.read(in);
+                var questions = readSlots(in, Kind::question);
+                return new Asks(label, isReminder, index, needs, in.readInts(questions.size(), true), questions);
+            }
+        };
+    }
+
+    Codec<Replies> repliesCodec() {
+        return new Codec<>() {
+            @Override
+            public void write(Output out, Replies replies) {
+                writeLabel(out, replies.label);
+                out.writeBoolean(replies.behind);
+                out.writeVarLong(replies.queueDelayNanos, true);
+                writeSlots(out, replies.answers, Kind::answer);
+            }
+
+            @Override
+            public Replies read(Input in) {
+                return new Replies(readLabel(in), in.readBoolean(), in.readVarLong(true), readSlots(in, Kind::answer));
+            }
+        };
+    }
+
+    @SuppressWarnings("EnumOrdinal") // All nodes run the same release.
+    private static void writeLabel(Output out, Label label) {
+        out.writeLong(label.incarnation);
+        out.writeVarInt(label.router, true);
+        out.writeByte(label.lane.ordinal());
+        out.writeVarLong(label.id, true);
+        out.writeBoolean(label.isUrgent);
+    }
+
+    private static Label readLabel(Input in) {
+        return new Label(
+                in.readLong(), in.readVarInt(true), LANES[in.readByte()], in.readVarLong(true), in.readBoolean());
+    }
+
+    private static void writeSlots(Output out, Slots slots, Function<Kind, Codec<Object>> codec) {
+        out.writeVarInt(slots.size(), true);
+        for (int i = 0; i < slots.size(); i++) {
+            var value = slots.values[i];
+            out.writeVarInt(value == null ? NOTHING : slots.kinds[i].tag, true);
+            if (value != null) {
+                codec.apply(slots.kinds[i]).write(out, value);
+            }
+        }
+    }
+
+    private Slots readSlots(Input in, Function<Kind, Codec<Object>> codec) {
+        int size = in.readVarInt(true);
+        Objects.checkFromIndexSize(in.position(), size, in.limit());
+        var slots = new Slots(new Kind[size], new Object[size]);
+        for (int i = 0; i < size; i++) {
+            int tag = in.readVarInt(true);
+            if (tag != NOTHING) {
+                slots.kinds[i] = Objects.requireNonNull(byTag.get(tag));
+                slots.values[i] = codec.apply(slots.kinds[i]).read(in);
+            }
+        }
+        return slots;
+    }
+}

@@ -1,0 +1,195 @@
+package ringwatch.cluster.reads;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.reads.Questions.Asks;
+import ringwatch.cluster.reads.Questions.Replies;
+
+/** This node's end of all reads across shards: a router and a desk on each loop that reads. */
+public final class Shards {
+    private static final long FREE_NANOS = Nanos.micros(400);
+
+    /** Why a message of questions was sent. */
+    public enum Sent {
+        FIRST,
+        /** To a second copy, while a live one holds it. */
+        HEDGE,
+        /** After a copy handed it back, lost it or fell silent. */
+        RETRY,
+        /** With no questions: only to learn whether a copy still holds a message, or how quick it is. */
+        PING
+    }
+
+    /** The loops that ask and answer. The front loop only asks. */
+    public record Loops(Loop front, List<Loop> quick, Loop slow, Loop query, Loop background) {}
+
+    private final Mesh mesh;
+    private final Ledger ledger;
+    private final Presence presence;
+    private final Questions questions;
+    private final int quickLoops;
+    private final Map<Sent, LongAdder> sent = new EnumMap<>(Sent.class);
+    private final LongAdder questionsSent = new LongAdder();
+    private final Mishaps mishaps;
+
+    /** Those of the quick loops, then of the slow one, the query one, the front one and the background one. */
+    private final List<Router> routers = new ArrayList<>();
+
+    private final List<Desk> desks = new ArrayList<>();
+    private volatile Groups groups;
+
+    public Shards(
+            Loops loops,
+            Mesh mesh,
+            Ledger ledger,
+            Presence presence,
+            Copies copies,
+            Questions questions,
+            long incarnation) {
+        this.mesh = mesh;
+        this.ledger = ledger;
+        this.presence = presence;
+        this.questions = questions;
+        this.mishaps = new Mishaps(loops.front::nowNanos);
+        this.quickLoops = loops.quick.size();
+        this.groups = new Groups(ledger.placement(), mesh.self());
+        Arrays.stream(Sent.values()).forEach(why -> sent.put(why, new LongAdder()));
+        for (var loop : Stream.concat(
+                        loops.quick.stream(), Stream.of(loops.slow, loops.query, loops.front, loops.background))
+                .toList()) {
+            routers.add(new Router(loop, incarnation, routers.size(), this, mishaps));
+            desks.add(new Desk(loop, mesh, copies, mishaps));
+        }
+        mesh.listen(Asks.class, questions.asksCodec(), this::onAsks);
+        mesh.listen(Replies.class, questions.repliesCodec(), this::onReplies);
+    }
+
+    public List<Router> quick() {
+        return routers.subList(0, quickLoops);
+    }
+
+    public Router slow() {
+        return routers.get(quickLoops);
+    }
+
+    public Router query() {
+        return routers.get(quickLoops + 1);
+    }
+
+    public Router front() {
+        return routers.get(quickLoops + 2);
+    }
+
+    public Router background() {
+        return routers.get(quickLoops + 3);
+    }
+
+    public Mishaps mishaps() {
+        return mishaps;
+    }
+
+    /** From any thread: how many messages this node has sent to copies, its own included. */
+    public long messagesSent(Sent why) {
+        return Objects.requireNonNull(sent.get(why)).sum();
+    }
+
+    /** From any thread: how many questions were in them. */
+    public long questionsSent() {
+        return questionsSent.sum();
+    }
+
+    Questions questions() {
+        return questions;
+    }
+
+    Presence presence() {
+        return presence;
+    }
+
+    /** From any thread. */
+    Groups groups() {
+        var placement = ledger.placement();
+        var known = groups;
+        if (known.version() != placement.version()) {
+            known = new Groups(placement, mesh.self());
+            groups = known;
+        }
+        return known;
+    }
+
+    int self() {
+        return mesh.self();
+    }
+
+    void count(Asks asks, Sent why) {
+        Objects.requireNonNull(sent.get(why)).increment();
+        questionsSent.add(asks.questions().size());
+    }
+
+    /** A message that cannot be written counts as lost. */
+    void send(int node, Asks asks) {
+        try {
+            mesh.send(node, asks, asks.label().way());
+        } catch (RuntimeException unwritable) {
+            mishaps.survive(Mishaps.Work.QUESTION, unwritable);
+        }
+    }
+
+    /** A quick loop answers its own questions to this node, with no change of thread. */
+    Desk deskFor(int from, Asks asks) {
+        int router = asks.label().router();
+        return desks.get(
+                switch (asks.label().lane()) {
+                    case QUICK -> from == mesh.self() ? router % quickLoops : firstFree();
+                    case SLOW -> quickLoops;
+                    case QUERY -> quickLoops + 1;
+                    case BACKGROUND -> quickLoops + 3;
+                });
+    }
+
+    /**
+     * The number of the first loop that has hardly any queue, or else of the one with the shortest. So a light load stays on
+     * one thread, which wakes less often than several would and finds its caches warm.
+     */
+    private int firstFree() {
+        int best = 0;
+        long least = Long.MAX_VALUE;
+        for (int i = 0; i < quickLoops && least >= FREE_NANOS; i++) {
+            long nanos = routers.get(i).loop().queueDelayNanos();
+            best = nanos < least ? i : best;
+            least = Math.min(least, nanos);
+        }
+        return best;
+    }
+
+    /** Any quick desk may hold what a reminder is about, so it must pass them all. */
+    private void onAsks(int from, Asks asks) {
+        if (asks.isReminder() && asks.label().lane() == Question.Lane.QUICK) {
+            var desksLeft = new AtomicInteger(quickLoops);
+            desks.subList(0, quickLoops).forEach(desk -> desk.take(from, asks, () -> desksLeft.decrementAndGet() == 0));
+        } else {
+            deskFor(from, asks).take(from, asks, () -> true);
+        }
+    }
+
+    private void onReplies(int from, Replies replies) {
+        if (replies.label().router() < routers.size()) {
+            var router = routers.get(replies.label().router());
+            // Timed here, since the wait for this node's own loop says nothing of the copy.
+            long arrivedNanos = router.loop().nowNanos();
+            router.loop().execute(() -> router.onReplies(replies, arrivedNanos));
+        }
+    }
+}

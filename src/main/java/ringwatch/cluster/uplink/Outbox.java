@@ -1,0 +1,212 @@
+package ringwatch.cluster.uplink;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Invariant;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.BatchId;
+import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.Proposal;
+import ringwatch.cluster.ledger.SavedEvents;
+
+/**
+ * Gets this node's batches into the log exactly once and in order.
+ *
+ * <p>It sends them all again only when they are known to be lost: the leader has changed, or the log shows a later one out
+ * of turn. Silence may only mean a stall, so then it repeats just the newest batch, as TCP's tail loss probe does.
+ *
+ * <p>An empty batch is a barrier: when it comes back, this node has seen all that was committed before it left. That
+ * makes reads current, and tells a node that it is cut off. Owned by the front loop.
+ */
+public final class Outbox {
+    /** A quiet node sends a barrier this often, to know that it is still in touch. */
+    private static final long PROBE_NANOS = Nanos.millis(400);
+
+    public static final long IN_TOUCH_NANOS = Nanos.millis(1500);
+
+    /** Chunks queue at the leader for long. Sending them again meanwhile would fill the log with repeats. */
+    private static final long CHUNK_GRACE_NANOS = Nanos.millis(300);
+
+    private static final long LONGEST_TRIP_NANOS = Nanos.seconds(1);
+
+    /** Hears of each batch of live transfers that this start of the node has saved, and so owns. */
+    public interface Owner {
+        void onSaved(long firstPosition, int transfers, long sentNanos, long deadlineNanos);
+    }
+
+    /** {@code then} gets all the events that were saved with it, and the index of its first. */
+    private record Sent(BatchId id, byte[] bytes, boolean isChunk, long sentNanos, ObjIntConsumer<SavedEvents> then) {}
+
+    private final Loop loop;
+    private final Uplink uplink;
+    private final long sender;
+    private final Resend resend;
+    private final List<Runnable> sources = new ArrayList<>();
+    private final ArrayDeque<Sent> unsaved = new ArrayDeque<>();
+    private final ArrayDeque<Sent> unsent = new ArrayDeque<>();
+    private Owner owner = (_, _, _, _) -> {};
+    private List<Runnable> barriers = new ArrayList<>();
+    private boolean isGathering;
+    private long sequence;
+
+    /** A batch through this one that comes out of turn left before all were sent again, and proves no new loss. */
+    private long resentThrough;
+
+    private long unsavedBytes;
+    private long tripNanos;
+    private volatile long confirmedNanos;
+    private volatile boolean confirmed;
+
+    public Outbox(Loop loop, Uplink uplink, long sender) {
+        this.loop = loop;
+        this.uplink = uplink;
+        this.sender = sender;
+        this.resend = new Resend(loop.nowNanos(), uplink.leader());
+        uplink.addSource(this::offer);
+    }
+
+    /** Adds something that is called just before batches leave, to {@link #send} what it has gathered. */
+    public void addSource(Runnable source) {
+        sources.add(source);
+    }
+
+    public void setOwner(Owner newOwner) {
+        owner = newOwner;
+    }
+
+    public void wake() {
+        uplink.wake();
+    }
+
+    /** They time out at the deadline. {@code then} gets the position of the first, and the others follow it. */
+    public void sendTransfers(List<Transfer> transfers, long deadlineNanos, LongConsumer then) {
+        var id = new BatchId(sender, ++sequence);
+        long sentNanos = loop.nowNanos();
+        int size = transfers.size();
+        send(id, new Proposal.Transfers(id, transfers), (events, from) -> {
+            owner.onSaved(events.firstPosition() + from, size, sentNanos, deadlineNanos);
+            then.accept(events.firstPosition() + from);
+        });
+    }
+
+    /** For any events but live transfers. {@code then} gets them as they were saved. */
+    public void send(@Nullable Chunk chunk, List<Event> events, Consumer<List<Saved>> then) {
+        var id = new BatchId(sender, ++sequence);
+        send(id, new Proposal.Batch(id, chunk, events), (saved, _) -> then.accept(saved));
+    }
+
+    private void send(BatchId id, Proposal batch, ObjIntConsumer<SavedEvents> then) {
+        var bytes = Proposal.CODEC.encode(batch);
+        boolean isChunk = batch instanceof Proposal.Batch events && events.chunk() != null;
+        var sent = new Sent(id, bytes, isChunk, loop.nowNanos(), then);
+        if (unsaved.isEmpty()) {
+            resend.restart(sent.sentNanos, uplink.leader());
+        }
+        unsaved.add(sent);
+        unsent.add(sent);
+        unsavedBytes += bytes.length;
+        if (!isGathering) {
+            uplink.wake();
+        }
+    }
+
+    /** Runs a task once the ledger has all that was committed before this call. */
+    public void barrier(Runnable then) {
+        barriers.add(then);
+        uplink.wake();
+    }
+
+    public void onAccepted(Change.Accepted accepted) {
+        for (int i = 0, from = 0; i < accepted.sizes().length; from += accepted.sizes()[i++]) {
+            if (accepted.senders()[i] == sender) {
+                onSaved(accepted.sequences()[i], accepted.events(), from);
+            }
+        }
+    }
+
+    private void onSaved(long savedSequence, SavedEvents events, int from) {
+        var sent = unsaved.remove();
+        Invariant.check(sent.id.sequence() == savedSequence, "batches come back in order", savedSequence);
+        long now = loop.nowNanos();
+        unsavedBytes -= sent.bytes.length;
+        confirmedNanos = sent.sentNanos;
+        confirmed = true;
+        resend.onProgress(now);
+        if (!sent.isChunk) {
+            tripNanos += (Math.min(now - sent.sentNanos, LONGEST_TRIP_NANOS) - tripNanos) / 4;
+        }
+        sent.then.accept(events, from);
+    }
+
+    public void onOutOfTurn(BatchId id) {
+        if (id.sender() == sender && id.sequence() > resentThrough) {
+            sendAllAgain();
+        }
+    }
+
+    public void tick() {
+        long now = loop.nowNanos();
+        if (unsaved.isEmpty()) {
+            if (!confirmed || now - confirmedNanos >= PROBE_NANOS) {
+                barrier(() -> {});
+            }
+        } else if (resend.isNew(uplink.leader())) {
+            sendAllAgain();
+        } else if (resend.isDue(now - (unsaved.getLast().isChunk ? CHUNK_GRACE_NANOS : 0), uplink.leader())) {
+            resend.onResent(now, uplink.leader());
+            resentThrough = Math.min(resentThrough, sequence - 1);
+            if (unsent.isEmpty()) {
+                unsent.add(unsaved.getLast());
+                uplink.wake();
+            }
+        }
+    }
+
+    /** From any thread: whether the ledger has all that was committed a moment ago. A change of leader is over before this notices. */
+    public boolean isInTouch() {
+        return confirmed && loop.nowNanos() - confirmedNanos < IN_TOUCH_NANOS;
+    }
+
+    /** How long batches have lately taken to come back, or the oldest has been out if that is longer. Chunks do not count. */
+    public long tripNanos() {
+        var oldest = unsaved.peek();
+        return oldest == null || oldest.isChunk ? tripNanos : Math.max(tripNanos, loop.nowNanos() - oldest.sentNanos);
+    }
+
+    public long unsavedBytes() {
+        return unsavedBytes;
+    }
+
+    private void sendAllAgain() {
+        resend.restart(loop.nowNanos(), uplink.leader());
+        resentThrough = sequence;
+        unsent.clear();
+        unsent.addAll(unsaved);
+        uplink.wake();
+    }
+
+    private void offer() {
+        isGathering = true;
+        sources.forEach(Runnable::run);
+        if (!barriers.isEmpty()) {
+            var waiting = barriers;
+            barriers = new ArrayList<>();
+            var id = new BatchId(sender, ++sequence);
+            send(id, new Proposal.Transfers(id, List.of()), (_, _) -> waiting.forEach(Runnable::run));
+        }
+        isGathering = false;
+        for (var sent = unsent.poll(); sent != null; sent = unsent.poll()) {
+            uplink.offer(sent.bytes);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package ringwatch.cluster.uplink;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Coalescer;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.cluster.mesh.Leadership;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.Transport;
+
+/**
+ * Carries all that a node has for the leader, as one message a tick. Any message may be lost, so whoever offers
+ * something offers it again until the log shows it. Owned by the front loop.
+ */
+public final class Uplink {
+    /** A writer's report: for these shards it holds everything through a position, and these above {@code from} are void. */
+    public record Held(long[] shards, long from, long through, long[] voids) {}
+
+    /** The proposals are packed, and in order. */
+    @WireId(200)
+    public record Message(List<byte[]> proposals, @Nullable Held held) {}
+
+    private final Mesh mesh;
+    private final Leadership leadership;
+    private final Coalescer sending;
+    private final List<Runnable> sources = new ArrayList<>();
+    private List<byte[]> proposals = new ArrayList<>();
+    private @Nullable Held held;
+    private boolean isGathering;
+
+    /** The gap is the one wait on the way to the leader. A node that has been quiet for that long sends at once. */
+    public Uplink(Loop loop, Mesh mesh, Leadership leadership, long gapNanos) {
+        this.mesh = mesh;
+        this.leadership = leadership;
+        this.sending = new Coalescer(loop, gapNanos, this::send);
+    }
+
+    /** Adds something that is called just before each message leaves, to offer what it has gathered. */
+    public void addSource(Runnable source) {
+        sources.add(source);
+    }
+
+    /** From any thread: a source has something. */
+    public void wake() {
+        sending.request();
+    }
+
+    /** The same from the front loop. What a source adds for a later source leaves in the message that is being made. */
+    public void wakeForOwnLoop() {
+        if (!isGathering) {
+            sending.request();
+        }
+    }
+
+    /** Where offers go now. */
+    public Leadership.Leader leader() {
+        return leadership.current();
+    }
+
+    /** Only from a source, as are the other offers. */
+    public void offer(byte[] proposal) {
+        proposals.add(proposal);
+    }
+
+    public void offer(Held report) {
+        held = report;
+    }
+
+    private void send() {
+        isGathering = true;
+        sources.forEach(Runnable::run);
+        isGathering = false;
+        int leader = leader().node();
+        if (leader != ReplicatedLog.NOBODY && (!proposals.isEmpty() || held != null)) {
+            mesh.send(leader, new Message(proposals, held), Transport.Way.AT_ONCE);
+        }
+        proposals = new ArrayList<>();
+        held = null;
+    }
+}

@@ -1,6 +1,0 @@
-package ringwatch.config;
-
-import java.nio.file.Path;
-
-/** One node's PEM files for TLS: the cluster's authority, and the certificate and PKCS#8 key that it gave the node. */
-public record Credentials(Path authority, Path certificate, Path key) {}

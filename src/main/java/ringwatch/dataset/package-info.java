@@ -1,5 +1,0 @@
-/** Reads files as people save them, and loads or submits their rows. Nothing is silently misread. */
-@NullMarked
-package ringwatch.dataset;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,7 +1,0 @@
-/**
- * A first look: a cluster on this machine, generated data, and what it catches.
- */
-@NullMarked
-package ringwatch.demo;
-
-import org.jspecify.annotations.NullMarked;

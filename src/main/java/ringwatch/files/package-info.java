@@ -1,5 +1,0 @@
-/** What the file system needs to be told, so that a name survives a power cut. */
-@NullMarked
-package ringwatch.files;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The adapters that put a node's storage on a real disk: a folder of mapped files, and facts in RocksDB. */
-@NullMarked
-package ringwatch.graph.disk;
-
-import org.jspecify.annotations.NullMarked;

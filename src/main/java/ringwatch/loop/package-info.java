@@ -1,5 +1,0 @@
-/** Time and threads as the core sees them, so that a whole cluster can also run in one thread from a seed. */
-@NullMarked
-package ringwatch.loop;
-
-import org.jspecify.annotations.NullMarked;

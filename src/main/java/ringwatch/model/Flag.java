@@ -1,8 +1,0 @@
-package ringwatch.model;
-
-/** What an operator can say of an account or an identifier. */
-public enum Flag {
-    MULE,
-    EXEMPT_ACCOUNT,
-    EXEMPT_IDENTIFIER
-}

@@ -1,5 +1,0 @@
-/** The words that every other package speaks: events, decisions and alerts, as immutable values. */
-@NullMarked
-package ringwatch.model;
-
-import org.jspecify.annotations.NullMarked;

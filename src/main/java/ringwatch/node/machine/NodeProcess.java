@@ -1,0 +1,195 @@
+package ringwatch.node.machine;
+
+import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.ratis.util.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.config.Credentials;
+import ringwatch.base.files.Folders;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Member;
+import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.cluster.log.RestoredLog;
+import ringwatch.cluster.log.ratis.Founding;
+import ringwatch.cluster.log.ratis.RatisLog;
+import ringwatch.node.Node;
+import ringwatch.node.upgrade.Respelling;
+import ringwatch.node.upgrade.Upgrade;
+import ringwatch.pipeline.write.Checkpoint;
+import ringwatch.serve.api.ApiServer;
+import ringwatch.store.Damaged;
+import ringwatch.store.disk.FolderDisk;
+import ringwatch.store.disk.GraphFolder;
+import ringwatch.store.disk.RocksFactStore;
+
+/**
+ * Runs one node until the process ends. If its copies turn out damaged or too old, it throws them away and starts again
+ * from the other nodes. Any other failure ends the process at once, and the next start recovers.
+ */
+public final class NodeProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+    private static final long WATCH_NANOS = Nanos.millis(50);
+    private static final long SETTINGS_NANOS = Nanos.seconds(1);
+
+    /** Requests that are on their way at a stop get this long to be let in, which spares them a refusal. */
+    private static final long LAST_REQUESTS_MILLIS = 100;
+
+    private static final long STOP_MILLIS = 4000;
+
+    private final ClusterFolder folder;
+    private final ClusterConfig config;
+    private final List<Member> added;
+    private final Member self;
+    private final Path data;
+    private final Optional<Credentials> tls;
+    private volatile Runnable windDown = () -> {};
+
+    public NodeProcess(ClusterFolder folder, int id, Path data) {
+        this.folder = folder;
+        this.data = data;
+        config = folder.config();
+        added = folder.added();
+        self = folder.member(id);
+        tls = folder.credentials(id);
+    }
+
+    /** Never returns. The node is not ready until {@code warmUp}, which runs beside its start, has ended. */
+    public void run(Runnable warmUp) throws IOException {
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> windDown.run(), "stop"));
+        try (var lock = FileChannel.open(
+                Folders.create(data).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new IOException("Another node is using " + data);
+            }
+            if (tls.isEmpty() && !InetAddress.getByName(self.host()).isLoopbackAddress()) {
+                throw new IOException(
+                        "A node listens on " + self.host() + " only with the credentials that `ringwatch init` makes");
+            }
+            var transport = new TcpTransport(config.id(), self, tls);
+            var warming = Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
+            var ratis = RatisLog.open(
+                    config.knowing(added),
+                    self.id(),
+                    data.resolve("log").toAbsolutePath(),
+                    tls,
+                    Founding.marker(folder.foundingMarker(self.id())),
+                    NodeProcess::halt);
+            ReplicatedLog log = config.restoredFrom() == null ? ratis : new RestoredLog(ratis);
+            var graph = data.resolve(GraphFolder.NAME);
+            while (true) {
+                var end = serve(onFailure -> {
+                    if (folder.mayHaveOldNames()) {
+                        respell(new GraphFolder(graph));
+                    }
+                    return new RealMachine(graph, transport, log, () -> !warming.isAlive(), onFailure);
+                });
+                if (!(end instanceof Damaged damage)) {
+                    System.gc(); // Gives back the memory of the last start's edges.
+                    continue;
+                }
+                LOG.warn("Dropping this node's copies, to fetch them from the other nodes: {}", damage.getMessage());
+                // Without its checkpoint the rest is never read, so a crash in between is safe.
+                Files.deleteIfExists(new GraphFolder(graph).edges().resolve(Checkpoint.FILE));
+                FileUtils.deleteFully(graph);
+            }
+        }
+    }
+
+    /** Returns why this start has ended: damage, or an upgrade's wish to start again. */
+    private Throwable serve(Function<Consumer<Throwable>, RealMachine> newMachine) {
+        var end = new CompletableFuture<Throwable>();
+        Consumer<Throwable> onFailure = failure -> {
+            if (failure instanceof Damaged || failure instanceof Upgrade.RestartWanted) {
+                end.complete(failure);
+            } else if (!end.isDone()) {
+                halt(failure);
+            }
+        };
+        try (var machine = newMachine.apply(onFailure)) {
+            var node = new Node(config, self.id(), machine);
+            followAdminToken(node);
+            machine.loop("settings").every(SETTINGS_NANOS, () -> followAdminToken(node));
+            JvmMetrics.builder().register(node.metrics());
+            node.metrics().register(new KernelCounts());
+            try (var api = ApiServer.start(config, self, tls, node, node.metrics())) {
+                node.introduce(added);
+                node.start();
+                windDown = () -> stop(node, api);
+                keepChronicle(node, end);
+                return end.join();
+            }
+        } catch (Damaged damaged) {
+            return damaged;
+        } finally {
+            windDown = () -> {};
+        }
+    }
+
+    /** Comes before the machine, which takes the stores for itself. */
+    private void respell(GraphFolder graph) {
+        var disk = new FolderDisk(graph.edges());
+        if (Respelling.prepare(disk)) {
+            try (var facts =
+                    RocksFactStore.open(graph.facts(), Runtime.getRuntime().maxMemory() / 4)) {
+                Respelling.run(config, self.id(), disk, facts);
+            }
+        }
+    }
+
+    private void followAdminToken(Node node) {
+        try {
+            var now = new ClusterFolder(folder.dir()).config();
+            if (now.id().equals(config.id())) {
+                node.setAdminTokenHash(now.adminTokenHash());
+            }
+        } catch (IllegalArgumentException | UncheckedIOException e) {
+            LOG.debug("The settings are unreadable, as they are while someone copies them here", e);
+        }
+    }
+
+    /** Runs on SIGTERM, and the process ends when it returns. */
+    private void stop(Node node, ApiServer api) {
+        LOG.info("Node {} is stopping", self.id());
+        var drained = api.drain();
+        isDoneWithin(drained, LAST_REQUESTS_MILLIS);
+        boolean finished = isDoneWithin(CompletableFuture.allOf(drained, node.stop()), STOP_MILLIS);
+        LOG.info("Node {} has stopped{}", self.id(), finished ? "" : " with work left, which its next start redoes");
+    }
+
+    private static boolean isDoneWithin(CompletableFuture<?> work, long millis) {
+        return work.thenApply(_ -> true)
+                .completeOnTimeout(false, millis, TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private void keepChronicle(Node node, CompletableFuture<?> until) {
+        var chronicle = new Chronicle(
+                config.rebuildAfter(), (level, text) -> LOG.atLevel(level).log(text));
+        while (!until.isDone()) {
+            chronicle.note(node.status(), node.peers(), node.placement().staying());
+            LockSupport.parkNanos(WATCH_NANOS);
+        }
+    }
+
+    private static void halt(Throwable failure) {
+        LOG.error("Stopping at once. Nothing saved is lost; start the node again once the cause is gone.", failure);
+        Runtime.getRuntime().halt(1);
+    }
+}

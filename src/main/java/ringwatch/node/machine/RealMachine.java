@@ -1,0 +1,160 @@
+package ringwatch.node.machine;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import ringwatch.base.loop.Loop;
+import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.cluster.mesh.Transport;
+import ringwatch.node.Machine;
+import ringwatch.node.Pace;
+import ringwatch.pipeline.write.Checkpoint;
+import ringwatch.store.Damaged;
+import ringwatch.store.Disk;
+import ringwatch.store.FactStore;
+import ringwatch.store.disk.FolderDisk;
+import ringwatch.store.disk.GraphFolder;
+import ringwatch.store.disk.RocksFactStore;
+
+/** Threads and a folder for one start of a node. The log and the transport are lent to it, and outlive it. */
+public final class RealMachine implements Machine, AutoCloseable {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final int CORES_TO_SPARE = 4;
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    private static final long FACT_BYTES = HEAP_BYTES / 4;
+
+    /** However small its share of the machine, a node takes so many edges before it refuses. */
+    private static final long LEAST_EDGE_BYTES = 256 << 20;
+
+    /** The launcher knows how many nodes share the machine. */
+    private static final long MEMORY_BYTES = Long.getLong(
+            "ringwatch.memory.bytes",
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+
+    /** Nodes share this machine, and have under two cores each. */
+    private static final boolean IS_CROWDED = Boolean.getBoolean("ringwatch.crowded");
+
+    /** A tenth stays for the JVM's own needs, the facts' filters and the kernel. */
+    private static final long EDGE_BYTES =
+            Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - MEMORY_BYTES / 10 - HEAP_BYTES - FACT_BYTES);
+
+    private final long incarnation = new SecureRandom().nextLong();
+    private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
+    private final Consumer<Throwable> onFailure;
+    private final ReplicatedLog log;
+
+    private final FolderDisk disk;
+    private final RocksFactStore facts;
+    private final Transport transport;
+    private final BooleanSupplier isWarm;
+
+    public RealMachine(
+            Path graph, Transport transport, ReplicatedLog log, BooleanSupplier isWarm, Consumer<Throwable> onFailure) {
+        this.transport = transport;
+        this.isWarm = isWarm;
+        this.onFailure = onFailure;
+        this.log = log;
+        var factsFolder = new GraphFolder(graph).facts();
+        disk = new FolderDisk(new GraphFolder(graph).edges(), EDGE_BYTES);
+        if (disk.read(Checkpoint.FILE).isPresent() && !Files.exists(factsFolder.resolve("CURRENT"))) {
+            throw new Damaged("There is a checkpoint, but its facts are missing from " + factsFolder);
+        }
+        facts = RocksFactStore.open(factsFolder, FACT_BYTES);
+    }
+
+    @Override
+    public Loop loop(String name) {
+        loops.add(ThreadLoop.started(name, onFailure));
+        return loops.getLast();
+    }
+
+    @Override
+    public int checkLoops() {
+        return Math.clamp(CORES / 2, 1, 16);
+    }
+
+    @Override
+    public Transport transport() {
+        return transport;
+    }
+
+    @Override
+    public ReplicatedLog log() {
+        return log;
+    }
+
+    @Override
+    public Disk disk() {
+        return disk;
+    }
+
+    @Override
+    public FactStore facts() {
+        return facts;
+    }
+
+    @Override
+    public long wallMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+
+    @Override
+    public long incarnation() {
+        return incarnation;
+    }
+
+    /** The rest is for a merge, which loads its run before the old ones go. */
+    @Override
+    public long edgeMemoryBytes() {
+        return EDGE_BYTES - EDGE_BYTES / 16;
+    }
+
+    /** During an import, it carries the cluster through one writer's stall. */
+    @Override
+    public long maxBacklogBytes() {
+        return Math.max(Machine.super.maxBacklogBytes(), HEAP_BYTES / 32);
+    }
+
+    @Override
+    public boolean isHeapNearlyFull() {
+        return Heap.isNearlyFull();
+    }
+
+    @Override
+    public Pace pace() {
+        if (CORES == 1 || IS_CROWDED) {
+            return Pace.THRIFTY;
+        }
+        return CORES >= CORES_TO_SPARE ? Pace.EAGER : Pace.PROMPT;
+    }
+
+    @Override
+    public boolean isWarm() {
+        return isWarm.getAsBoolean();
+    }
+
+    @Override
+    public void showCosts(PrometheusRegistry registry) {
+        MachineMetrics.show(registry, loops);
+        if (transport instanceof TcpTransport tcp) {
+            MachineMetrics.show(registry, tcp.counts());
+        }
+    }
+
+    @Override
+    public void close() {
+        loops.forEach(ThreadLoop::stop);
+
+        loops.forEach(ThreadLoop::awaitStopped);
+        facts.close();
+    }
+}

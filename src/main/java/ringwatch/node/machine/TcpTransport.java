@@ -1,0 +1,254 @@
+package ringwatch.node.machine;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.base.config.Credentials;
+import ringwatch.base.model.Member;
+import ringwatch.base.tls.MutualTls;
+import ringwatch.base.wire.Codec;
+import ringwatch.cluster.mesh.Transport;
+
+/**
+ * Frames over TCP. Large frames and background ones each have a connection and a thread of their own, so that they hold up
+ * no others. Either node may make the main connection, but both settle on the one that the lower id made, so that TCP's
+ * acknowledgements ride on answers instead of doubling the packets.
+ */
+final class TcpTransport implements Transport, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
+    private static final Codec<Hello> HELLO = Codec.of(Hello.class);
+
+    private enum Line {
+        /** Its thread also accepts, so it is the first to close. */
+        LARGE("mesh-large", 32 << 20),
+        MAIN("mesh", 8 << 20),
+        BACKGROUND("mesh-background", 32 << 20);
+
+        final String threadName;
+
+        /** With more than this unsent, frames to that node are dropped. */
+        final int unsentBytes;
+
+        Line(String threadName, int unsentBytes) {
+            this.threadName = threadName;
+            this.unsentBytes = unsentBytes;
+        }
+
+        WriteBufferWaterMark waterMark() {
+            return new WriteBufferWaterMark(unsentBytes / 2, unsentBytes);
+        }
+    }
+
+    private record Links(PeerLink main, PeerLink large, PeerLink background) {}
+
+    private static final int CONNECT_MILLIS = 500;
+    private static final int UNKNOWN = -1;
+
+    /** After a partition, TCP would wait out a long back-off. A new connection is quicker. */
+    private static final int UNACKNOWLEDGED_MILLIS = 1500;
+
+    /** The first frame on a connection. */
+    private record Hello(String cluster, int from, int to, Line line) {}
+
+    private final String cluster;
+    private final Member self;
+    private final Optional<MutualTls> tls;
+    private final List<EventLoopGroup> threads = new ArrayList<>();
+    private final Map<Line, Ticker> tickers = new EnumMap<>(Line.class);
+    private final SentCounts counts = new SentCounts();
+    private final Map<Integer, Links> links = new ConcurrentHashMap<>();
+    private final Map<Hello, Channel> inbound = new ConcurrentHashMap<>();
+    private volatile Receiver receiver = (_, _) -> {};
+
+    TcpTransport(UUID cluster, Member self, Optional<Credentials> credentials) {
+        this.cluster = cluster.toString();
+        this.self = self;
+        this.tls = credentials.map(MutualTls::of);
+        for (var line : Line.values()) {
+            threads.add(new MultiThreadIoEventLoopGroup(
+                    1, new DefaultThreadFactory(line.threadName, true), EpollIoHandler.newFactory()));
+            tickers.put(line, new Ticker(threads.getLast().next()));
+        }
+        // A connection moves to its line's thread after the hello, so the handshake holds up no question.
+        new ServerBootstrap()
+                .group(ticker(Line.LARGE).loop())
+                .channel(EpollServerSocketChannel.class)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, Line.MAIN.waterMark())
+                .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
+                .childHandler(initializer(this::setUpInbound))
+                .bind(self.host(), self.meshPort())
+                .syncUninterruptibly();
+    }
+
+    @Override
+    public void listen(Receiver newReceiver) {
+        receiver = newReceiver;
+    }
+
+    @Override
+    public void meet(List<Member> members) {
+        for (var member : members) {
+            links.computeIfAbsent(
+                    member.id(),
+                    _ -> new Links(
+                            linkTo(member, Line.MAIN), linkTo(member, Line.LARGE), linkTo(member, Line.BACKGROUND)));
+            settleWith(member.id());
+        }
+    }
+
+    @Override
+    public void send(int to, byte[] frame) {
+        send(to, frame, Way.NEXT_PACKET);
+    }
+
+    @Override
+    public void send(int to, byte[] frame, Way way) {
+        var link = links.get(to);
+        if (link != null) {
+            switch (way) {
+                case AT_ONCE -> link.main.sendAtOnce(frame);
+                case NEXT_PACKET -> link.main.sendInNextPacket(frame);
+                case LARGE -> link.large.sendAtOnce(frame);
+                case BACKGROUND -> link.background.sendAtOnce(frame);
+            }
+        }
+    }
+
+    /** When it returns, the port is free. */
+    @Override
+    public void close() {
+        threads.forEach(
+                thread -> thread.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly());
+    }
+
+    SentCounts counts() {
+        return counts;
+    }
+
+    private Ticker ticker(Line line) {
+        return Objects.requireNonNull(tickers.get(line));
+    }
+
+    /** A node may call before this one has met it, or after. */
+    private void settleWith(int peer) {
+        var link = links.get(peer);
+        var theirs = inbound.get(new Hello(cluster, peer, self.id(), Line.MAIN));
+        if (link != null && theirs != null && peer < self.id()) {
+            link.main.adopt(theirs);
+        }
+    }
+
+    private PeerLink linkTo(Member peer, Line line) {
+        var bootstrap = new Bootstrap()
+                .channel(EpollSocketChannel.class)
+                .remoteAddress(peer.host(), peer.meshPort())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, line.waterMark())
+                .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
+                .handler(initializer(channel -> {
+                    tls.ifPresent(contexts -> channel.pipeline()
+                            .addLast(contexts.connecting().newHandler(channel.alloc(), peer.host(), peer.meshPort())));
+                    addFraming(channel, peer.id());
+                }));
+        return new PeerLink(
+                bootstrap, ticker(line), HELLO.encode(new Hello(cluster, self.id(), peer.id(), line)), counts);
+    }
+
+    private void setUpInbound(Channel channel) {
+        tls.ifPresent(
+                contexts -> channel.pipeline().addLast(contexts.accepting().newHandler(channel.alloc())));
+        addFraming(channel, UNKNOWN);
+    }
+
+    private void addFraming(Channel channel, int peer) {
+        channel.pipeline()
+                .addLast(
+                        new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+                        new Inbound(peer),
+                        new CloseOnError());
+    }
+
+    private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                setUp.accept(channel);
+            }
+        };
+    }
+
+    private final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
+        private int from;
+
+        Inbound(int from) {
+            this.from = from;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) throws IOException {
+            var frame = ByteBufUtil.getBytes(buffer);
+            if (from != UNKNOWN) {
+                receiver.receive(from, frame);
+            } else {
+                greet(HELLO.decode(frame), context.channel());
+            }
+        }
+
+        @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the old connection to close.
+        private void greet(Hello hello, Channel channel) throws IOException {
+            if (!hello.cluster.equals(cluster) || hello.to != self.id()) {
+                throw new IOException("The caller wants node " + hello.to + " of cluster " + hello.cluster);
+            }
+            from = hello.from;
+            channel.deregister()
+                    .addListener(_ -> ticker(hello.line)
+                            .loop()
+                            .register(channel)
+                            .addListener(_ -> {
+                                var replaced = inbound.put(hello, channel);
+                                if (replaced != null) {
+                                    replaced.close();
+                                }
+                                settleWith(hello.from);
+                            }));
+        }
+    }
+
+    private static final class CloseOnError extends ChannelInboundHandlerAdapter {
+        @Override
+        @SuppressWarnings("FutureReturnValueIgnored") // The next frame makes a new connection.
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            LOG.info("Closing the connection with {}: {}", context.channel().remoteAddress(), cause.toString());
+            context.close();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package ringwatch.node.machine;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import ringwatch.base.loop.Nanos;
+
+/** Flushes all the busy links of one thread together, so that it wakes once a tick for them all. Owned by that thread. */
+final class Ticker {
+    /** A packet costs many times what a frame in it does, and what is urgent does not wait for a tick. */
+    private static final long TICK_NANOS = Nanos.millis(5);
+
+    private final EventLoop loop;
+    private final List<PeerLink> busy = new ArrayList<>();
+
+    Ticker(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    EventLoop loop() {
+        return loop;
+    }
+
+    void add(PeerLink link) {
+        busy.add(link);
+        if (busy.size() == 1) {
+            awaitTick();
+        }
+    }
+
+    private void tick() {
+        busy.removeIf(link -> !link.onTick());
+        if (!busy.isEmpty()) {
+            awaitTick();
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a tick.
+    private void awaitTick() {
+        if (!loop.isShuttingDown()) {
+            loop.schedule(this::tick, TICK_NANOS, TimeUnit.NANOSECONDS);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package ringwatch.node.upgrade;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import ringwatch.base.input.OldNames;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Saved;
+import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.Sealed;
+import ringwatch.store.Damaged;
+import ringwatch.store.Disk;
+import ringwatch.store.FactKey;
+import ringwatch.store.Facts;
+import ringwatch.store.Table;
+import ringwatch.store.Transfers;
+import ringwatch.store.reference.StoredEvents;
+
+/** The stored events that have old names, shard by shard, in files beside the checkpoint. Owned by one thread. */
+final class Findings {
+    static final String FILE = "old-names";
+
+    private static final int PAGE_EVENTS = 4096;
+    private static final Codec<Action> ACTION = Codec.of(Action.class);
+    private static final Sealed<Index> INDEX = new Sealed<>(Index.class, 1);
+    private static final Sealed<Page> PAGE = new Sealed<>(Page.class, 1);
+
+    /** How far this node's upgrade has come. The order is part of the stored format. */
+    enum Stage {
+        SEARCHING,
+        /** All shards are listed, and the checkpoint is past the last entry that 0.1.0 wrote. */
+        LISTED,
+        DONE
+    }
+
+    /** One shard's list is whole. When it was made, the log was announced through this position. */
+    record Listing(int shard, int pages, long announcedThrough) {}
+
+    private record Index(Stage stage, List<Listing> listings) {}
+
+    private record Page(List<Saved> events) {}
+
+    private final Disk disk;
+    private final TreeMap<Integer, Listing> listings = new TreeMap<>();
+    private Stage stage = Stage.SEARCHING;
+
+    Findings(Disk disk) {
+        this.disk = disk;
+        disk.read(FILE)
+                .map(bytes -> INDEX.open(bytes).orElseThrow(() -> damaged(FILE)))
+                .ifPresent(index -> {
+                    stage = index.stage;
+                    index.listings.forEach(listing -> listings.put(listing.shard, listing));
+                });
+    }
+
+    Stage stage() {
+        return stage;
+    }
+
+    /** Also makes the listings durable. */
+    void reach(Stage next) {
+        stage = next;
+        disk.replace(FILE, INDEX.seal(new Index(stage, listings())));
+    }
+
+    List<Listing> listings() {
+        return List.copyOf(listings.values());
+    }
+
+    boolean has(int shard) {
+        return listings.containsKey(shard);
+    }
+
+    boolean isEmpty() {
+        return listings.values().stream().allMatch(listing -> listing.pages == 0);
+    }
+
+    /** Where the announced position stood until the first node had upgraded. */
+    long announcedThrough() {
+        return listings.values().stream()
+                .mapToLong(Listing::announcedThrough)
+                .min()
+                .orElse(0);
+    }
+
+    /** Its pages must be stored already. */
+    void add(Listing listing) {
+        listings.put(listing.shard, listing);
+    }
+
+    /** Lists one of this node's own shards. It counts once it is {@linkplain #add added}. From any thread. */
+    Listing search(Facts facts, int shard, long announcedThrough) {
+        var page = new ArrayList<Saved>();
+        int[] pages = {0};
+        Runnable turn = () -> {
+            store(shard, pages[0]++, PAGE.seal(new Page(page)));
+            page.clear();
+        };
+        for (var table : List.of(Table.TRANSFERS, Table.REFERENCE, Table.ACTIONS)) {
+            facts.scan(shard, table, FactKey.NONE, FactKey.NONE, (key, value) -> {
+                eventOf(table, key, value)
+                        .filter(saved -> !OldNames.respell(saved.event()).equals(saved.event()))
+                        .ifPresent(page::add);
+                if (page.size() == PAGE_EVENTS) {
+                    turn.run();
+                }
+                return true;
+            });
+        }
+        if (!page.isEmpty()) {
+            turn.run();
+        }
+        return new Listing(shard, pages[0], announcedThrough);
+    }
+
+    void store(int shard, int page, byte[] sealed) {
+        disk.replace(nameOf(shard, page), sealed);
+    }
+
+    /** Empty if the shard is not listed here, or its pages are deleted. */
+    Optional<byte[]> sealedPage(int shard, int page) {
+        return Optional.ofNullable(listings.get(shard))
+                .filter(listing -> page < listing.pages)
+                .map(_ -> verified(nameOf(shard, page)));
+    }
+
+    void forEachPage(Consumer<List<Saved>> reader) {
+        listings.values()
+                .forEach(listing -> IntStream.range(0, listing.pages)
+                        .mapToObj(page ->
+                                PAGE.open(verified(nameOf(listing.shard, page))).orElseThrow())
+                        .forEach(page -> reader.accept(page.events)));
+    }
+
+    /** From now on this node tells others that there is nothing to respell. */
+    void deletePages() {
+        listings.replaceAll((shard, listing) -> new Listing(shard, 0, listing.announcedThrough));
+        reach(Stage.DONE);
+        disk.list().stream().filter(name -> name.startsWith(FILE + "-")).forEach(disk::delete);
+    }
+
+    private byte[] verified(String name) {
+        return disk.read(name).filter(bytes -> PAGE.open(bytes).isPresent()).orElseThrow(() -> damaged(name));
+    }
+
+    private static Optional<Saved> eventOf(Table table, byte[] key, byte[] value) {
+        return switch (table) {
+            case TRANSFERS -> Optional.of(new Saved(FactKey.number(key), Transfers.paymentIn(value)));
+            case ACTIONS -> Optional.of(new Saved(FactKey.number(key), new Event.Acted(ACTION.decode(value))));
+            default -> StoredEvents.of(key, value);
+        };
+    }
+
+    private static String nameOf(int shard, int page) {
+        return FILE + "-" + shard + "-" + page;
+    }
+
+    private static Damaged damaged(String name) {
+        return new Damaged("The file " + name + " is missing or fails its checksum");
+    }
+}

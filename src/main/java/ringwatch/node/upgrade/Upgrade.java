@@ -1,0 +1,112 @@
+package ringwatch.node.upgrade;
+
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.Presence;
+import ringwatch.node.upgrade.Findings.Stage;
+import ringwatch.pipeline.write.Checkpointer;
+import ringwatch.pipeline.write.GraphWriter;
+import ringwatch.pipeline.write.WriteQueue;
+import ringwatch.store.Disk;
+
+/** Keeps a running node's copies closed while they may hold old names, and has it start again if they do. */
+public final class Upgrade {
+    private static final long POLL_NANOS = Nanos.millis(50);
+    private static final long TIDY_NANOS = Nanos.seconds(10);
+
+    /** Ends this start of the node, so that {@link Respelling} can have its stores to itself. */
+    public static final class RestartWanted extends RuntimeException {
+        RestartWanted() {
+            super("The stored names are to be respelt", null, false, false);
+        }
+    }
+
+    /** What it needs of the node. The loop owns the ledger and the presence. */
+    public record Node(
+            Loop front,
+            Ledger ledger,
+            Presence presence,
+            WriteQueue queue,
+            GraphWriter writer,
+            Checkpointer checkpointer) {}
+
+    private record Work(Loop loop, NameSearch search) {}
+
+    private final Node node;
+
+    /** Null unless {@link Respelling#prepare} has marked the disk. */
+    private final @Nullable Work work;
+
+    private volatile boolean searching;
+
+    public Upgrade(Node node, Function<String, Loop> loops, Mesh mesh, GraphWriter.Stores stores, Disk disk) {
+        this.node = node;
+        if (disk.read(Findings.FILE).isEmpty()) {
+            work = null;
+            return;
+        }
+        var loop = loops.apply("upgrade");
+        work = new Work(loop, new NameSearch(loop, mesh, node.ledger, stores, disk));
+        searching = work.search.findings().stage() != Stage.DONE;
+    }
+
+    /**
+     * From any thread. No checkpoint may be taken meanwhile: after a crash, a shard that was fetched from an upgraded copy
+     * would pass for one that never had old names.
+     */
+    public boolean isSearching() {
+        return searching;
+    }
+
+    /** On the front loop, once the ledger has caught up with the log. */
+    public void openWriter() {
+        if (work == null) {
+            node.queue.add(node.writer::open);
+        } else if (!searching) {
+            open(work);
+        } else {
+            long index = node.ledger.index();
+            long announced = node.ledger.announcedThrough();
+            node.queue.add(() -> {
+                var own = node.checkpointer.ownShards();
+                work.loop.execute(() -> work.search.start(own, announced, () -> onListed(work, index)));
+            });
+        }
+    }
+
+    private void onListed(Work work, long index) {
+        searching = false;
+        if (work.search.findings().isEmpty()) {
+            work.search.findings().reach(Stage.DONE);
+            node.front.execute(() -> node.queue.add(node.writer::open));
+        } else {
+            node.front.execute(node.checkpointer::hurry);
+            work.loop.every(POLL_NANOS, () -> {
+                if (node.checkpointer.durable().index() >= index) {
+                    work.search.findings().reach(Stage.LISTED);
+                    throw new RestartWanted();
+                }
+            });
+        }
+    }
+
+    private void open(Work work) {
+        node.queue.add(node.writer::open);
+        tidy(work, node.ledger.index());
+    }
+
+    /** The lists name accounts past any retention, so they go once no node can need them or replay an old entry. */
+    private void tidy(Work work, long index) {
+        boolean allUpgraded =
+                node.ledger.placement().members().stream().allMatch(member -> node.presence.isUp(member.id()));
+        if (allUpgraded && node.ledger.trimmedThrough() >= index) {
+            work.loop.execute(work.search.findings()::deletePages);
+        } else {
+            node.front.after(TIDY_NANOS, () -> tidy(work, index));
+        }
+    }
+}

@@ -1,8 +1,0 @@
-/**
- * A second opinion on every decision and alert: the checks written plainly, on real names, with everything on the heap.
- * It shares no search code with the checks that it judges.
- */
-@NullMarked
-package ringwatch.oracle;
-
-import org.jspecify.annotations.NullMarked;

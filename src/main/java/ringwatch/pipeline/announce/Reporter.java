@@ -1,0 +1,58 @@
+package ringwatch.pipeline.announce;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Loop;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.uplink.Resend;
+import ringwatch.cluster.uplink.Uplink;
+
+/** Takes the writer's newest report to the leader, and again until a notice covers it. Owned by the front loop. */
+public final class Reporter {
+    private final Loop loop;
+    private final Ledger ledger;
+    private final Uplink uplink;
+    private final Resend resend;
+    private final AtomicBoolean isDue = new AtomicBoolean();
+    private volatile Uplink.@Nullable Held newest;
+
+    public Reporter(Loop loop, Ledger ledger, Uplink uplink) {
+        this.loop = loop;
+        this.ledger = ledger;
+        this.uplink = uplink;
+        this.resend = new Resend(loop.nowNanos(), uplink.leader());
+        uplink.addSource(this::offer);
+    }
+
+    /** From any thread. */
+    public void onHeld(Uplink.Held report) {
+        newest = report;
+        wake();
+    }
+
+    public void tick() {
+        if (unannounced() != null && resend.isDue(loop.nowNanos(), uplink.leader())) {
+            wake();
+        }
+    }
+
+    private void wake() {
+        isDue.set(true);
+        uplink.wake();
+    }
+
+    private void offer() {
+        if (isDue.getAndSet(false)) {
+            var report = unannounced();
+            if (report != null) {
+                uplink.offer(report);
+            }
+            resend.restart(loop.nowNanos(), uplink.leader());
+        }
+    }
+
+    private Uplink.@Nullable Held unannounced() {
+        var report = newest;
+        return report != null && report.through() > ledger.announcedThrough() ? report : null;
+    }
+}

@@ -1,0 +1,137 @@
+package ringwatch.pipeline.check;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.reads.Router;
+
+/**
+ * Begins checks on one loop. Those that can still be in time begin at once. Those that have timed out owe only their alerts,
+ * so they begin a few at a time, when nothing else waits for the loop. Begun all at
+ * once, the backlog of a stall would make the transfers behind it time out too.
+ */
+final class CheckLoop {
+    /** So much work is worth waking a loop for, and keeps nothing else waiting for long. */
+    private static final long TURN_NANOS = Nanos.millis(1);
+
+    /** Only a check's first step is timed. This stands for the rest, and for its questions. */
+    private static final long LATER_STEPS_NANOS = Nanos.micros(50);
+
+    /** A longer first step was a pause or a hard search, and says little about the next. */
+    private static final long LONGEST_STEP_NANOS = Nanos.millis(3);
+
+    private static final int LATE_UNDER_WAY = 32;
+
+    /** A late check that has run this long is a hard one, and no longer holds up the next. */
+    private static final long LATE_PLACE_NANOS = Nanos.millis(30);
+
+    private static final long WAIT_FOR_PLACE_NANOS = Nanos.millis(2);
+
+    /** Late checks give way for this long at most, since their alerts are due. Then they take turns with the rest. */
+    private static final long GIVE_WAY_NANOS = Nanos.millis(1500);
+
+    private final Router router;
+    private final Loop loop;
+    private final List<Check> checks;
+    private final Consumer<Run> onEnded;
+
+    /** The ledger's owed checks bound it. */
+    private final ArrayDeque<Run> late = new ArrayDeque<>();
+
+    private final List<Run> lateUnderWay = new ArrayList<>();
+    private final AtomicInteger waitingInTime = new AtomicInteger();
+    private volatile long firstStepNanos;
+    private volatile boolean hasLate;
+    private long lateSinceNanos;
+
+    /** {@code onEnded} is called from any thread. */
+    CheckLoop(Router router, List<Check> checks, Consumer<Run> onEnded) {
+        this.router = router;
+        this.loop = router.loop();
+        this.checks = checks;
+        this.onEnded = onEnded;
+    }
+
+    /** What one check adds to the queue. From any thread, as are all these. */
+    long checkNanos() {
+        return firstStepNanos + LATER_STEPS_NANOS;
+    }
+
+    int checksPerTurn() {
+        return (int) Math.max(1, TURN_NANOS / checkNanos());
+    }
+
+    /** The queue delay, or what it will be once a burst has waited. */
+    long queueNanos() {
+        return Math.max(loop.queueDelayNanos(), waitingInTime.get() * checkNanos());
+    }
+
+    boolean hasLate() {
+        return hasLate;
+    }
+
+    void addInTime(List<Run> runs) {
+        long addedNanos = loop.nowNanos();
+        waitingInTime.addAndGet(runs.size());
+        loop.execute(() -> {
+            if (loop.nowNanos() - addedNanos < Timeline.BUDGET_NANOS) {
+                runs.forEach(this::begin);
+            } else {
+                putOff(runs);
+            }
+            waitingInTime.addAndGet(-runs.size());
+        });
+    }
+
+    void addLate(List<Run> runs) {
+        loop.execute(() -> putOff(runs));
+    }
+
+    private void putOff(List<Run> runs) {
+        late.addAll(runs);
+        if (!hasLate) {
+            hasLate = true;
+            lateSinceNanos = loop.nowNanos();
+            loop.execute(this::beginLate);
+        }
+    }
+
+    private void beginLate() {
+        long now = loop.nowNanos();
+        if (loop.queueDelayNanos() > 0 && now - lateSinceNanos < GIVE_WAY_NANOS) {
+            loop.execute(this::beginLate);
+            return;
+        }
+        lateUnderWay.removeIf(run -> run.verdict != null || now - run.begunNanos >= LATE_PLACE_NANOS);
+        int most = Math.min(LATE_UNDER_WAY, lateUnderWay.size() + checksPerTurn());
+        while (lateUnderWay.size() < most && !late.isEmpty()) {
+            var run = late.remove();
+            if (!run.job.isCalledOff()) {
+                lateUnderWay.add(run);
+                run.job.markLate();
+                begin(run);
+            }
+        }
+        hasLate = !late.isEmpty();
+        if (hasLate) {
+            loop.after(lateUnderWay.size() < LATE_UNDER_WAY ? 0 : WAIT_FOR_PLACE_NANOS, this::beginLate);
+        }
+    }
+
+    private void begin(Run run) {
+        run.begunNanos = loop.nowNanos();
+        run.hasBegun = true;
+        router.runNow(
+                run.job,
+                reads -> Judgement.begin(checks, run.subject, reads, verdict -> {
+                    run.verdict = verdict;
+                    onEnded.accept(run);
+                }));
+        long smooth = firstStepNanos;
+        firstStepNanos = smooth + (Math.min(loop.nowNanos() - run.begunNanos, LONGEST_STEP_NANOS) - smooth) / 16;
+    }
+}

@@ -1,0 +1,91 @@
+package ringwatch.pipeline.check;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Map;
+import java.util.stream.Collectors;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Subject;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.RecentPast;
+import ringwatch.cluster.mesh.HardChecks;
+import ringwatch.cluster.mesh.Presence;
+
+/**
+ * Gets the alerts of checks whose owner or helper has died, hangs or lost a message. A check that is still owed a second
+ * after its notice is also run by the node that its position names, after two by the next, and after three by a third.
+ * Running a check twice is always safe, so this needs no agreement on who is alive. Owned by the front loop.
+ */
+public final class Takeover {
+    private static final long SWEEP_NANOS = Nanos.millis(200);
+    private static final long STEP_NANOS = Nanos.seconds(1);
+    private static final int IN_LINE = 3;
+
+    /** A sender with this many hard checks under way has old checks for that reason. More runs would only slow them. */
+    private static final int BACKED_UP_HARD_CHECKS = 64;
+
+    private final int self;
+    private final Ledger ledger;
+    private final Presence presence;
+    private final Worker worker;
+    private final RecentPast announced = new RecentPast();
+    private long sweptNanos;
+
+    public Takeover(int self, Ledger ledger, Presence presence, Worker worker, long nowNanos) {
+        this.self = self;
+        this.ledger = ledger;
+        this.presence = presence;
+        this.worker = worker;
+        this.sweptNanos = nowNanos;
+    }
+
+    public void tick(long nowNanos) {
+        if (nowNanos - sweptNanos >= SWEEP_NANOS) {
+            sweptNanos = nowNanos;
+            announced.note(nowNanos, ledger.announcedThrough());
+            worker.dropSettled();
+            if (ledger.checkedThrough() < announced.at(nowNanos - STEP_NANOS)) {
+                sweep(nowNanos);
+            }
+        }
+    }
+
+    private void sweep(long nowNanos) {
+        var up = ledger.placement().holders().stream().filter(presence::isUp).toList();
+        int place = up.indexOf(self);
+        if (place < 0) {
+            return;
+        }
+        // Late checks are dealt out evenly, so while some wait here, the others are most likely waiting their turn too.
+        int extraSteps = worker.hasLateChecksWaiting() ? 1 : 0;
+        var dueThrough = new long[IN_LINE];
+        for (int rank = 0; rank < IN_LINE; rank++) {
+            dueThrough[rank] = announced.at(nowNanos - (rank + 1 + extraSteps) * STEP_NANOS);
+        }
+        var hard = hardChecksBySender();
+        var mine = new LongArrayList();
+        ledger.owed().through(dueThrough[0]).forEach(subject -> {
+            long position = subject.position();
+            int rank = Math.floorMod(place - position, up.size());
+            if (rank < IN_LINE
+                    && position <= dueThrough[rank]
+                    && !worker.isRunningForItself(position)
+                    && !isBackedUp(subject, hard)) {
+                mine.add(position);
+            }
+        });
+        if (!mine.isEmpty()) {
+            worker.assign(self, mine.toLongArray(), true);
+        }
+    }
+
+    private Map<String, Integer> hardChecksBySender() {
+        return presence.statuses()
+                .filter(status -> presence.isUp(status.id()))
+                .flatMap(status -> status.hardChecks().stream())
+                .collect(Collectors.toMap(HardChecks::sender, HardChecks::count, Integer::sum));
+    }
+
+    private static boolean isBackedUp(Subject subject, Map<String, Integer> hard) {
+        return !hard.isEmpty() && hard.getOrDefault(subject.sender(), 0) >= BACKED_UP_HARD_CHECKS;
+    }
+}

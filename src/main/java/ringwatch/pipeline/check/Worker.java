@@ -1,0 +1,277 @@
+package ringwatch.pipeline.check;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Verdict;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.mesh.Transport;
+import ringwatch.cluster.reads.Router;
+import ringwatch.cluster.uplink.Uplink;
+
+/**
+ * Runs the checks that any node assigns to this one, and returns each verdict to the node that asked. A check that is asked
+ * for again does not run twice. Owned by the front loop.
+ */
+public final class Worker {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+    private static final long RETRY_NANOS = Nanos.seconds(10);
+
+    /** The queue delay of a node that cannot check. */
+    private static final long UNABLE_NANOS = Nanos.seconds(3600);
+
+    /** Questions to this node's own copies wait for its writer, which on any node is this far behind now and then. */
+    private static final long USUAL_WRITER_LAG_NANOS = Nanos.millis(25);
+
+    private static final int LOT_OF_UNKNOWN_CHECKS = 8;
+
+    /** Past this the oldest is dropped. Its owner has long since turned to another node. */
+    private static final int MAX_EARLY = 1024;
+
+    /** Gets the verdicts of the checks that this node asked for, wherever they ran. */
+    public interface Listener {
+        /** The check had run for so long. */
+        void onVerdict(Verdict verdict, long workedNanos);
+
+        void onHelperHeard(int node, Helpers.Load load);
+    }
+
+    /** Announced positions, rising. They are late if their deadline has passed. */
+    @WireId(220)
+    record Assigned(long[] positions, boolean isLate) {}
+
+    record Result(Verdict verdict, long workedNanos) {}
+
+    @WireId(221)
+    record Returned(List<Result> results, Helpers.Load load) {}
+
+    private record Early(int asker, Assigned assigned) {}
+
+    private final Loop loop;
+    private final Mesh mesh;
+    private final Ledger ledger;
+    private final Uplink uplink;
+    private final List<CheckLoop> loops;
+    private final Presence presence;
+    private final LongSupplier writerLagNanos;
+
+    /** Until the ledger no longer owes them. */
+    private final Long2ObjectOpenHashMap<Run> runs = new Long2ObjectOpenHashMap<>();
+
+    private final Queue<Run> ended = new ConcurrentLinkedQueue<>();
+
+    /** Assignments that came before their notice did. */
+    private final ArrayDeque<Early> early = new ArrayDeque<>();
+
+    private @Nullable Listener listener;
+    private int turn;
+
+    /** The checks come in the order of their reasons. A node that only keeps the log has none. */
+    public Worker(
+            Loop loop,
+            Mesh mesh,
+            Ledger ledger,
+            Uplink uplink,
+            Presence presence,
+            List<Router> routers,
+            List<Check> checks,
+            LongSupplier writerLagNanos) {
+        this.loop = loop;
+        this.mesh = mesh;
+        this.ledger = ledger;
+        this.uplink = uplink;
+        this.presence = presence;
+        this.writerLagNanos = writerLagNanos;
+        this.loops = checks.isEmpty()
+                ? List.of()
+                : routers.stream()
+                        .map(router -> new CheckLoop(router, checks, this::onEnded))
+                        .toList();
+        mesh.listen(Assigned.class, loop, this::onAssigned);
+        mesh.listen(Returned.class, loop, this::onReturned);
+        uplink.addSource(this::returnVerdicts);
+    }
+
+    public void setListener(Listener newListener) {
+        listener = newListener;
+    }
+
+    public void onAnnounced() {
+        for (int left = early.size(); left > 0; left--) {
+            var next = early.remove();
+            onAssigned(next.asker, next.assigned);
+        }
+    }
+
+    /** Has a node, which may be this one, check these positions for this one. */
+    void assign(int node, long[] positions, boolean isLate) {
+        if (node == mesh.self()) {
+            onAssigned(node, new Assigned(positions, isLate));
+        } else {
+            mesh.send(node, new Assigned(positions, isLate));
+        }
+    }
+
+    /** How long a check would wait here. */
+    long queueNanos() {
+        if (loops.isEmpty() || !presence.isUp(mesh.self())) {
+            return UNABLE_NANOS;
+        }
+        long least = Long.MAX_VALUE;
+        for (int i = 0; i < loops.size() && least > 0; i++) {
+            least = Math.min(least, loops.get(i).queueNanos());
+        }
+        // However far behind the writer is, a question soon goes to another copy.
+        long writerNanos = Math.clamp(writerLagNanos.getAsLong() - USUAL_WRITER_LAG_NANOS, 0, Dispatcher.HEDGE_NANOS);
+        return least + writerNanos;
+    }
+
+    /** So many checks are a turn's work for a loop. */
+    int lotSize() {
+        return loops.isEmpty() ? LOT_OF_UNKNOWN_CHECKS : loops.get(turn).checksPerTurn();
+    }
+
+    OptionalLong begunNanos(long position) {
+        var run = runs.get(position);
+        return run != null && run.hasBegun ? OptionalLong.of(run.begunNanos) : OptionalLong.empty();
+    }
+
+    boolean hasLateChecksWaiting() {
+        return loops.stream().anyMatch(CheckLoop::hasLate);
+    }
+
+    /** What delays a check that is not through yet. */
+    Timeline.Cause delayOf(long position, long nowNanos) {
+        var run = runs.get(position);
+        if (run == null || !run.hasBegun) {
+            return Timeline.Cause.QUEUE;
+        }
+        return switch (run.job.mainDelay(nowNanos, nowNanos - run.begunNanos)) {
+            case OWN_WORK -> Timeline.Cause.WORK;
+            case MANY_ROUNDS -> Timeline.Cause.ROUNDS;
+            case ONE_WAIT -> Timeline.Cause.PEER;
+        };
+    }
+
+    boolean isRunningForItself(long position) {
+        var run = runs.get(position);
+        return run != null && run.asker == mesh.self();
+    }
+
+    /** Forgets the checks whose verdict is in the log, and stops those that another node has finished first. */
+    void dropSettled() {
+        runs.values().removeIf(run -> {
+            boolean isSettled = !ledger.owed().contains(run.subject.position());
+            if (isSettled) {
+                run.job.callOff();
+            }
+            return isSettled;
+        });
+    }
+
+    private void onAssigned(int asker, Assigned assigned) {
+        long[] positions = assigned.positions;
+        if (loops.isEmpty() || (asker != mesh.self() && !presence.isUp(mesh.self()))) {
+            return;
+        } else if (positions[positions.length - 1] > ledger.announcedThrough()) {
+            if (early.size() == MAX_EARLY) {
+                early.remove();
+            }
+            early.add(new Early(asker, assigned));
+            return;
+        }
+        var fresh = new ArrayList<Run>(positions.length);
+        for (long position : positions) {
+            var run = runs.get(position);
+            if (run == null && ledger.owed().contains(position)) {
+                run = new Run(ledger.owed().subject(position), ledger.index(), asker, this::onFailed);
+                runs.put(position, run);
+                fresh.add(run);
+            } else if (run != null && asker == mesh.self() && run.asker != asker) {
+                run.asker = asker; // Its owner did not get the verdict recorded, so this node will.
+                if (run.verdict != null) {
+                    onEnded(run);
+                }
+            }
+        }
+        for (int from = 0, size = lotSize(); from < fresh.size(); from += size) {
+            var lot = fresh.subList(from, Math.min(fresh.size(), from + size));
+            if (assigned.isLate) {
+                nextLoop().addLate(lot);
+            } else {
+                nextLoop().addInTime(lot);
+            }
+        }
+    }
+
+    /** The one with the shortest queue, and of several such the next in turn. */
+    private CheckLoop nextLoop() {
+        int best = turn;
+        long least = Long.MAX_VALUE;
+        for (int i = 1; i <= loops.size() && least > 0; i++) {
+            int at = (turn + i) % loops.size();
+            long queueNanos = loops.get(at).queueNanos();
+            best = queueNanos < least ? at : best;
+            least = Math.min(least, queueNanos);
+        }
+        turn = best;
+        return loops.get(best);
+    }
+
+    /** From any thread. The check stays owed, so other nodes take it over, and later this one again. */
+    private void onFailed(Run run) {
+        long position = run.subject.position();
+        LOG.warn("The check of the transfer at position {} failed, and is still owed", position);
+        loop.after(RETRY_NANOS, () -> runs.remove(position));
+    }
+
+    /** From any thread. */
+    private void onEnded(Run run) {
+        ended.add(run);
+        uplink.wake();
+    }
+
+    private void returnVerdicts() {
+        if (ended.isEmpty()) {
+            return;
+        }
+        long now = loop.nowNanos();
+        var forOthers = new Int2ObjectArrayMap<List<Result>>();
+        for (var run = ended.poll(); run != null; run = ended.poll()) {
+            var verdict = Objects.requireNonNull(run.verdict);
+            if (run.asker == mesh.self()) {
+                Objects.requireNonNull(listener).onVerdict(verdict, now - run.begunNanos);
+            } else {
+                forOthers
+                        .computeIfAbsent(run.asker, _ -> new ArrayList<>())
+                        .add(new Result(verdict, now - run.begunNanos));
+            }
+        }
+        forOthers.forEach((asker, results) -> mesh.send(asker, new Returned(results, load()), Transport.Way.AT_ONCE));
+    }
+
+    private Helpers.Load load() {
+        return new Helpers.Load(queueNanos(), loops.get(turn).checkNanos() / loops.size());
+    }
+
+    private void onReturned(int helper, Returned returned) {
+        var asker = Objects.requireNonNull(listener);
+        asker.onHelperHeard(helper, returned.load);
+        returned.results.forEach(result -> asker.onVerdict(result.verdict, result.workedNanos));
+    }
+}

@@ -1,0 +1,106 @@
+package ringwatch.pipeline.check.mule;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Subject;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.mule.filter.FilterFiles;
+import ringwatch.pipeline.check.mule.filter.Filters;
+import ringwatch.pipeline.check.mule.filter.Limits;
+import ringwatch.pipeline.check.mule.filter.LoadServer;
+import ringwatch.pipeline.check.mule.hubs.Probe;
+import ringwatch.pipeline.check.mule.hubs.Prober;
+import ringwatch.pipeline.check.mule.search.MuleSearch;
+import ringwatch.store.Edges;
+import ringwatch.store.Facts;
+
+/**
+ * The reasons {@code mule} and {@code near_mule}, of which at most one holds.
+ *
+ * <p>It keeps the {@code background} of the last notice, and calls it later from any thread.
+ */
+public final class MuleCheck implements Check {
+    private final Keys keys;
+    private final Facts facts;
+    private final Filters filters;
+    private final LoadServer loads;
+    private final Prober prober;
+
+    /** One with no deadline to meet, which stores nothing and loads only what it cannot do without. */
+    public MuleCheck(Keys keys, Edges edges, Facts facts, Supplier<Object> holdings) {
+        this(keys, edges, facts, holdings, Limits.DEFAULT, Optional.empty());
+    }
+
+    /** {@code holdings} gives another object whenever the shards that this node holds have changed. */
+    public MuleCheck(
+            Keys keys,
+            Edges edges,
+            Facts facts,
+            Supplier<Object> holdings,
+            Limits limits,
+            Optional<FilterFiles> files) {
+        this.keys = keys;
+        this.facts = facts;
+        this.filters = new Filters(keys, limits, files);
+        this.loads = new LoadServer(keys, edges, facts, limits, holdings);
+        this.prober = new Prober(keys, edges, filters, limits, holdings);
+    }
+
+    @Override
+    public void serve(Answers answers) {
+        loads.serve(answers);
+        answers.serve(Probe.class, Probe.Leads.class, (_, probe) -> prober.answer(probe));
+        MuleSearch.serve(answers, keys, facts);
+    }
+
+    @Override
+    public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+        MuleSearch.judge(keys, filters, subject, reads, done);
+    }
+
+    @Override
+    public void onSaved(List<Saved> events) {
+        filters.onSaved(events);
+    }
+
+    @Override
+    public void onNotice(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        filters.onNotice(through, events, background);
+        loads.onNotice();
+    }
+
+    @Override
+    public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        prober.onAnnounced(through, events);
+    }
+
+    @Override
+    public boolean isWarm() {
+        return filters.isWarm();
+    }
+
+    /** For the check of flows, from memory: false only if the payee's row adds no high-risk country to that of its IBAN. */
+    public boolean rowMayBeHighRisk(Subject subject) {
+        return filters.rowMayBeHighRisk(subject);
+    }
+
+    /**
+     * Stores what is in memory, on a thread that may wait for the disk. A start can use it only if it is no older than the
+     * checkpoint, so this comes between noting a checkpoint's position and writing it.
+     */
+    public void save() {
+        filters.save();
+    }
+
+    /** About how much of the heap the account table and the filters take. */
+    public long filterBytes() {
+        return filters.bytes();
+    }
+}

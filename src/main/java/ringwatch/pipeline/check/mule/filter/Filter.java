@@ -1,0 +1,206 @@
+package ringwatch.pipeline.check.mule.filter;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Saved;
+
+/**
+ * The surroundings of all that were mules at any position since a floor: their neighbours, and whoever is linked to those.
+ * It may say yes wrongly, but never no for a position that it covers. It only grows, so it is replaced once much is stale.
+ */
+public final class Filter {
+    /**
+     * What a stored filter needs besides its entries.
+     *
+     * @param doneBelow for each level, the address at which its unfinished reads begin
+     * @param soundBytes the size of its entries before any was stale
+     * @param staleBytes about how much removed flags have made stale
+     * @param lastRemoval the position of the last event that may have made any stale
+     */
+    record State(long floor, int[] doneBelow, long soundBytes, long staleBytes, long lastRemoval) {
+        static State from(long floor) {
+            return new State(floor, new int[0], 0, 0, 0);
+        }
+    }
+
+    /** Reading about this many bytes of entries anew costs as much as a question in vain. */
+    private static final int BYTES_FOR_A_QUESTION = 64;
+
+    private static final int WIDE_IDENTIFIERS_KEPT = 64;
+
+    public final LinkGraph graph;
+    public final MuleLegs legs;
+
+    private final LinkGraph.Context context;
+    private final LongAdder misled = new LongAdder();
+    /** Each change makes a new one. */
+    private volatile Map<Name, LinkGraph> wide = Map.of();
+
+    private long soundBytes;
+    private long staleBytes;
+    private long lastRemoval;
+    private int mules;
+    private boolean wasComplete;
+
+    Filter(LinkGraph.Context context, State state, EntryLog.Image entries) {
+        this.context = context;
+        var log = new EntryLog(MuleLegs.KINDS, entries);
+        graph = new LinkGraph(context, Level.MULE, Level.LINKED, state.floor, log, state.doneBelow, this::planMule);
+        legs = new MuleLegs(context, graph);
+        soundBytes = state.soundBytes;
+        staleBytes = state.staleBytes;
+        lastRemoval = state.lastRemoval;
+        for (int entry = 0; entry < log.end(); entry = log.after(entry)) {
+            mules += log.kind(entry) == Level.MULE.ordinal() ? 1 : 0;
+        }
+    }
+
+    /** Whether it has stopped following the log. What it covers stays right. */
+    public boolean isClosed() {
+        return graph.isClosed;
+    }
+
+    /** Counts the questions that a search spent on leads that came to nothing. */
+    public void onMisled(int questions) {
+        misled.add(questions);
+    }
+
+    /**
+     * The holders of a wide identifier and their accounts, as a graph whose last level is {@link Level#NEIGHBOUR}. The first
+     * call has them read, so that no search lists them.
+     */
+    public LinkGraph holdersOf(Name identifier) {
+        var holders = wide.get(identifier);
+        if (holders == null) {
+            context.notices().change(() -> addWide(identifier));
+            return holdersOf(identifier);
+        }
+        holders.lastUsedNotice = context.notices().count;
+        return holders;
+    }
+
+    /** Whether {@link #holdersOf} has been called for it. */
+    public boolean isWide(Name identifier) {
+        return wide.containsKey(identifier);
+    }
+
+    /** Whether it has once read the levels that spare a check all but two reads. */
+    boolean isWarm() {
+        return graph.hasRead(Level.NEIGHBOUR_IDENTIFIER, graph.floor);
+    }
+
+    boolean isComplete() {
+        return graph.hasRead(Level.LINKED, graph.floor);
+    }
+
+    boolean watches(long account) {
+        return graph.log.newest(Level.MULE.ordinal(), account) != EntryLog.NONE;
+    }
+
+    /** Takes a mule that was flagged before the filter began. */
+    void addMule(Name mule) {
+        if (!graph.has(Level.MULE, context.keys().key(mule), mule)) {
+            readMule(mule, context.notices().through);
+        }
+    }
+
+    /** The account table has taken the event already. */
+    void follow(Saved saved) {
+        long position = saved.position();
+        switch (saved.event()) {
+            case Event.Payment payment -> {
+                var leg = Leg.of(payment.transfer(), position);
+                legs.follow(leg.payer(), leg.payee(), leg);
+                legs.follow(leg.payee(), leg.payer(), leg);
+            }
+            case Event.Flagged(Name mule, Flag flag, boolean remove)
+            when flag == Flag.MULE -> {
+                boolean wasMule = context.table().isMule(mule, position - 1);
+                if (!remove && !wasMule) {
+                    readMule(mule, position);
+                } else if (remove && wasMule) {
+                    staleBytes += graph.log.end() / Math.max(1, mules);
+                    lastRemoval = position;
+                }
+            }
+            case Event.Forgot _ -> lastRemoval = position;
+            default -> {
+                lastRemoval = graph.follow(saved) ? position : lastRemoval;
+                if (!wide.isEmpty()) {
+                    wide.values().forEach(holders -> holders.follow(saved));
+                }
+            }
+        }
+    }
+
+    void advance() {
+        graph.advance();
+        if (!wide.isEmpty()) {
+            wide.values().forEach(LinkGraph::advance);
+        }
+        if (lastRemoval <= graph.floor || (!wasComplete && soundBytes == 0)) {
+            soundBytes = isComplete() ? graph.log.end() : 0;
+        }
+        wasComplete = isComplete();
+    }
+
+    /** The floor of a filter that is worth building in its place, or -1. All growth since the first removal is suspect. */
+    long betterFloor() {
+        long waste = graph.log.end() - soundBytes + staleBytes + BYTES_FOR_A_QUESTION * misled.sum();
+        boolean isWorth = lastRemoval > graph.floor
+                && wasComplete
+                && waste > soundBytes / 2 + context.limits().slackBytes();
+        return isWorth ? lastRemoval : -1;
+    }
+
+    void close() {
+        graph.isClosed = true;
+        wide.values().forEach(holders -> holders.isClosed = true);
+    }
+
+    State state() {
+        return new State(graph.floor, graph.doneBelow(), soundBytes, staleBytes, lastRemoval);
+    }
+
+    long bytes() {
+        return graph.log.bytes()
+                + legs.sketchBytes()
+                + wide.values().stream()
+                        .mapToLong(holders -> holders.log.bytes())
+                        .sum();
+    }
+
+    private void readMule(Name mule, long since) {
+        mules++;
+        graph.read(Level.MULE, mule, since);
+    }
+
+    private void planMule(int entry) {
+        legs.plan(entry);
+    }
+
+    private void addWide(Name identifier) {
+        var kept = new LinkedHashMap<>(wide);
+        if (kept.size() >= WIDE_IDENTIFIERS_KEPT) {
+            kept.values().removeIf(holders -> {
+                holders.isClosed = context.notices().count - holders.lastUsedNotice
+                        > context.limits().idleNotices();
+                return holders.isClosed;
+            });
+        }
+        kept.computeIfAbsent(identifier, _ -> {
+            var log = new EntryLog(Level.values().length, context.limits().chunkBits());
+            var holders = new LinkGraph(
+                    context, Level.MULE_IDENTIFIER, Level.NEIGHBOUR, graph.floor, log, new int[0], _ -> {});
+            holders.isClosed = isClosed();
+            holders.read(Level.MULE_IDENTIFIER, identifier, 0);
+            holders.advance();
+            return holders;
+        });
+        wide = kept;
+    }
+}

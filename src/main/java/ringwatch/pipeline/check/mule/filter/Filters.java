@@ -1,0 +1,282 @@
+package ringwatch.pipeline.check.mule.filter;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Subject;
+import ringwatch.cluster.ledger.SavedEvents;
+import ringwatch.cluster.reads.Reads;
+
+/**
+ * One node's account table and its filters, and the lock on changing them.
+ *
+ * <p>There is mostly one filter. Once much of it is stale, another is built from a higher floor to replace it. A check below
+ * every floor has one built from a lower floor. There are never more than three.
+ */
+public final class Filters {
+    /** All that is stored. */
+    record Image(long through, EntryLog.Image table, Filter.State state, EntryLog.Image filter) {}
+
+    private static final int MAX_FILTERS = 3;
+
+    /** A batch with more events is taken for part of an import, which no check follows closely. */
+    private static final int MOST_LIVE_EVENTS = 1_000;
+
+    private final Keys keys;
+    private final Limits limits;
+    private final Optional<FilterFiles> files;
+    private final Notices notices = new Notices(this);
+    private final SavedEvents.Sieve touchesMule = (_, payer, payee) -> watches(payer) || watches(payee);
+    private final Consumer<Saved> follow = this::follow;
+    private final Consumer<Saved> prefetch = this::prefetch;
+    private volatile LinkGraph.Context context;
+    private AccountLoader loader;
+    /** Lowest floor first. Each change makes a new array. */
+    private volatile Filter[] filters = {};
+
+    /** The position that the node started from, or -1 before the first notice. */
+    private volatile long start = -1;
+
+    /** With no files, nothing is stored, and exemptions and countries are left on the shards. Indexing files takes seconds. */
+    public Filters(Keys keys, Limits limits, Optional<FilterFiles> files) {
+        this.keys = keys;
+        this.limits = limits;
+        this.files = files;
+        var stored = files.flatMap(FilterFiles::read);
+        context = newContext(stored.map(Image::table).orElse(EntryLog.Image.empty(limits.chunkBits())));
+        loader = newLoader();
+        stored.ifPresent(image -> {
+            notices.through = image.through;
+            filters = new Filter[] {new Filter(context, image.state, image.filter)};
+        });
+    }
+
+    /** Whether {@link #table} knows all mules at a position. */
+    public boolean hasFlags(long position) {
+        return start >= 0 && position <= notices.through && table().has(AccountTable.MULES);
+    }
+
+    public AccountTable table() {
+        return context.table();
+    }
+
+    /** False only if the payee's row is certainly in none of the subject's high-risk countries, but for that of its IBAN. */
+    public boolean rowMayBeHighRisk(Subject subject) {
+        return !hasFlags(subject.position())
+                || table().rowMayName(
+                                keys.key(subject.transfer().payee()),
+                                subject.policy().highRiskCountries());
+    }
+
+    /** Null until a filter covers the neighbours at the position. If none ever would, one is built. */
+    public @Nullable Neighbours neighboursAt(long position) {
+        if (!hasFlags(position)) {
+            return null;
+        }
+        Filter best = null;
+        for (var filter : filters) {
+            if (filter.graph.floor <= position && (best == null || isBetter(filter, best, position))) {
+                best = filter;
+            }
+        }
+        if (best == null) {
+            notices.change(() -> reachBack(position));
+            return null;
+        }
+        // Written only when they change, since every check thread passes here.
+        if (best.graph.lastUsedNotice != notices.count || !best.graph.isAwaited) {
+            best.graph.lastUsedNotice = notices.count;
+            best.graph.isAwaited = true;
+        }
+        return Neighbours.at(table(), best, position);
+    }
+
+    /** These are not announced yet, and some may prove void. It changes nothing but speed. */
+    public void onSaved(List<Saved> events) {
+        if (events.size() <= MOST_LIVE_EVENTS) {
+            SavedEvents.sift(events, keys, touchesMule, prefetch);
+        }
+    }
+
+    public synchronized void onNotice(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        notices.background = background;
+        if (start < 0) {
+            begin(through);
+        }
+        SavedEvents.sift(events, keys, touchesMule, follow);
+        notices.isCurrent = through >= notices.through;
+        notices.through = Math.max(through, notices.through);
+        notices.count = notices.count + 1;
+        if (notices.isCurrent) {
+            loader.advance();
+            if (filters.length == 0) {
+                reachBack(start);
+            }
+            for (var filter : filters) {
+                filter.advance();
+            }
+            renew();
+        }
+    }
+
+    public boolean isWarm() {
+        return Stream.of(filters).anyMatch(Filter::isWarm);
+    }
+
+    /** About how much of the heap all this takes. */
+    public long bytes() {
+        return table().log().bytes()
+                + Stream.of(filters).mapToLong(Filter::bytes).sum();
+    }
+
+    /** On a thread that may wait for the disk. */
+    public void save() {
+        files.ifPresent(stored -> image().ifPresent(stored::save));
+    }
+
+    /** With the filter that reaches furthest back, of those that a start could use at once. */
+    private synchronized Optional<Image> image() {
+        return Stream.of(filters)
+                .filter(Filter::isWarm)
+                .findFirst()
+                .or(() -> Stream.of(filters).findFirst())
+                .map(filter ->
+                        new Image(notices.through, table().log().image(), filter.state(), filter.graph.log.image()));
+    }
+
+    /** Files that are older than the node's start lack events that the log will not bring again. */
+    private void begin(long through) {
+        if (notices.through < through) {
+            FilterFiles.reportNone(through);
+            filters = new Filter[0];
+            context = newContext(EntryLog.Image.empty(limits.chunkBits()));
+            loader = newLoader();
+            notices.through = through;
+        }
+        if (notices.through == 0) {
+            table().onLoaded(AccountTable.MULES);
+            table().onLoaded(AccountTable.EXEMPTIONS);
+        }
+        notices.lastReference = notices.through;
+        start = through;
+    }
+
+    private boolean watches(long account) {
+        for (var filter : filters) {
+            if (filter.watches(account)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void prefetch(Saved saved) {
+        if (saved.event() instanceof Event.Live live) {
+            prefetch(live.transfer().payer(), live.transfer().payee());
+            prefetch(live.transfer().payee(), live.transfer().payer());
+        } else if (saved.event() instanceof Event.Flagged(Name mule, Flag flag, boolean remove)
+                && flag == Flag.MULE
+                && !remove
+                && filters.length > 0) {
+            notices.change(() -> context.prefetch().start(filters[filters.length - 1].graph, Level.MULE, mule));
+        }
+    }
+
+    private void prefetch(Name mule, Name other) {
+        if (watches(keys.key(mule))) {
+            notices.change(() -> {
+                var filter = filters[filters.length - 1];
+                if (filter.legs.keepsLegsOf(mule, notices.through)) {
+                    context.prefetch().start(filter.graph, Level.NEIGHBOUR, other);
+                }
+            });
+        }
+    }
+
+    private void follow(Saved saved) {
+        boolean matters = switch (saved.event()) {
+            case Event.Payment payment ->
+                payment.transfer().isLeg()
+                        && touchesMule.mayMatter(
+                                0,
+                                keys.key(payment.transfer().payer()),
+                                keys.key(payment.transfer().payee()));
+            case Event.Account _, Event.Identifier _, Event.Flagged _, Event.HighRisk _, Event.Forgot _ -> true;
+            default -> false;
+        };
+        if (matters && saved.position() > notices.through) {
+            if (!(saved.event() instanceof Event.Payment)) {
+                notices.lastReference = saved.position();
+                table().add(saved);
+                context.prefetch().follow(saved.event());
+            }
+            for (var filter : filters) {
+                filter.follow(saved);
+            }
+        }
+    }
+
+    /** For one with a higher floor than the other. */
+    private static boolean isBetter(Filter filter, Filter other, long position) {
+        return filter.isComplete()
+                || (filter.graph.covers(Level.NEIGHBOUR, position)
+                        && !other.graph.hasRead(Level.NEIGHBOUR, other.graph.floor));
+    }
+
+    private void reachBack(long position) {
+        if (notices.isCurrent
+                && table().has(AccountTable.MULES)
+                && (filters.length == 0 || filters[0].graph.floor > position)) {
+            if (filters.length == MAX_FILTERS) {
+                drop(0);
+            }
+            var filter = build(Math.max(0, position - limits.lateness()), true);
+            filters = Stream.concat(Stream.of(filter), Stream.of(filters)).toArray(Filter[]::new);
+        }
+    }
+
+    private void renew() {
+        if (filters.length > 1
+                && filters[filters.length - 1].isComplete()
+                && notices.count - filters[0].graph.lastUsedNotice > limits.idleNotices()) {
+            drop(0);
+        }
+        long floor = filters.length == 0 ? -1 : filters[filters.length - 1].betterFloor();
+        if (floor >= 0) {
+            if (filters.length == MAX_FILTERS) {
+                drop(1);
+            }
+            filters = Stream.concat(Stream.of(filters), Stream.of(build(floor, false)))
+                    .toArray(Filter[]::new);
+        }
+    }
+
+    private Filter build(long floor, boolean isAwaited) {
+        var filter = new Filter(context, Filter.State.from(floor), EntryLog.Image.empty(limits.chunkBits()));
+        filter.graph.isAwaited = isAwaited;
+        table().forEachMuleSince(floor, filter::addMule);
+        filter.advance();
+        return filter;
+    }
+
+    private void drop(int index) {
+        filters[index].close();
+        filters = Stream.of(filters).filter(filter -> !filter.isClosed()).toArray(Filter[]::new);
+    }
+
+    private LinkGraph.Context newContext(EntryLog.Image table) {
+        return new LinkGraph.Context(
+                keys, limits, notices, new AccountTable(keys, limits, table), new Prefetch(keys, notices));
+    }
+
+    private AccountLoader newLoader() {
+        return new AccountLoader(keys, notices, table(), files.isPresent(), () -> reachBack(start));
+    }
+}

@@ -1,0 +1,304 @@
+package ringwatch.pipeline.check.mule.filter;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Saved;
+import ringwatch.store.reference.Span;
+
+/**
+ * The names that customers and identifiers link to some roots, level by level, each with the inner names that it was
+ * reached from. It has every link that held at a position that it covers, and may have others.
+ *
+ * <p>A name that enters is read once from its shard, as of a notice no older than its entry, and follows events from its
+ * entry on. So no event falls between the two.
+ *
+ * <p>It leaves out a second step that goes back through the link that made the first, since that leads only to other
+ * neighbours. A wide identifier would otherwise list every holder as a way to the mule.
+ */
+public final class LinkGraph {
+    /** An entry's number is 0 unless it calls for reads. A root's is a position, above which it has followed the events. */
+    private static final long READ = 1;
+
+    /** A link that is said again is noticed only among so many of its name's newest. */
+    private static final int REPEATS_LOOKED_AT = 8;
+
+    private static final List<Level> STEP_STARTS = List.of(Level.MULE, Level.NEIGHBOUR);
+
+    /** What all graphs of a node share. */
+    record Context(Keys keys, Limits limits, Notices notices, AccountTable table, Prefetch prefetch) {}
+
+    /** An entry's kind is its level, and its names are its own and then the inner one, if any. */
+    public final EntryLog log;
+
+    final long floor;
+
+    /** Cleared while another graph serves the checks. */
+    volatile boolean isAwaited = true;
+
+    volatile boolean isClosed;
+    volatile long lastUsedNotice;
+
+    private final Context context;
+    private final Keys keys;
+    private final Level first;
+    private final Level last;
+    private final Stage[] stages = new Stage[Level.LINKED.ordinal()];
+    private final IntConsumer planRoot;
+
+    /** {@code planRoot} may add more reads for an entry of the first level. */
+    LinkGraph(
+            Context context, Level first, Level last, long floor, EntryLog log, int[] doneBelow, IntConsumer planRoot) {
+        this.context = context;
+        this.keys = context.keys;
+        this.first = first;
+        this.last = last;
+        this.floor = floor;
+        this.log = log;
+        this.planRoot = planRoot;
+        lastUsedNotice = context.notices.count;
+        Arrays.setAll(
+                stages,
+                i -> new Stage(
+                        context.notices,
+                        context.limits,
+                        i < doneBelow.length ? doneBelow[i] : 0,
+                        this::plan,
+                        this::advance));
+        for (int entry = 0; entry < log.end(); entry = log.after(entry)) {
+            int level = log.kind(entry);
+            if (level < last.ordinal() && log.number(entry) != 0 && entry >= stages[level].doneBelow) {
+                stages[level].queue(entry);
+            }
+        }
+    }
+
+    /** Whether it has all of a level, and of the inner ones, as they stood at a position. */
+    public boolean covers(Level level, long position) {
+        return hasRead(level, position) && position >= floor && !isLeftOut(level);
+    }
+
+    /** Whether waiting for the last level would take more than a few rounds. */
+    public boolean isLagging() {
+        for (var stage : stages) {
+            if (stage.isLong) {
+                return true;
+            }
+        }
+        return isLeftOut(last);
+    }
+
+    public int newest(Level level, Name name) {
+        return log.newest(level.ordinal(), keys.key(name), name);
+    }
+
+    /** The name from which an entry's own was reached, or null for a root and for the far end of a transfer. */
+    public @Nullable Name inner(int entry) {
+        return log.nameCount(entry) > 1 ? log.name(entry, 1) : null;
+    }
+
+    boolean hasRead(Level level, long position) {
+        return position <= stages[level.ordinal() - 1].covered;
+    }
+
+    boolean has(Level level, long key, Name name) {
+        return log.newest(level.ordinal(), key, name) != EntryLog.NONE;
+    }
+
+    /** Has a name read, whether or not it was before. It follows the events above {@code since}. */
+    void read(Level level, Name name, long since) {
+        stages[level.ordinal()].queue(log.add(level.ordinal(), keys.key(name), Math.max(READ, since), name));
+    }
+
+    /** Whether the account has entered as the far end of a mule's transfer. */
+    boolean hasLeg(Name account) {
+        return hasEntry(Level.NEIGHBOUR, account, null, Integer.MAX_VALUE);
+    }
+
+    void enter(Level level, Name name, @Nullable Name inner) {
+        if (level.compareTo(last) > 0 || isLeftOut(level) || hasEntry(level, name, inner, REPEATS_LOOKED_AT)) {
+            return;
+        }
+        // The customer of a neighbour by a link is known without its row.
+        boolean isRead =
+                level != last && (level == Level.NEIGHBOUR ? inner == null : newest(level, name) == EntryLog.NONE);
+        int entry = inner == null
+                ? log.add(level.ordinal(), keys.key(name), isRead ? READ : 0, name)
+                : log.add(level.ordinal(), keys.key(name), isRead ? READ : 0, name, inner);
+        if (isRead) {
+            stages[level.ordinal()].queue(entry);
+        }
+        if (level == Level.NEIGHBOUR && inner != null) {
+            enter(Level.NEIGHBOUR_CUSTOMER, inner, name);
+        } else if (inner == null ? level == Level.NEIGHBOUR_HOLDER : level == Level.MULE_HOLDER) {
+            linkLeftOutIdentifiers(name);
+        }
+    }
+
+    /** Returns whether the event may have made something here stale. */
+    boolean follow(Saved saved) {
+        boolean isStale = false;
+        for (int i = 0; i < STEP_STARTS.size() && log.end() > 0; i++) {
+            isStale |= follow(STEP_STARTS.get(i), saved);
+        }
+        return isStale;
+    }
+
+    /** Sends the reads that are due, and notes how far each level is complete. */
+    void advance() {
+        long covered = context.notices.through;
+        for (int i = first.ordinal(); i < last.ordinal() && context.notices.isCurrent && !isClosed; i++) {
+            stages[i].advance(covered, log.end(), isAwaited && !Level.of(i + 1).isOptional());
+            covered = stages[i].covered;
+            // What checks can do without does not compete with what they wait for.
+            if (Level.of(i + 1) == Level.NEIGHBOUR && stages[i].isLong) {
+                return;
+            }
+        }
+    }
+
+    Stage rootStage() {
+        return stages[first.ordinal()];
+    }
+
+    int[] doneBelow() {
+        return Stream.of(stages).mapToInt(stage -> stage.doneBelow).toArray();
+    }
+
+    private boolean follow(Level accounts, Saved saved) {
+        var customers = accounts.outer();
+        var identifiers = customers.outer();
+        var holders = identifiers.outer();
+        return switch (saved.event()) {
+            case Event.Account row -> {
+                var customer = row.customer();
+                boolean isStale = spreads(accounts, row.account());
+                if (customer != null && isStale && (accounts == Level.MULE || hasLeg(row.account()))) {
+                    link(accounts, row.account(), customer);
+                }
+                if (customer != null && spreads(holders, customer)) {
+                    link(holders, customer, row.account());
+                }
+                yield isStale;
+            }
+            case Event.Identifier(Name customer, Name identifier, boolean remove) -> {
+                if (!remove && spreads(customers, customer)) {
+                    link(customers, customer, identifier);
+                }
+                boolean isHere = spreads(identifiers, identifier);
+                if (!remove && isHere && !context.table.isExemptIdentifier(identifier, saved.position())) {
+                    link(identifiers, identifier, customer);
+                }
+                yield remove && isHere;
+            }
+            case Event.Flagged(Name identifier, Flag flag, boolean remove)
+            when flag == Flag.EXEMPT_IDENTIFIER && spreads(identifiers, identifier) -> {
+                // Its holders were passed over while it was exempt.
+                if (remove) {
+                    read(identifiers, identifier, 0);
+                }
+                yield !remove;
+            }
+            default -> false;
+        };
+    }
+
+    /** Takes a relative of a name at a level. */
+    private void link(Level level, Name name, Name relative) {
+        if (level != Level.NEIGHBOUR_CUSTOMER || isNearWithout(name, relative)) {
+            enter(level.outer(), relative, name);
+        }
+        if (level.kind() == Level.Kind.ACCOUNT) {
+            enter(level.outer().outer().outer(), relative, null);
+        }
+    }
+
+    /** Whether a customer has a neighbour of a mule by a transfer, or through another identifier than this one. */
+    private boolean isNearWithout(Name customer, Name identifier) {
+        for (int entry = newest(Level.MULE_HOLDER, customer);
+                entry != EntryLog.NONE;
+                entry = log.older(entry, customer)) {
+            if (log.nameCount(entry) > 1 && !log.hasName(entry, 1, identifier)) {
+                return true;
+            }
+        }
+        return hasEntry(Level.NEIGHBOUR_HOLDER, customer, null, Integer.MAX_VALUE);
+    }
+
+    /** A customer has one more way to a mule. Only while it had one identifier at most could that be left out. */
+    private void linkLeftOutIdentifiers(Name customer) {
+        int entry = newest(Level.MULE_HOLDER, customer);
+        for (int left = 2; left > 0 && entry != EntryLog.NONE; entry = log.older(entry, customer)) {
+            var identifier = inner(entry);
+            if (identifier != null) {
+                link(Level.NEIGHBOUR_CUSTOMER, customer, identifier);
+                left--;
+            }
+        }
+    }
+
+    private boolean spreads(Level level, Name name) {
+        return level.compareTo(last) < 0 && has(level, keys.key(name), name);
+    }
+
+    private void plan(int entry) {
+        var level = Level.of(log.kind(entry));
+        list(level, log.name(entry, 0), null);
+        if (level == first) {
+            planRoot.accept(entry);
+        }
+    }
+
+    private void list(Level level, Name name, @Nullable Name from) {
+        if (isLeftOut(level.outer())) {
+            return;
+        }
+        var stage = stages[level.ordinal()];
+        var known = from == null ? context.prefetch.find(level.kind(), name, span(stage)) : null;
+        if (known == null) {
+            stage.add(
+                    keys.shard(name),
+                    lane -> new Load.Related(level.kind(), name, from, span(stage), lane, true),
+                    found -> take(level, name, found));
+        } else {
+            take(level, name, known);
+        }
+    }
+
+    private void take(Level level, Name name, Load.Relatives found) {
+        var flag = level.kind() == Level.Kind.ACCOUNT ? Flag.EXEMPT_ACCOUNT : Flag.EXEMPT_IDENTIFIER;
+        context.table.add(flag, name, found.exempt());
+        found.page().names().forEach(relative -> link(level, name, relative));
+        if (found.page().next() != null) {
+            stages[level.ordinal()].slowDown();
+            list(level, name, found.page().next());
+        }
+    }
+
+    /** Positions that are covered already cannot need what is read now. */
+    private Span span(Stage stage) {
+        long through = context.notices.lastReference;
+        return new Span(Math.min(through, Math.max(floor, stage.covered + 1)), through);
+    }
+
+    /** Among so many of the name's newest. */
+    private boolean hasEntry(Level level, Name name, @Nullable Name inner, int most) {
+        int entry = newest(level, name);
+        for (int i = 0; i < most && entry != EntryLog.NONE; i++, entry = log.older(entry, name)) {
+            if (inner == null ? log.nameCount(entry) == 1 : log.hasName(entry, 1, inner)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isLeftOut(Level level) {
+        return level.isOptional() && log.end() >= context.limits.maxBytes();
+    }
+}

@@ -1,0 +1,214 @@
+package ringwatch.pipeline.check.mule.filter;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.store.Ref;
+
+/**
+ * The transfers of a filter's mules. An ordinary mule's are kept whole, so they are evidence as they stand. Of a hub's, only
+ * the keys at the far ends are kept: a sketch for the earlier ones, and an entry for each that comes later.
+ */
+public final class MuleLegs {
+    /** A mule with too many transfers to keep. A new sketch makes a new one of these. */
+    public static final class Hub {
+        public final Name name;
+        public final long key;
+        private final @Nullable Sketch sketch;
+
+        private Hub(Name name, long key, @Nullable Sketch sketch) {
+            this.name = name;
+            this.key = key;
+            this.sketch = sketch;
+        }
+    }
+
+    // The kinds of entry, after one for each level.
+    /** Under an account: the mule and the transfer's id, with its position as the number. */
+    private static final int LEG = 9;
+
+    private static final int HUB = 10;
+    /** Under an account's key, with the hub's key as the number. */
+    static final int HUB_EDGE = 11;
+
+    static final int KINDS = 12;
+
+    /** So many pages of a sketch are asked for at once, which bounds the size of a reply. */
+    private static final int PAGES_AT_ONCE = 16;
+
+    private final LinkGraph.Context context;
+    private final Keys keys;
+    private final LinkGraph graph;
+    private final EntryLog log;
+    private final Long2IntOpenHashMap followedLegs = new Long2IntOpenHashMap();
+    private volatile List<Hub> hubs = List.of();
+
+    /** Sketches are not stored, so the hubs among stored entries are read again. */
+    MuleLegs(LinkGraph.Context context, LinkGraph graph) {
+        this.context = context;
+        this.keys = context.keys();
+        this.graph = graph;
+        this.log = graph.log;
+        for (int entry = 0, end = log.end(); entry < end; entry = log.after(entry)) {
+            if (log.kind(entry) == HUB) {
+                put(new Hub(log.name(entry, 0), log.key(entry), null));
+                graph.read(Level.MULE, log.name(entry, 0), context.notices().through);
+            }
+        }
+    }
+
+    /** A transfer in a range of positions between the account and one that is a mule at its end, hubs aside. */
+    public @Nullable Leg toMule(Name account, long key, long after, long position) {
+        for (int entry = log.newest(LEG, key, account); entry != EntryLog.NONE; entry = log.older(entry, account)) {
+            long at = log.number(entry);
+            if (at > after && at <= position && context.table().isMule(log.name(entry, 1), position)) {
+                return new Leg(log.name(entry, 2), account, log.name(entry, 1), at);
+            }
+        }
+        return null;
+    }
+
+    /** The hubs that are mules at a position. */
+    public List<Hub> hubsAt(long position) {
+        var all = hubs;
+        return all.isEmpty()
+                ? all
+                : all.stream()
+                        .filter(hub -> context.table().isMule(hub.name, hub.key, position))
+                        .toList();
+    }
+
+    /** It may say yes wrongly, and need not say so for a transfer that {@link #toMule} has. */
+    public boolean mayTouch(Hub hub, long key) {
+        if (hub.sketch != null && hub.sketch.mayHave(key)) {
+            return true;
+        }
+        int entry = log.newest(HUB_EDGE, key);
+        while (entry != EntryLog.NONE && log.number(entry) != hub.key) {
+            entry = log.older(entry);
+        }
+        return entry != EntryLog.NONE;
+    }
+
+    /** Whether it is a mule, and no hub. */
+    boolean keepsLegsOf(Name mule, long position) {
+        return context.table().isMule(mule, position) && find(mule) == null;
+    }
+
+    /** A mule's transfers are followed only while it is flagged, and read again if it is flagged again. */
+    void follow(Name mule, Name other, Leg leg) {
+        long key = keys.key(mule);
+        if (!graph.has(Level.MULE, key, mule) || !context.table().isMule(mule, key, leg.position())) {
+            return;
+        }
+        var hub = find(mule);
+        if (hub == null) {
+            add(mule, other, leg);
+            if (followedLegs.addTo(key, 1) >= context.limits().muleEdges()) {
+                makeHub(mule, key);
+            }
+        } else if (!mayTouch(hub, keys.key(other))) {
+            log.add(HUB_EDGE, keys.key(other), key);
+        }
+    }
+
+    /** Adds the reads for a mule's earlier transfers. */
+    void plan(int entry) {
+        var mule = log.name(entry, 0);
+        long key = log.key(entry);
+        var stage = graph.rootStage();
+        stage.add(keys.shard(key), lane -> new Load.MuleEdges(key, context.notices().through, lane), found -> {
+            for (long ref : found.refs()) {
+                stage.add(
+                        Ref.idShard(ref),
+                        lane -> new Load.MuleLeg(Ref.position(ref), lane),
+                        kept -> add(mule, kept.leg()));
+            }
+            if (found.sketchWords() > 0) {
+                makeHub(mule, key);
+                fetch(new Hub(mule, key, new Sketch(found.sketchWords())), log.number(entry));
+            }
+        });
+    }
+
+    long sketchBytes() {
+        return hubs.stream()
+                .mapToLong(hub -> hub.sketch == null ? 0 : (long) Long.BYTES * hub.sketch.words())
+                .sum();
+    }
+
+    private void fetch(Hub hub, long since) {
+        var sketch = Objects.requireNonNull(hub.sketch);
+        int pages = sketch.pages(context.limits());
+        int[] missing = {pages};
+        graph.rootStage().slowDown();
+        for (int page = 0; page < Math.min(pages, PAGES_AT_ONCE); page++) {
+            fetch(hub, sketch, page, since, () -> {
+                if (--missing[0] == 0) {
+                    put(hub);
+                }
+            });
+        }
+    }
+
+    private void fetch(Hub hub, Sketch sketch, int page, long since, Runnable done) {
+        graph.rootStage()
+                .add(
+                        keys.shard(hub.key),
+                        lane -> new Load.SketchPage(
+                                hub.key,
+                                sketch.words(),
+                                page,
+                                Math.min(since, context.notices().through),
+                                context.notices().through,
+                                lane),
+                        found -> {
+                            if (found.words().length == 0) {
+                                fetch(hub, sketch, page, since, done);
+                            } else {
+                                sketch.setPage(page, found.words(), context.limits());
+                                if (page + PAGES_AT_ONCE < sketch.pages(context.limits())) {
+                                    fetch(hub, sketch, page + PAGES_AT_ONCE, since, done);
+                                }
+                                done.run();
+                            }
+                        });
+    }
+
+    private void add(Name mule, @Nullable Leg leg) {
+        var other = leg == null ? null : leg.otherThan(mule);
+        if (leg != null && other != null) {
+            add(mule, other, leg);
+        }
+    }
+
+    private void add(Name mule, Name other, Leg leg) {
+        log.add(LEG, keys.key(other), leg.position(), other, mule, leg.id());
+        graph.enter(Level.NEIGHBOUR, other, null);
+    }
+
+    private void makeHub(Name mule, long key) {
+        if (find(mule) == null) {
+            log.add(HUB, key, 0, mule);
+            put(new Hub(mule, key, null));
+        }
+    }
+
+    private @Nullable Hub find(Name mule) {
+        for (var hub : hubs) {
+            if (hub.name.equals(mule)) {
+                return hub;
+            }
+        }
+        return null;
+    }
+
+    private void put(Hub hub) {
+        hubs = Stream.concat(hubs.stream().filter(other -> !other.name.equals(hub.name)), Stream.of(hub))
+                .toList();
+    }
+}

@@ -1,0 +1,52 @@
+package ringwatch.pipeline.check.mule.filter;
+
+import java.util.function.Consumer;
+import ringwatch.base.model.Invariant;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.Reads;
+
+/** How far this node's memory has followed the log, and reads as of there. Changed only under the lock. */
+final class Notices {
+    private static final String WHOLE = "what is kept about mules is whole";
+
+    final Object lock;
+
+    /** Memory holds what all events through here said. After a start from files, the node may still be below it. */
+    volatile long through = -1;
+
+    /** Reference data is the same here as at {@link #through}. Nodes that read it as of here ask alike, and share the answer. */
+    long lastReference;
+
+    volatile long count;
+
+    /** Whether the node has caught up with {@link #through}. Until then no read could see all that is needed. */
+    boolean isCurrent;
+
+    Consumer<Consumer<Reads>> background = _ -> {};
+
+    Notices(Object lock) {
+        this.lock = lock;
+    }
+
+    /** Runs a change that an answer or a check brings. One that fails halfway stops the node. */
+    void change(Runnable change) {
+        synchronized (lock) {
+            var _ = Invariant.whole(WHOLE, () -> {
+                change.run();
+                return true;
+            });
+        }
+    }
+
+    /** The answer is used under the lock. */
+    <A> void ask(int shard, Question<A> question, Consumer<A> then) {
+        send(
+                question.lane() != Question.Lane.QUICK,
+                reads -> reads.ask(shard, question, answer -> change(() -> then.accept(answer))));
+    }
+
+    /** A few short reads stay on the loop that follows the notices. Long work leaves it. */
+    void send(boolean isLong, Consumer<Reads> questions) {
+        background.accept(isLong ? reads -> reads.slowly(questions) : questions);
+    }
+}

@@ -1,0 +1,148 @@
+package ringwatch.pipeline.check.mule.hubs;
+
+import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongComparators;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import ringwatch.pipeline.check.mule.filter.EntryLog;
+import ringwatch.pipeline.check.mule.filter.WantedKeys;
+import ringwatch.store.Edges;
+
+/**
+ * One hub's edges by the key at their far end, and those among them that searches want. A new edge then costs one look in
+ * the filter, and a new key in the filter one look here. It follows new edges from the start, and reads earlier ones only
+ * as searches need them. Its lock is held for one slice of work at most.
+ */
+final class KeptEdges {
+    /** A look in the filter costs about this many times less than reading and keeping an edge. */
+    private static final int LOOKS_FOR_AN_EDGE = 4;
+
+    final long account;
+    final Object holdings;
+    volatile long lastUsedNotice;
+
+    private final long readAt;
+    /** An entry has the far end as its key, and the ref as its number. */
+    private final EntryLog log;
+
+    private final Map<WantedKeys, Selection> selections = new HashMap<>();
+    private EdgePage.@Nullable Cursor unread = EdgePage.Cursor.START;
+    private boolean isBeingRead;
+    private AtomicLong total;
+    private long size;
+
+    /** It must be given every edge above {@code readAt}. It adds its size to {@code total}. */
+    KeptEdges(long account, long readAt, Object holdings, AtomicLong total, int chunkBits) {
+        this.account = account;
+        this.readAt = readAt;
+        this.holdings = holdings;
+        this.total = total;
+        this.log = new EntryLog(1, chunkBits);
+    }
+
+    synchronized void add(long other, long ref) {
+        log.add(0, other, ref);
+        size++;
+        total.incrementAndGet();
+    }
+
+    synchronized void stopCounting() {
+        total.addAndGet(-size);
+        total = new AtomicLong();
+    }
+
+    synchronized boolean isWhole() {
+        return unread == null;
+    }
+
+    /** Reads a slice of the earlier edges, unless another thread is doing so. */
+    void readOn(Edges edges, int limit) {
+        var from = beginReading();
+        if (from == null) {
+            return;
+        }
+        EdgePage page = null;
+        try {
+            page = EdgePage.read(edges, account, from, limit, readAt);
+        } finally {
+            endReading(page);
+        }
+    }
+
+    synchronized Probe.Leads leads(Probe probe, WantedKeys wanted, int steps) {
+        var selection = selections.get(wanted);
+        if (selection == null) {
+            selections.keySet().removeIf(WantedKeys::isClosed);
+            selection = new Selection(wanted);
+            selections.put(wanted, selection);
+        }
+        boolean isSure = selection.catchUp(LOOKS_FOR_AN_EDGE * steps) && unread == null;
+        var refs = new LongArrayList();
+        for (var edge : selection.keysByRef.tailMap(probe.beforeRef() - 1).long2LongEntrySet()) {
+            if (refs.size() == probe.maxLeads() || !probe.wants(edge.getLongKey())) {
+                break;
+            } else if (wanted.has(edge.getLongValue(), probe.forgottenThrough(), probe.position())) {
+                refs.add(edge.getLongKey());
+            }
+        }
+        return probe.answer(refs, isSure);
+    }
+
+    private synchronized EdgePage.@Nullable Cursor beginReading() {
+        if (isBeingRead || unread == null) {
+            return null;
+        }
+        isBeingRead = true;
+        return unread;
+    }
+
+    private synchronized void endReading(@Nullable EdgePage page) {
+        isBeingRead = false;
+        if (page != null) {
+            for (int i = 0; i < page.refs().length; i++) {
+                add(page.others()[i], page.refs()[i]);
+            }
+            unread = page.next();
+        }
+    }
+
+    /** The edges that lead to one set of keys, newest first. */
+    private final class Selection {
+        final Long2LongSortedMap keysByRef = new Long2LongRBTreeMap(LongComparators.OPPOSITE_COMPARATOR);
+        private final WantedKeys wanted;
+        private int nextEdge;
+        private int nextArrival;
+
+        Selection(WantedKeys wanted) {
+            this.wanted = wanted;
+            this.nextArrival = wanted.end();
+        }
+
+        /** Takes up to so many steps on each side towards having seen all edges and keys, and returns whether it has. */
+        boolean catchUp(int steps) {
+            int lastArrival = wanted.end();
+            // Going through all edges again may be the shorter way.
+            if (lastArrival - nextArrival > log.end() && nextEdge == log.end()) {
+                nextArrival = lastArrival;
+                nextEdge = 0;
+            }
+            for (int left = steps; left > 0 && nextEdge < log.end(); left--, nextEdge = log.after(nextEdge)) {
+                if (wanted.everHas(log.key(nextEdge))) {
+                    keysByRef.put(log.number(nextEdge), log.key(nextEdge));
+                }
+            }
+            nextArrival = wanted.visitArrivals(nextArrival, steps, this::select);
+            return nextEdge == log.end() && nextArrival >= lastArrival;
+        }
+
+        private void select(long key) {
+            for (int edge = log.newest(0, key); edge != EntryLog.NONE; edge = log.older(edge)) {
+                keysByRef.put(log.number(edge), key);
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package ringwatch.pipeline.check.mule.hubs;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Subject;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Question;
+import ringwatch.store.Ref;
+
+/**
+ * Asks for an account's transfers that may lead to a mule. Answers that are sure give them newest first.
+ *
+ * @param target if given, only transfers with this key at the far end are wanted. Otherwise, those with a neighbour of a mule
+ * @param beforeRef only transfers with a lower {@link Ref} are wanted
+ * @param attempt how many answers came before, for this account
+ * @param retry what the last answer said
+ */
+@WireId(510)
+public record Probe(
+        long account,
+        @Nullable Long target,
+        long forgottenThrough,
+        long position,
+        long beforeRef,
+        int maxLeads,
+        int attempt,
+        Retry retry)
+        implements Question<Probe.Leads> {
+
+    /** How to ask again. */
+    public enum Retry {
+        /** Each question pays for a slice of the work. */
+        AT_ONCE,
+        /** The filter of the node that answered does not cover the position yet. */
+        LATER,
+        /** It takes a scan of a hub. */
+        SLOWLY
+    }
+
+    /** {@code beforeRef} says where to go on: 0 if no lead is left, and unmoved if the node is unsure that it knows of all. */
+    public record Leads(long[] refs, long beforeRef, Retry retry) {
+        static final Leads NONE = new Leads(new long[0], 0, Retry.AT_ONCE);
+    }
+
+    private static final int QUICK_ATTEMPTS = 16;
+    private static final int LATER_LEADS = 256;
+    private static final int LONGEST_PAUSE_MILLIS = 20;
+
+    public static Probe first(long account, @Nullable Long target, Subject subject, int maxLeads) {
+        long position = subject.position();
+        return new Probe(
+                account,
+                target,
+                subject.forgottenThrough(),
+                position,
+                Ref.of(position + 1, 0),
+                maxLeads,
+                0,
+                Retry.AT_ONCE);
+    }
+
+    public Probe after(Leads leads) {
+        return new Probe(
+                account, target, forgottenThrough, position, leads.beforeRef, LATER_LEADS, attempt + 1, leads.retry);
+    }
+
+    @Override
+    public Lane lane() {
+        return retry == Retry.SLOWLY || (retry == Retry.AT_ONCE && attempt > QUICK_ATTEMPTS) ? Lane.SLOW : Lane.QUICK;
+    }
+
+    @Override
+    public long delayNanos() {
+        return retry == Retry.LATER ? Nanos.millis(Math.min((long) attempt * attempt, LONGEST_PAUSE_MILLIS)) : 0;
+    }
+
+    boolean wants(long ref) {
+        return ref < beforeRef && Ref.position(ref) > forgottenThrough;
+    }
+
+    /** From no more than {@code maxLeads} refs, newest first. */
+    Leads answer(LongArrayList refs, boolean isSure) {
+        long rest = refs.size() < maxLeads ? 0 : refs.getLong(refs.size() - 1);
+        return new Leads(refs.toLongArray(), isSure ? rest : beforeRef, Retry.AT_ONCE);
+    }
+
+    Leads unanswered(Retry how) {
+        return new Leads(new long[0], beforeRef, how);
+    }
+}

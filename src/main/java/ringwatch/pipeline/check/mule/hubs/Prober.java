@@ -1,0 +1,180 @@
+package ringwatch.pipeline.check.mule.hubs;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongComparators;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Saved;
+import ringwatch.cluster.ledger.SavedEvents;
+import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.check.mule.filter.Filters;
+import ringwatch.pipeline.check.mule.filter.Limits;
+import ringwatch.pipeline.check.mule.filter.WantedKeys;
+import ringwatch.store.Direction;
+import ringwatch.store.Edges;
+import ringwatch.store.Ref;
+
+/**
+ * Answers probes on an account's shard, from memory and the edge store alone. An account is scanned, at first only
+ * until there is a lead. If a hub shows none early on, its edges are kept, within a limit for all hubs together.
+ *
+ * <p>At the limit it reads no more, rather than forget a hub that is in use: hubs that pushed each other out would never be
+ * read to their end. Only new edges that double the limit force one out.
+ */
+public final class Prober {
+    private final Keys keys;
+    private final Edges edges;
+    private final Filters filters;
+    private final Limits limits;
+    private final Supplier<Object> holdings;
+    private final SavedEvents.Sieve touchesHub = (_, payer, payee) -> isKept(payer) || isKept(payee);
+    private final Consumer<Saved> follow = this::follow;
+
+    /** Each change makes a new one, under this object's lock. */
+    private volatile Long2ObjectLinkedOpenHashMap<KeptEdges> hubs = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final AtomicLong keptEdges = new AtomicLong();
+    private volatile long notices;
+    private long announced;
+
+    /** {@code holdings} gives another object whenever the shards that this node holds have changed. */
+    public Prober(Keys keys, Edges edges, Filters filters, Limits limits, Supplier<Object> holdings) {
+        this.keys = keys;
+        this.edges = edges;
+        this.filters = filters;
+        this.limits = limits;
+        this.holdings = holdings;
+    }
+
+    /** From any thread. */
+    public Probe.Leads answer(Probe probe) {
+        var wanted =
+                probe.target() == null ? filters.neighboursAt(probe.position()) : new WantedKeys.Only(probe.target());
+        if (wanted == null) {
+            return probe.unanswered(Probe.Retry.LATER);
+        }
+        var scanned = isKept(probe.account()) ? null : scan(probe, wanted, limits.scanEdges());
+        return scanned == null ? fromKept(probe, wanted) : scanned;
+    }
+
+    /** On the writer's thread, before any probe that needs the notice. */
+    public synchronized void onAnnounced(long through, List<Saved> events) {
+        if (!hubs.isEmpty()) {
+            SavedEvents.sift(events, keys, touchesHub, follow);
+        }
+        announced = through;
+        notices = notices + 1;
+        while (isFull() && !hubs.isEmpty()) {
+            var oldest = Collections.min(hubs.values(), Comparator.comparingLong(hub -> hub.lastUsedNotice));
+            if (keptEdges.get() <= 2 * limits.keptEdges() && notices - oldest.lastUsedNotice <= limits.idleNotices()) {
+                break;
+            }
+            replace(oldest.account, null);
+        }
+    }
+
+    private Probe.Leads fromKept(Probe probe, WantedKeys wanted) {
+        var hub = kept(probe.account());
+        hub.lastUsedNotice = notices;
+        boolean isSlow = probe.lane() == Question.Lane.SLOW;
+        int steps = isSlow ? Limits.LONG_STEP * limits.sliceEdges() : limits.sliceEdges();
+        var leads = hub.leads(probe, wanted, steps);
+        // Only a search that has run out of leads reads on, so a hub that is near a mule is seldom read whole.
+        if (hub.isWhole() || (leads.refs().length > 0 && probe.attempt() == 0)) {
+            return leads;
+        } else if (isFull()) {
+            return isSlow
+                    ? Objects.requireNonNull(scan(probe, wanted, Long.MAX_VALUE))
+                    : probe.unanswered(Probe.Retry.SLOWLY);
+        }
+        hub.readOn(edges, steps);
+        return hub.leads(probe, wanted, steps);
+    }
+
+    /** Null if the account has more edges than that, unless a first attempt has found a lead among them. */
+    private Probe.@Nullable Leads scan(Probe probe, WantedKeys wanted, long maxEdges) {
+        var scan = new Edges.Visitor() {
+            final LongArrayList refs = new LongArrayList(0);
+            long left = maxEdges;
+
+            @Override
+            public boolean visit(long other, long amountMinor, long timeMicros, long ref) {
+                if (probe.wants(ref) && wanted.has(other, probe.forgottenThrough(), probe.position())) {
+                    refs.add(ref);
+                }
+                return --left >= 0 && (probe.attempt() > 0 || refs.size() < probe.maxLeads());
+            }
+        };
+        boolean isWhole = edges.scan(probe.account(), Direction.IN, probe.position(), scan)
+                && edges.scan(probe.account(), Direction.OUT, probe.position(), scan);
+        if (!isWhole && (scan.refs.isEmpty() || probe.attempt() > 0)) {
+            return null;
+        } else if (scan.refs.isEmpty()) {
+            return Probe.Leads.NONE;
+        }
+        scan.refs.unstableSort(LongComparators.OPPOSITE_COMPARATOR);
+        scan.refs.size(Math.min(scan.refs.size(), probe.maxLeads()));
+        return probe.answer(scan.refs, isWhole);
+    }
+
+    /** What was read while a shard was dropped may lack anything, so it lasts only as long as the holdings. */
+    @SuppressWarnings("ReferenceEquality")
+    private KeptEdges kept(long account) {
+        var now = holdings.get();
+        var hub = hubs.get(account);
+        if (hub != null && hub.holdings == now) {
+            return hub;
+        }
+        synchronized (this) {
+            hub = hubs.get(account);
+            if (hub == null || hub.holdings != now) {
+                hub = new KeptEdges(account, announced, now, keptEdges, limits.chunkBits());
+                replace(account, hub);
+            }
+            return hub;
+        }
+    }
+
+    private void replace(long account, @Nullable KeptEdges hub) {
+        var changed = hubs.clone();
+        var old = hub == null ? changed.remove(account) : changed.put(account, hub);
+        hubs = changed;
+        if (old != null) {
+            old.stopCounting();
+        }
+    }
+
+    private void follow(Saved saved) {
+        if (saved.event() instanceof Event.Payment payment && payment.transfer().isLeg()) {
+            long payer = keys.key(payment.transfer().payer());
+            long payee = keys.key(payment.transfer().payee());
+            long ref = Ref.of(saved.position(), keys.shard(payment.transfer().id()));
+            add(payer, payee, ref);
+            add(payee, payer, ref);
+        }
+    }
+
+    private void add(long account, long other, long ref) {
+        var hub = hubs.get(account);
+        if (hub != null) {
+            hub.add(other, ref);
+        }
+    }
+
+    private boolean isKept(long account) {
+        return hubs.containsKey(account);
+    }
+
+    private boolean isFull() {
+        return keptEdges.get() > limits.keptEdges();
+    }
+}

@@ -1,0 +1,136 @@
+package ringwatch.pipeline.check.mule.search;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.check.mule.filter.EntryLog;
+import ringwatch.pipeline.check.mule.filter.Level;
+import ringwatch.pipeline.check.mule.filter.LinkGraph;
+import ringwatch.pipeline.check.mule.filter.Load;
+import ringwatch.pipeline.check.mule.filter.Neighbours;
+import ringwatch.store.reference.Span;
+
+/**
+ * One search's steps through customers and identifiers, from an account inwards to the accounts four levels nearer a mule.
+ * It takes each link from the filter, or lists it from the shards where the filter may lack some. The path gathers a claim
+ * for each link.
+ */
+final class Links {
+    private static final int ENTRIES_IN_A_MOVE = 64;
+
+    private final MuleSearch search;
+    private final Keys keys;
+    private final Agenda agenda;
+    private final Neighbours neighbours;
+    private final LinkGraph graph;
+    private final long position;
+    private final boolean lists;
+
+    /** Unless it {@code lists}, it follows only the links that the filter has. */
+    Links(MuleSearch search, Keys keys, Agenda agenda, Neighbours neighbours, long position, boolean lists) {
+        this.search = search;
+        this.keys = keys;
+        this.agenda = agenda;
+        this.neighbours = neighbours;
+        this.graph = neighbours.filter().graph;
+        this.position = position;
+        this.lists = lists;
+    }
+
+    /** The links of a hub's neighbours are never read, as they are millions. */
+    static boolean areKnown(Neighbours neighbours, Level level, long position) {
+        return !level.isOptional()
+                || (neighbours.hubs().isEmpty() && neighbours.filter().graph.covers(level, position));
+    }
+
+    /** Goes on from a name at a level. {@code outer} is the name that led to it. */
+    void follow(Path path, Level level, Name name, @Nullable Name outer) {
+        if (level.kind() == Level.Kind.HOLDER) {
+            agenda.add(() -> follow(path.by("customer:" + name), level.inner().inner(), name, name));
+        } else if (level.kind() == Level.Kind.IDENTIFIER && neighbours.table().isExemptIdentifier(name, position)) {
+            return;
+        }
+        if (!lists || areKnown(neighbours, level, position)) {
+            followEntries(path, level, name, outer, graph.newest(level, name));
+        } else if (level.kind() == Level.Kind.IDENTIFIER && neighbours.filter().isWide(name)) {
+            agenda.add(() -> awaitHolders(path, name));
+        } else {
+            agenda.add(() -> list(path, level, name, outer, null));
+        }
+    }
+
+    /** One move at a time, so that a long chain costs only as much as is used of it. */
+    private void followEntries(Path path, Level level, Name name, @Nullable Name outer, int entry) {
+        if (entry != EntryLog.NONE) {
+            agenda.add(() -> {
+                var inner = graph.inner(entry);
+                if (search.mayHold(path)) {
+                    if (inner != null) {
+                        step(path, level, name, outer, inner);
+                    }
+                    followEntries(path, level, name, outer, graph.log.older(entry, name));
+                }
+            });
+        }
+    }
+
+    private void list(Path path, Level level, Name name, @Nullable Name outer, @Nullable Name from) {
+        var question = new Load.Related(level.kindInwards(), name, from, Span.at(position), Question.Lane.QUICK, false);
+        agenda.ask(keys.shard(name), question, found -> {
+            var next = found.page().next();
+            if (next != null && level.kind() == Level.Kind.IDENTIFIER) {
+                agenda.add(() -> awaitHolders(path, name));
+                return;
+            }
+            found.page().names().forEach(inner -> agenda.add(() -> step(path, level, name, outer, inner)));
+            if (next != null) {
+                agenda.add(() -> list(path, level, name, outer, next));
+            }
+        });
+    }
+
+    private void step(Path path, Level level, Name name, @Nullable Name outer, Name inner) {
+        var next = level.inner();
+        switch (level.kind()) {
+            case ACCOUNT -> follow(path.given(new Claim.Owned(name, inner, position)), next, inner, name);
+            case HOLDER ->
+                follow(path.by(inner.toString()).given(new Claim.Held(inner, name, position)), next, inner, name);
+            case IDENTIFIER -> {
+                if (!inner.equals(outer)) {
+                    follow(path.given(new Claim.Held(name, inner, position)), next, inner, name);
+                }
+            }
+            case CUSTOMER -> search.arrive(path.given(new Claim.Owned(inner, name, position)), next, inner);
+        }
+    }
+
+    private void awaitHolders(Path path, Name identifier) {
+        var holders = neighbours.filter().holdersOf(identifier);
+        if (holders.covers(Level.NEIGHBOUR, position)) {
+            tryHolders(path, identifier, holders, 0, holders.log.end());
+        } else {
+            search.pause(() -> awaitHolders(path, identifier));
+        }
+    }
+
+    private void tryHolders(Path path, Name identifier, LinkGraph holders, int from, int end) {
+        int entry = from;
+        for (int left = ENTRIES_IN_A_MOVE; left > 0 && entry < end; left--, entry = holders.log.after(entry)) {
+            if (holders.log.kind(entry) == Level.NEIGHBOUR.ordinal() && neighbours.everHas(holders.log.key(entry))) {
+                var account = holders.log.name(entry, 0);
+                var customer = Objects.requireNonNull(holders.inner(entry));
+                var held = path.given(new Claim.Held(identifier, customer, position));
+                // The customer that led here is a holder too, and its own accounts are tried by that shorter link.
+                if (!path.claims().contains(held.claims().getLast())) {
+                    agenda.add(() -> step(held, Level.NEIGHBOUR_CUSTOMER, customer, identifier, account));
+                }
+            }
+        }
+        int next = entry;
+        if (next < end) {
+            agenda.add(() -> tryHolders(path, identifier, holders, next, end));
+        }
+    }
+}

@@ -1,0 +1,375 @@
+package ringwatch.pipeline.check.trail;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Coalescer;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Subject;
+import ringwatch.cluster.mesh.HardChecks;
+import ringwatch.cluster.reads.Reads;
+
+/**
+ * Gives a node's hard searches a fixed share of its processor, memory and network, and divides that fairly among senders.
+ *
+ * <p>A search that outgrows the checks' loops forgets its trails, and waits for a <em>seat</em> at the lowest <em>level</em>
+ * that allows it more work. Only seated searches hold trails, so seats bound the memory. One that outgrows its level moves
+ * up, and forgets again unless a seat is free there. It never loses a seat in any other way, so every search ends. Seated
+ * searches take one step at a time at a fixed pace: first the sender that has had least, and of its searches the one that
+ * has done least. A sender's {@link Prover} gets more of its share the more searches it has.
+ *
+ * <p>For any thread. Steps run outside the lock, on the loop that {@link Reads#slowly} leads to.
+ */
+public final class HardSearches {
+    /** The most work that a hard search plans for one round, which is a few milliseconds' worth. */
+    static final int STEP_WORK = 8192;
+
+    /** So all steps together list at most two million edges a second, and take at most half of their loop's time. */
+    private static final long NANOS_PER_WORK = 500;
+
+    private static final int REST_FACTOR = 2;
+    private static final long BURST_NANOS = Nanos.millis(5);
+    private static final long REVIEW_NANOS = Nanos.millis(20);
+    private static final int MOST_PROVERS = 4;
+
+    /** A prover that nothing needs is dropped, since it looks at every announced transfer. */
+    private static final long IDLE_NANOS = Nanos.seconds(60);
+
+    /** A sender's searches, hard ones included, divide this many times {@code quickWork}. Those that are not hard divide the next. */
+    private static final int QUICK_FOR_ONE = 4;
+
+    private static final int QUICK_FOR_ALL = 16;
+
+    private static final int MOST_COUNTED_SENDERS = 256;
+
+    /** One sender gets at most half of a level's seats. */
+    record Level(long mostWork, int seats) {}
+
+    /**
+     * @param freeWork how much any search may do beside the ordinary checks
+     * @param quickWork how much one may do there while few are past {@code freeWork}
+     * @param maxTrails how many one search may remember, at 120 bytes each. One that reaches it may hold twice as many
+     */
+    record Limits(long freeWork, long quickWork, List<Level> levels, long maxTrails) {
+        /** All seats together hold at most what eight of the largest searches do, and get a quarter of the heap. */
+        static Limits forHeap(long heapBytes) {
+            var levels = List.of(
+                    new Level(16_384, 8), new Level(262_144, 4), new Level(2_097_152, 2), new Level(Long.MAX_VALUE, 2));
+            return new Limits(2048, 65_536, levels, Math.min(500_000, heapBytes / 4 / 8 / 240));
+        }
+    }
+
+    final Limits limits;
+
+    private final Keys keys;
+    private final Loop loop;
+    private final Coalescer stepping;
+    private final Map<String, Share> shares = new LinkedHashMap<>();
+    private final Map<String, Long> totals = new TreeMap<>();
+    private @Nullable Notice latest;
+    private int quickClaims;
+    private boolean reviewing;
+    private boolean resting;
+    private long busyUntilNanos;
+
+    /** What the sender had been served that took the last step. One that was idle has not saved up. */
+    private long servedNanos;
+
+    private volatile boolean hasProofs;
+    private volatile List<HardChecks> status = List.of();
+
+    /** The loop is the one that {@link Reads#slowly} leads to. */
+    public HardSearches(Keys keys, Loop loop) {
+        this(keys, loop, Limits.forHeap(Runtime.getRuntime().maxMemory()));
+    }
+
+    HardSearches(Keys keys, Loop loop, Limits limits) {
+        this.keys = keys;
+        this.loop = loop;
+        this.limits = limits;
+        this.stepping = new Coalescer(loop, 0, this::step);
+        this.busyUntilNanos = loop.nowNanos();
+    }
+
+    /** The senders that have hard searches here, as of a moment ago. */
+    public List<HardChecks> status() {
+        return status;
+    }
+
+    /** By sender, how many searches have proved hard since this node started. */
+    public synchronized Map<String, Long> totals() {
+        return new TreeMap<>(totals);
+    }
+
+    /** Whether a proof, made for any sender, shows that the transfer is in no ring. It costs next to nothing while there is none. */
+    boolean rulesOut(Subject subject) {
+        return hasProofs && rulesOut(Ends.of(keys, subject));
+    }
+
+    /** For a search that has done its {@code freeWork}. Neither of its two ways on may refer to its trails. */
+    synchronized Claim open(String sender, Reader reader, @Nullable Ends ends, Runnable afresh, Runnable nothing) {
+        var share = shares.computeIfAbsent(
+                nameIn(shares, sender, HardChecks.MOST_SENDERS), name -> new Share(name, limits.levels.size()));
+        var claim = new Claim(share, reader, ends, afresh, nothing);
+        share.claims.add(claim);
+        quickClaims++;
+        if (!reviewing) {
+            reviewing = true;
+            loop.after(REVIEW_NANOS, this::review);
+        }
+        return claim;
+    }
+
+    /** Whether a search that awaits no answer may come to this much work. If not, it must drop all that it holds. */
+    boolean mayGoOn(Claim claim, long work) {
+        synchronized (this) {
+            claim.work = work;
+            if (!claim.share.claims.contains(claim)) {
+                return false;
+            } else if (!claim.share.rulesOut(claim.ends)) {
+                return work <= mostWork(claim) || moveUp(claim);
+            }
+            close(claim);
+        }
+        claim.endWithNothing.run();
+        return false;
+    }
+
+    /** Runs a seated search's next step when its turn comes. */
+    synchronized void inTurn(Claim claim, Runnable step) {
+        claim.nextStep = step;
+        stepping.request();
+    }
+
+    synchronized void close(Claim claim) {
+        if (claim.share.claims.remove(claim) && !claim.isHard()) {
+            quickClaims--;
+        } else {
+            claim.share.unseat(claim);
+            stepping.request();
+        }
+    }
+
+    /** On the writer's thread. */
+    synchronized void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        latest = new Notice(through, background);
+        boolean anyProof = false;
+        for (var share : shares.values()) {
+            if (share.prover != null && loop.nowNanos() - share.lastHardNanos >= IDLE_NANOS) {
+                share.prover = null;
+            } else if (share.prover != null) {
+                share.prover.onAnnounced(through, events);
+                anyProof |= share.prover.hasProofs();
+            }
+        }
+        hasProofs = anyProof;
+    }
+
+    private synchronized boolean rulesOut(Ends ends) {
+        for (var share : shares.values()) {
+            if (share.rulesOut(ends)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private long mostWork(Claim claim) {
+        if (claim.isHard()) {
+            return limits.levels.get(claim.level).mostWork;
+        }
+        long shared = Math.min(
+                QUICK_FOR_ONE * limits.quickWork / claim.share.claims.size(),
+                QUICK_FOR_ALL * limits.quickWork / quickClaims);
+        return Math.max(limits.freeWork, Math.min(limits.quickWork, shared));
+    }
+
+    /** Returns whether it has a seat, and so keeps its trails. */
+    private boolean moveUp(Claim claim) {
+        var share = claim.share;
+        boolean wasSeated = claim.seated;
+        if (!claim.isHard()) {
+            onProvedHard(claim);
+        }
+        share.unseat(claim);
+        do {
+            claim.level++;
+        } while (mostWork(claim) / 2 < claim.work);
+        int level = claim.level;
+        if (wasSeated && nextToSeat(level) == null && hasSeat(share, level)) {
+            claim.seated = share.seated.add(claim);
+        } else {
+            share.waiting.get(level).add(claim);
+        }
+        stepping.request();
+        return claim.seated;
+    }
+
+    private void onProvedHard(Claim claim) {
+        var share = claim.share;
+        quickClaims--;
+        claim.hardSinceNanos = loop.nowNanos();
+        totals.merge(nameIn(totals, share.sender, MOST_COUNTED_SENDERS), 1L, Long::sum);
+    }
+
+    /** If all provers are taken, one whose sender has no hard search now must go. */
+    private void giveProver(Share share) {
+        var owners =
+                shares.values().stream().filter(other -> other.prover != null).toList();
+        var idle = owners.stream().filter(other -> !other.hasHardSearches()).findFirst();
+        if (owners.size() < MOST_PROVERS) {
+            share.prover = new Prover(keys, limits.maxTrails);
+        } else if (idle.isPresent()) {
+            idle.get().prover = null;
+            giveProver(share);
+        }
+    }
+
+    private boolean hasSeat(Share share, int level) {
+        int taken = 0;
+        for (var other : shares.values()) {
+            taken += other.seatedAt(level);
+        }
+        int seats = limits.levels.get(level).seats;
+        return taken < seats && share.seatedAt(level) < seats / 2;
+    }
+
+    private @Nullable Share nextToSeat(int level) {
+        Share next = null;
+        for (var share : shares.values()) {
+            if (!share.waiting.get(level).isEmpty() && hasSeat(share, level)) {
+                next = lessServed(next, share);
+            }
+        }
+        return next;
+    }
+
+    private void fillSeats() {
+        for (int level = 0; level < limits.levels.size(); level++) {
+            for (var share = nextToSeat(level); share != null; share = nextToSeat(level)) {
+                var claim = share.waiting.get(level).removeFirst();
+                claim.seated = share.seated.add(claim);
+                claim.nextStep = claim.startAfresh;
+                claim.work = claim.chargedWork = 0;
+            }
+        }
+    }
+
+    private synchronized void step() {
+        fillSeats();
+        long restNanos = busyUntilNanos - loop.nowNanos() - BURST_NANOS;
+        if (restNanos > 0) {
+            rest(restNanos);
+            return;
+        }
+        Share next = null;
+        for (var share : shares.values()) {
+            next = share.nextReady() != null || canProve(share) ? lessServed(next, share) : next;
+        }
+        if (next != null) {
+            servedNanos = next.servedNanos = Math.max(servedNanos, next.servedNanos);
+            stepOf(next);
+            stepping.request();
+        }
+    }
+
+    private void rest(long nanos) {
+        if (!resting) {
+            resting = true;
+            loop.after(nanos, () -> {
+                synchronized (this) {
+                    resting = false;
+                    step();
+                }
+            });
+        }
+    }
+
+    private boolean canProve(Share share) {
+        return share.prover != null && latest != null && share.prover.hasWork(share, latest.through());
+    }
+
+    private void stepOf(Share share) {
+        var claim = share.nextReady();
+        var prover = share.prover;
+        if (prover != null && latest != null && (claim == null || share.isProversTurn()) && canProve(share)) {
+            prover.step(latest, this, work -> {
+                share.onProverStepped(charge(share, work, 0));
+                stepping.request();
+            });
+        } else if (claim != null) {
+            run(claim);
+        }
+    }
+
+    private void run(Claim claim) {
+        var step = Objects.requireNonNull(claim.nextStep);
+        claim.nextStep = null;
+        claim.reader.slowly(() -> {
+            long beganNanos = loop.nowNanos();
+            step.run();
+            synchronized (this) {
+                long work = Math.max(0, claim.work - claim.chargedWork);
+                claim.chargedWork += work;
+                claim.share.onSearchStepped(charge(claim.share, work, loop.nowNanos() - beganNanos));
+            }
+        });
+    }
+
+    private long charge(Share share, long work, long tookNanos) {
+        long costNanos = Math.max(work * NANOS_PER_WORK, REST_FACTOR * tookNanos);
+        busyUntilNanos = Math.max(busyUntilNanos, loop.nowNanos() - tookNanos) + costNanos;
+        share.servedNanos += costNanos;
+        return costNanos;
+    }
+
+    /** Ends the searches that were called off or have a proof, and says how the senders stand. */
+    private synchronized void review() {
+        long nowNanos = loop.nowNanos();
+        var reviewed = new ArrayList<HardChecks>();
+        for (var share : shares.values()) {
+            for (var claim : List.copyOf(share.claims)) {
+                if (claim.reader.isCalledOff()) {
+                    close(claim);
+                } else if (claim.isAtRest() && share.rulesOut(claim.ends)) {
+                    close(claim);
+                    claim.reader.slowly(claim.endWithNothing);
+                }
+            }
+            var checks = share.review(nowNanos);
+            if (checks.count() > 0) {
+                reviewed.add(checks);
+                share.lastHardNanos = nowNanos;
+                if (share.prover == null) {
+                    giveProver(share);
+                }
+                stepping.request();
+            } else if (share.prover != null && !share.prover.hasProofs()) {
+                share.prover = null;
+            }
+        }
+        status = List.copyOf(reviewed);
+        shares.values().removeIf(share -> share.claims.isEmpty() && share.prover == null);
+        reviewing = shares.values().stream().anyMatch(share -> !share.claims.isEmpty());
+        if (reviewing) {
+            loop.after(REVIEW_NANOS, this::review);
+        }
+    }
+
+    private static Share lessServed(@Nullable Share best, Share other) {
+        return best == null || other.servedNanos < best.servedNanos ? other : best;
+    }
+
+    /** An admin's token can make up any number of senders, so those beyond the first few count as one. */
+    private static String nameIn(Map<String, ?> known, String sender, int most) {
+        return known.size() < most - 1 || known.containsKey(sender) ? sender : HardChecks.OTHERS;
+    }
+}

@@ -1,0 +1,26 @@
+package ringwatch.pipeline.check.trail;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.store.Edges;
+
+/** The graph as stored. Accounts that share a key look like one, so what is found here needs confirming. */
+record KeyedGraph(Keys keys, Reader reader, boolean skipExempt) implements Graph {
+    @Override
+    public long number(Name account) {
+        return keys.key(account);
+    }
+
+    @Override
+    public void list(List<Probe> probes, Consumer<List<Edges.Slice>> then) {
+        var wanted = new ArrayList<Wanted>(probes.size());
+        for (var probe : probes) {
+            var trail = probe.trail();
+            wanted.add(new Wanted(trail.band(trail.account), probe.limit(), trail.followedBy));
+        }
+        reader.list(wanted, skipExempt, then);
+    }
+}

@@ -1,0 +1,114 @@
+package ringwatch.pipeline.check.trail;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Subject;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.Check;
+import ringwatch.store.Edges;
+import ringwatch.store.Facts;
+
+/** Tells whether a transfer is a leg of a ring. */
+public final class RingCheck implements Check {
+    final LegCache cache = new LegCache();
+    final DeadEnds deadEnds;
+
+    private final Keys keys;
+    private final Shards shards;
+    private final HardSearches hard;
+
+    /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
+    public RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard) {
+        this(keys, edges, facts, hard, DeadEnds.Limits.DEFAULT);
+    }
+
+    RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, DeadEnds.Limits limits) {
+        this.keys = keys;
+        this.shards = new Shards(keys, edges, facts);
+        this.hard = hard;
+        this.deadEnds = new DeadEnds(keys, edges, limits);
+    }
+
+    @Override
+    public void serve(Answers answers) {
+        shards.serve(answers);
+        shards.serveOnward(answers, deadEnds);
+    }
+
+    @Override
+    public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+        deadEnds.onAnnounced(through, events, background);
+        hard.onAnnounced(through, events, background);
+        cache.tidy(work -> background.accept(_ -> work.run()));
+    }
+
+    @Override
+    public void onForgot(Cutoff cutoff, Consumer<Consumer<Reads>> background) {
+        deadEnds.onForgot(cutoff);
+        background.accept(_ -> cache.forgetThrough(cutoff.edges()));
+    }
+
+    @Override
+    public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+        search(subject, new Reader(keys, subject, reads), List.of(), done);
+    }
+
+    private void search(Subject subject, Reader reader, List<Name> barred, Consumer<Optional<Evidence>> done) {
+        var transfer = subject.transfer();
+        if (!transfer.isLeg() || barred.contains(transfer.payer()) || barred.contains(transfer.payee())) {
+            done.accept(Optional.empty());
+            return;
+        }
+        var rules = subject.policy().rules();
+        Consumer<Optional<Witness>> onEnd = found -> {
+            if (found.isPresent() && rules.ringSkipsExempt()) {
+                screen(found.get(), subject, reader, barred, done);
+            } else {
+                done.accept(found.map(Witness::asRing));
+            }
+        };
+        Function<Graph, Search> searchIn = graph -> new RingSearch(
+                Scope.of(subject, rules.ringWindowMicros(), barred, graph),
+                knownLegs(graph, rules),
+                hard.limits.maxTrails());
+        new Pursuit(keys, subject, Reason.RING, reader, hard, searchIn, onEnd).start(rules.ringSkipsExempt());
+    }
+
+    /** Known legs join keys. */
+    private KnownLegs knownLegs(Graph graph, Rules rules) {
+        return graph instanceof NamedGraph ? new KnownLegs() : cache.legs(rules.ringSkipsExempt());
+    }
+
+    /** Shards lead no trail through an exempt account, but two trails may meet at one. Then the search starts again. */
+    private void screen(
+            Witness ring, Subject subject, Reader reader, List<Name> barred, Consumer<Optional<Evidence>> done) {
+        var accounts = ring.payers();
+        reader.describe(accounts, descriptions -> {
+            var exempt = IntStream.range(0, accounts.size())
+                    .filter(i -> descriptions.get(i).exempt())
+                    .mapToObj(accounts::get)
+                    .toList();
+            if (exempt.isEmpty()) {
+                done.accept(Optional.of(ring.asRing()));
+            } else {
+                search(
+                        subject,
+                        reader,
+                        Stream.concat(barred.stream(), exempt.stream()).toList(),
+                        done);
+            }
+        });
+    }
+}

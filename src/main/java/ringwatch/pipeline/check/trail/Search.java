@@ -1,0 +1,20 @@
+package ringwatch.pipeline.check.trail;
+
+import java.util.List;
+import java.util.Optional;
+import ringwatch.store.Edges;
+
+/** A search as a series of rounds. It reads nothing itself, and is owned by one thread at a time. */
+interface Search {
+    /** The probes of the next round, of about this much likely work at most, or none once the search has ended. */
+    List<Probe> nextRound(int mostWork);
+
+    /** Takes the answers to the last round's probes, in their order. */
+    void absorb(List<Probe> probes, List<Edges.Slice> slices);
+
+    /**
+     * What an ended search has found: the other legs, in an order that makes a path when the judged transfer
+     * is put last.
+     */
+    Optional<List<Leg>> witness();
+}

@@ -1,0 +1,99 @@
+package ringwatch.pipeline.check.trail;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Rules;
+import ringwatch.pipeline.check.trail.Trail.Stage;
+
+/** All the trails of one heading in a ring search. */
+final class Side {
+    /** A ring's other accounts are the judged transfer's two and at most this many more. */
+    private static final int INNER_ACCOUNTS = Rules.MAX_LEGS - 2;
+
+    final Heading heading;
+
+    /** Oldest first. Trails that have closed are taken out by {@link #narrow}. */
+    final List<Trail> open = new ArrayList<>();
+
+    private final Scope scope;
+    private final Arrivals arrivals;
+    private final Arrivals seams;
+    private boolean mayCrossSeam = true;
+    private @Nullable Bounds allowed;
+
+    Side(Heading heading, Scope scope) {
+        this.heading = heading;
+        this.scope = scope;
+        var dominance = new Dominance(INNER_ACCOUNTS, true);
+        this.arrivals = new Arrivals(dominance);
+        this.seams = new Arrivals(dominance);
+        admit(new ArrayList<>(List.of(Trail.root(heading, scope))));
+    }
+
+    long trailsHeld() {
+        return arrivals.size() + seams.size();
+    }
+
+    /** Whether a trail can be extended. One that cannot is of use only if it closes a ring as it stands. */
+    boolean canGoOn(Trail trail) {
+        return trail.legs <= INNER_ACCOUNTS && trail.account != scope.goal(heading);
+    }
+
+    /** Tries a trail of the other side against all of this side's, open or not. */
+    Optional<Join> join(Trail opposite) {
+        return Join.find(opposite, arrivals.at(opposite.account), scope);
+    }
+
+    /** Keeps and opens the new trails that are needed, with their twins, and takes the others from the list. */
+    void admit(List<Trail> trails) {
+        arrivals.admit(trails);
+        open.addAll(trails);
+        var twins = twinsOf(trails);
+        seams.admit(twins);
+        open.addAll(twins);
+    }
+
+    List<Trail> twinsOf(List<Trail> trails) {
+        var twins = new ArrayList<Trail>();
+        for (int i = 0; mayCrossSeam && i < trails.size(); i++) {
+            if (trails.get(i).stage == Stage.NEAR) {
+                twins.add(trails.get(i).acrossSeam(scope));
+            }
+        }
+        return twins;
+    }
+
+    /** Hands the open trails and their rivals over. This side can then no longer be joined against. */
+    Descent descend(long maxTrails) {
+        var descent = new Descent(open, arrivals, maxTrails);
+        open.clear();
+        return descent;
+    }
+
+    Bounds bounds() {
+        open.removeIf(trail -> !trail.isOpen());
+        return new Bounds(open);
+    }
+
+    void narrow(Bounds opposite) {
+        open.removeIf(trail -> !trail.isOpen() || !opposite.narrow(trail));
+        mayCrossSeam &= opposite.allowsSeam();
+        allowed = opposite;
+    }
+
+    /** Narrows one trail as the open ones last were, and returns whether it is still open. */
+    boolean allows(Trail trail) {
+        return allowed == null || allowed.narrow(trail);
+    }
+
+    /** The likely work of listing the next legs of every open trail. */
+    long workLeft() {
+        long work = 0;
+        for (var trail : open) {
+            work += Probe.workLeft(trail);
+        }
+        return work;
+    }
+}

@@ -1,0 +1,169 @@
+package ringwatch.pipeline.ingest;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.ledger.RecentPast;
+import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.uplink.Outbox;
+
+/** Says when the cluster must take nothing more, whatever this node has under way. Owned by the front loop, but any thread may ask about a sender. */
+public final class Headroom {
+    /** The one shortage that stops the operator too. */
+    public static final String DISKS_FULL = "Disks are nearly full";
+
+    private static final String HEAP_FULL = "Memory is nearly full";
+
+    private static final long RECENT_NANOS = Nanos.seconds(1);
+
+    /** Alerts are due within five seconds. What a stall of a second leaves is checked sooner than this. */
+    private static final long OVERDUE_NANOS = Nanos.seconds(3);
+
+    /** Counting the overdue checks takes time when they are many. */
+    private static final long BACKLOGS_EVERY_NANOS = Nanos.millis(100);
+
+    private static final long MAX_UNSAVED_BYTES = 16 << 20;
+
+    /** At the log's top speed, which is about 50 MB a second. */
+    private static final long NANOS_PER_LOG_BYTE = 20;
+
+    private final Ledger ledger;
+    private final Presence presence;
+    private final Outbox outbox;
+    private final int self;
+
+    /** With no live traffic to spare, imports allow what a backlog can hold: among many writers one is nearly always behind. */
+    private final long loneImportLagNanos;
+
+    private final BooleanSupplier isHeapNearlyFull;
+    private long heapRoomNanos;
+    private final RecentPast saved = new RecentPast();
+    private final RecentPast live = new RecentPast();
+    private volatile @Nullable String refusal = "This node is starting";
+    private volatile Backlogs backlogs = Backlogs.NONE;
+    private long backlogsNanos;
+    private boolean hasLiveTraffic;
+
+    public Headroom(
+            int self,
+            Ledger ledger,
+            Presence presence,
+            Outbox outbox,
+            long maxBacklogBytes,
+            BooleanSupplier isHeapNearlyFull) {
+        this.loneImportLagNanos = maxBacklogBytes * NANOS_PER_LOG_BYTE;
+        this.isHeapNearlyFull = isHeapNearlyFull;
+        this.self = self;
+        this.ledger = ledger;
+        this.presence = presence;
+        this.outbox = outbox;
+    }
+
+    /** Why nothing may be let in now, if so. */
+    Optional<String> refusal() {
+        return outbox.unsavedBytes() > MAX_UNSAVED_BYTES
+                ? Optional.of("Too much is waiting to be saved")
+                : Optional.ofNullable(refusal);
+    }
+
+    /** From any thread. The same for one sender's next request, as of the last tick. */
+    @Nullable
+    String refusalOf(String sender) {
+        var cause = refusal;
+        return cause != null ? cause : backlogs.cause(sender);
+    }
+
+    /** From any thread. */
+    @Nullable
+    String refusalOf(String sender, List<Transfer> transfers) {
+        var cause = refusal;
+        return cause != null ? cause : backlogs.cause(sender, transfers);
+    }
+
+    /** From any thread. */
+    boolean isRefusing() {
+        return refusal != null || !backlogs.causes().isEmpty();
+    }
+
+    @Nullable
+    String backlogOf(Submission submission) {
+        return backlogs.cause(submission.sender.name, submission.transfers);
+    }
+
+    /**
+     * Only lack of nodes or of disk stops an operator, and a change of the retention, which frees disks, only the first. Rows of
+     * accounts and identifiers come in bulk, so they need memory too.
+     */
+    Optional<String> refusalOfEvents(List<Event> events) {
+        var own = presence.lastStatus(self).orElseThrow();
+        if (!own.ready()) {
+            return Optional.of(own.problem());
+        } else if (events.stream().allMatch(Event.RetentionChanged.class::isInstance)) {
+            return Optional.empty();
+        } else if (events.stream()
+                .anyMatch(event -> event instanceof Event.Account || event instanceof Event.Identifier)) {
+            return HEAP_FULL.equals(refusal) ? Optional.of(HEAP_FULL) : shortage(own, cause -> !cause.isEmpty());
+        }
+        return shortage(own, DISKS_FULL::equals);
+    }
+
+    long loneImportLagNanos() {
+        return loneImportLagNanos;
+    }
+
+    Stream<NodeStatus> statuses() {
+        return presence.statuses();
+    }
+
+    boolean hasLiveTraffic() {
+        return hasLiveTraffic;
+    }
+
+    void tick(long nowNanos) {
+        saved.note(nowNanos, ledger.lastPosition());
+        live.note(nowNanos, ledger.owed().liveTransfers());
+        hasLiveTraffic = live.at(nowNanos - RECENT_NANOS) != ledger.owed().liveTransfers();
+        heapRoomNanos = isHeapNearlyFull.getAsBoolean() ? heapRoomNanos : nowNanos;
+        refusal = findRefusal(nowNanos);
+        if (Math.abs(nowNanos - backlogsNanos) >= BACKLOGS_EVERY_NANOS) {
+            backlogsNanos = nowNanos;
+            var hard = presence.statuses()
+                    .flatMap(status -> status.hardChecks().stream())
+                    .toList();
+            backlogs = Backlogs.of(hard, ledger.owed(), saved.at(nowNanos - OVERDUE_NANOS));
+        }
+    }
+
+    private @Nullable String findRefusal(long nowNanos) {
+        var own = presence.lastStatus(self).orElseThrow();
+        if (nowNanos - heapRoomNanos > RECENT_NANOS) {
+            // A heap is often nearly full just before a collection, so it counts only if it stays so.
+            return HEAP_FULL;
+        } else if (!own.ready()) {
+            return own.problem();
+        }
+        boolean isBehind = ledger.announcedThrough() < saved.at(nowNanos - StandingQueue.STALL_NANOS);
+        return shortage(own, cause -> !cause.isEmpty()).orElse(isBehind ? "Every copy of some shard is behind" : null);
+    }
+
+    /** This node's, or that of as many nodes as a shard has copies. */
+    private Optional<String> shortage(NodeStatus own, Predicate<String> counts) {
+        if (counts.test(own.shortage())) {
+            return Optional.of(own.shortage());
+        }
+        return presence.statuses()
+                .map(NodeStatus::shortage)
+                .filter(counts)
+                .skip(Placement.COPIES - 1)
+                .findFirst();
+    }
+}

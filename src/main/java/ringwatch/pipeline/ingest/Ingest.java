@@ -1,0 +1,261 @@
+package ringwatch.pipeline.ingest;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.uplink.Outbox;
+import ringwatch.pipeline.check.Timeline;
+import ringwatch.pipeline.sink.TransferLookup;
+
+/** Lets requests in or refuses them, and gathers what it lets in into batches. Owned by the front loop, but for {@link Intake}. */
+public final class Ingest implements Intake {
+    private static final long GIVE_UP_NANOS = Nanos.seconds(5);
+    private static final int MAX_TRANSFERS_PER_BATCH = 1000;
+
+    /** A batch has the deadline of its oldest transfer, so after a pause the old ones do not take the new ones with them. */
+    private static final long MAX_SPREAD_NANOS = Nanos.millis(8);
+
+    private static final String OVERLOADED = "More transfers are under way than can be decided in time";
+    private static final String TOO_MANY_LINES = "The lines that wait ahead of these would take over 2 s";
+
+    private final Loop loop;
+    private final Ledger ledger;
+    private final Outbox outbox;
+    private final Headroom headroom;
+    private final Admission admission;
+    private final SlowStart slowStart;
+    private final Pacer pacer;
+    private final Replies replies;
+    private final Importer importer;
+    private final TransferLookup lookup;
+
+    /** Admission bounds the small ones, and the HTTP server the large, by the bodies that it holds at once. */
+    private final Queue<Submission> arrived = new ConcurrentLinkedQueue<>();
+
+    private List<Ticket> batch = new ArrayList<>();
+
+    public Ingest(
+            Loop loop, Ledger ledger, Outbox outbox, Headroom headroom, Admission admission, TransferLookup lookup) {
+        this.loop = loop;
+        this.ledger = ledger;
+        this.outbox = outbox;
+        this.headroom = headroom;
+        this.admission = admission;
+        this.lookup = lookup;
+        this.slowStart = new SlowStart(
+                admission,
+                submission -> letIn(submission, submission.waiting(), loop.nowNanos()),
+                submission -> refuse(submission, OVERLOADED));
+        this.pacer = new Pacer(admission, loop.nowNanos());
+        this.replies = new Replies(loop, ledger, lookup, this::onAnswered);
+        this.importer = new Importer(loop, ledger, outbox, headroom, lookup);
+        outbox.addSource(this::gather);
+    }
+
+    @Override
+    public @Nullable String refusal(String name) {
+        var sender = admission.sender(name);
+        var cause = headroom.refusalOf(name);
+        if (cause == null && !admission.hasRoomFor(sender, 1)) {
+            cause = OVERLOADED;
+        }
+        if (cause != null) {
+            sender.offered.addAndGet(sender.lastRequestSize);
+        }
+        return cause;
+    }
+
+    @Override
+    public CompletableFuture<List<Outcome>> submit(String name, List<Transfer> transfers, long arrivedNanos) {
+        if (transfers.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        var submission = new Submission(admission.sender(name), transfers, arrivedNanos);
+        var cause = headroom.refusalOf(name, transfers);
+        if (!submission.isPaced()) {
+            cause = admit(submission.sender, transfers.size(), cause);
+        }
+        if (cause != null) {
+            submission.refuseRest(cause);
+        } else {
+            arrived.add(submission);
+            outbox.wake();
+        }
+        return submission.result;
+    }
+
+    @Override
+    public CompletableFuture<Receipt> save(List<Event> events) {
+        var result = new CompletableFuture<Receipt>();
+        loop.execute(() -> headroom.refusalOfEvents(events)
+                .ifPresentOrElse(cause -> result.complete(new Receipt.Refused(cause)), () -> {
+                    outbox.send(
+                            null,
+                            events,
+                            saved -> result.complete(new Receipt.Stored(
+                                    saved.isEmpty() ? 0 : saved.getFirst().position())));
+                    loop.after(GIVE_UP_NANOS, () -> result.complete(new Receipt.Unknown()));
+                }));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<Receipt> load(Chunk chunk, List<Event> events) {
+        var result = new CompletableFuture<Receipt>();
+        loop.execute(() -> {
+            if (ledger.hasRoomFor(chunk)) {
+                importer.add(chunk, events, result);
+            } else {
+                result.complete(new Receipt.NoRoom());
+            }
+        });
+        return result;
+    }
+
+    /** From any thread: whether some sender would be refused or rationed now. */
+    public boolean isRefusing() {
+        return headroom.isRefusing() || admission.isOverloaded();
+    }
+
+    /** From any thread. */
+    public long queueDelayNanos() {
+        return admission.queueDelayNanos();
+    }
+
+    public void onAnnounced(Change.Announced notice) {
+        replies.onAnnounced(notice);
+        importer.onAnnounced(notice);
+    }
+
+    public void onDecided(Row row) {
+        replies.onDecided(row);
+    }
+
+    public void onStopping() {
+        pacer.onStopping();
+    }
+
+    public void tick() {
+        long now = loop.nowNanos();
+        headroom.tick(now);
+        admission.tick(now);
+        pacer.tick(now, headroom::backlogOf);
+        if (pacer.canLetIn()) {
+            outbox.wake();
+        }
+        replies.tick();
+        importer.tick();
+    }
+
+    /** On any thread. Gives the cause if it is refused. */
+    private @Nullable String admit(Sender sender, int transfers, @Nullable String otherCause) {
+        sender.offered.addAndGet(transfers);
+        if (sender.lastRequestSize != transfers) {
+            sender.lastRequestSize = transfers;
+        }
+        if (otherCause != null || !admission.hasRoomFor(sender, transfers)) {
+            return otherCause != null ? otherCause : OVERLOADED;
+        }
+        admission.onAdmitted(sender, transfers);
+        return null;
+    }
+
+    private void gather() {
+        long now = loop.nowNanos();
+        var refusal = headroom.refusal();
+        slowStart.release(now);
+        for (var submission = arrived.poll(); submission != null; submission = arrived.poll()) {
+            if (refusal.isPresent()) {
+                refuse(submission, refusal.get());
+            } else {
+                take(submission, now);
+            }
+        }
+        refusal.ifPresentOrElse(
+                cause -> pacer.onNoHeadroom(cause, now),
+                () -> pacer.letIn(now, (submission, lines) -> letIn(submission, lines, now)));
+        send();
+        if (slowStart.isHolding()) {
+            outbox.wake();
+        }
+    }
+
+    private void take(Submission submission, long now) {
+        if (submission.isPaced()) {
+            if (pacer.add(submission)) {
+                Lookahead.begin(submission, lookup);
+            } else {
+                refuse(submission, TOO_MANY_LINES);
+            }
+        } else if (now - submission.arrivedNanos >= Timeline.BUDGET_NANOS && admission.isRationing(submission.sender)) {
+            // It has used up its time just to get here, and its check would take another's place.
+            refuse(submission, OVERLOADED);
+        } else {
+            slowStart.offer(submission);
+        }
+    }
+
+    private void refuse(Submission submission, String cause) {
+        if (!submission.isPaced()) {
+            admission.onWithdrawn(submission.sender, submission.waiting());
+        }
+        submission.refuseRest(cause);
+    }
+
+    private void letIn(Submission submission, int lines, long now) {
+        for (int i = 0; i < lines; i++) {
+            var ticket = submission.letInNext(now);
+            if (!batch.isEmpty() && Math.abs(ticket.arrivedNanos - batch.getFirst().arrivedNanos) > MAX_SPREAD_NANOS) {
+                send();
+            }
+            batch.add(ticket);
+            replies.expect(ticket);
+            admission.onLetIn();
+        }
+        if (batch.size() >= MAX_TRANSFERS_PER_BATCH) {
+            send();
+        }
+    }
+
+    private void send() {
+        if (batch.isEmpty()) {
+            return;
+        }
+        var tickets = batch;
+        batch = new ArrayList<>();
+        var transfers = new ArrayList<Transfer>(tickets.size());
+        long earliestNanos = tickets.getFirst().arrivedNanos;
+        for (var ticket : tickets) {
+            transfers.add(ticket.transfer);
+            earliestNanos = ticket.arrivedNanos - earliestNanos < 0 ? ticket.arrivedNanos : earliestNanos;
+        }
+        outbox.sendTransfers(transfers, earliestNanos + Timeline.BUDGET_NANOS, first -> {
+            for (int i = 0; i < tickets.size(); i++) {
+                replies.onSaved(tickets.get(i), first + i);
+            }
+        });
+    }
+
+    private void onAnswered(Ticket ticket, Outcome outcome) {
+        boolean inTime = outcome instanceof Outcome.Decided(Row row) && !row.timedOut();
+        admission.onAnswered(ticket.submission.sender, loop.nowNanos() - ticket.arrivedNanos, inTime);
+        if (ticket.submission.isPaced()) {
+            pacer.onAnswered();
+            if (pacer.canLetIn()) {
+                outbox.wake();
+            }
+        }
+        ticket.submission.answer(ticket.line, outcome);
+    }
+}

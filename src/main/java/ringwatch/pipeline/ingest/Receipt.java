@@ -1,0 +1,21 @@
+package ringwatch.pipeline.ingest;
+
+import java.util.List;
+
+/** What became of events that get no decision. They are saved all together or not at all. */
+public sealed interface Receipt {
+    /** Saved at consecutive positions. */
+    record Stored(long firstPosition) implements Receipt {}
+
+    /** A chunk is saved, now or earlier, but for the rows at these indexes, whose ids other transfers have. */
+    record Loaded(List<Integer> conflicts) implements Receipt {}
+
+    /** Certainly not saved by this request. */
+    record Refused(String cause) implements Receipt {}
+
+    /** Not saved, and sending it again will not help: the cluster can remember no more imported files. */
+    record NoRoom() implements Receipt {}
+
+    /** They may or may not be saved. */
+    record Unknown() implements Receipt {}
+}

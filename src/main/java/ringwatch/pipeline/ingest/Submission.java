@@ -1,0 +1,81 @@
+package ringwatch.pipeline.ingest;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import ringwatch.base.model.Transfer;
+
+/** One request's transfers, and their outcomes as they come. Owned by the front loop, once it is handed over. */
+final class Submission {
+    final Sender sender;
+    final List<Transfer> transfers;
+    final long arrivedNanos;
+    final CompletableFuture<List<Outcome>> result = new CompletableFuture<>();
+
+    private final Outcome[] outcomes;
+
+    /** No line before this one waits. */
+    private int next;
+
+    private int waiting;
+    private int answered;
+
+    Submission(Sender sender, List<Transfer> transfers, long arrivedNanos) {
+        this.sender = sender;
+        this.transfers = transfers;
+        this.arrivedNanos = arrivedNanos;
+        this.outcomes = new Outcome[transfers.size()];
+        this.waiting = transfers.size();
+    }
+
+    /** How many lines are neither let in nor answered. */
+    int waiting() {
+        return waiting;
+    }
+
+    int firstWaiting() {
+        while (next < outcomes.length && !waits(next)) {
+            next++;
+        }
+        return next;
+    }
+
+    boolean isPaced() {
+        return transfers.size() > Intake.MAX_UNPACED;
+    }
+
+    Ticket letInNext(long nowNanos) {
+        int line = firstWaiting();
+        next++;
+        waiting--;
+        return new Ticket(this, line, transfers.get(line), isPaced() ? nowNanos : arrivedNanos);
+    }
+
+    /** All that wait, so that no later line is saved ahead of a refused one. */
+    void refuseRest(String cause) {
+        var refused = new Outcome.Refused(cause);
+        while (waiting > 0) {
+            answerOutOfTurn(firstWaiting(), refused);
+        }
+    }
+
+    /** Does nothing unless the line still waits. */
+    void answerOutOfTurn(int line, Outcome outcome) {
+        if (waits(line)) {
+            waiting--;
+            answer(line, outcome);
+        }
+    }
+
+    /** For a line that was let in. */
+    void answer(int line, Outcome outcome) {
+        outcomes[line] = outcome;
+        if (++answered == outcomes.length) {
+            result.complete(Arrays.asList(outcomes));
+        }
+    }
+
+    private boolean waits(int line) {
+        return line >= next && outcomes[line] == null;
+    }
+}

@@ -1,0 +1,167 @@
+package ringwatch.pipeline.order;
+
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+import ringwatch.base.loop.Coalescer;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.ledger.EntryBuilder;
+import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Proposal;
+import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.uplink.Uplink;
+import ringwatch.pipeline.announce.Announcer;
+
+/**
+ * On the leader, folds all that has arrived into the log's next entry. Only a few entries are under way at once, so
+ * entries are small and prompt when the load is low, and grow with it. Owned by the front loop.
+ */
+public final class Sequencer {
+    /** An entry also costs a packet to each node, so a large cluster makes fewer. */
+    private static final long GAP_NANOS_PER_NODE = Nanos.micros(125);
+
+    private static final long LARGE_CLUSTER_GAP_NANOS = Nanos.millis(4);
+
+    /** An entry not seen in the log after this long is taken for lost, which frees its slot. */
+    private static final long LOST_NANOS = Nanos.millis(100);
+
+    private static final int ENTRY_BYTES = 512 << 10;
+
+    /** Past this, proposals are dropped. Their senders offer them again. */
+    private static final long MAX_WAITING_BYTES = 32 << 20;
+
+    private final Loop loop;
+    private final ReplicatedLog log;
+    private final Ledger ledger;
+    private final int self;
+    private final int maxUnderWay;
+    private final LongSupplier wallMicros;
+    private final Announcer announcer;
+    private final Backstop backstop = new Backstop();
+    private final EntryBuilder entry = new EntryBuilder();
+    private final Coalescer appending;
+    private final ArrayDeque<byte[]> waiting = new ArrayDeque<>();
+    private final LongArrayFIFOQueue underWayNanos = new LongArrayFIFOQueue();
+    private long waitingBytes;
+    private long term = -1;
+    private long appliedTerm = -1;
+    private long noticedThrough;
+
+    public Sequencer(
+            Loop loop,
+            Mesh mesh,
+            ReplicatedLog log,
+            Ledger ledger,
+            LongSupplier wallMicros,
+            long leastGapNanos,
+            int maxUnderWay) {
+        this.maxUnderWay = maxUnderWay;
+        this.loop = loop;
+        this.log = log;
+        this.ledger = ledger;
+        this.self = mesh.self();
+        this.wallMicros = wallMicros;
+        this.announcer = new Announcer(ledger.placement().copies().size());
+        long gapNanos = Math.min(ledger.placement().members().size() * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS);
+        this.appending = new Coalescer(loop, Math.max(leastGapNanos, gapNanos), this::append);
+        mesh.listen(Uplink.Message.class, loop, this::onMessage);
+    }
+
+    public boolean leads() {
+        return log.state().leader() == self;
+    }
+
+    public void propose(Proposal proposal) {
+        enqueue(Proposal.CODEC.encode(proposal));
+    }
+
+    public void onApplied(Envelope.Opened entry) {
+        appliedTerm = entry.term();
+        if (entry.term() == term && !underWayNanos.isEmpty()) {
+            underWayNanos.dequeueLong();
+            appending.request();
+        }
+    }
+
+    /** From any thread: time has passed, or the lead may have changed. */
+    public void wake() {
+        if (leads()) {
+            appending.request();
+        }
+    }
+
+    private void onMessage(int from, Uplink.Message message) {
+        if (message.held() != null) {
+            announcer.onReport(from, message.held());
+        }
+        if (leads()) {
+            message.proposals().forEach(this::enqueue);
+            appending.request();
+        }
+    }
+
+    private void enqueue(byte[] proposal) {
+        if (waitingBytes < MAX_WAITING_BYTES) {
+            waiting.add(proposal);
+            waitingBytes += proposal.length;
+        }
+    }
+
+    private void append() {
+        var state = log.state();
+        if (state.leader() != self) {
+            waiting.clear();
+            waitingBytes = 0;
+            return;
+        }
+        long now = loop.nowNanos();
+        if (state.term() != term) {
+            term = state.term();
+            underWayNanos.clear();
+            backstop.restart(now);
+        }
+        while (!underWayNanos.isEmpty() && now - underWayNanos.firstLong() > LOST_NANOS) {
+            underWayNanos.dequeueLong();
+        }
+        // A full entry gains nothing by waiting, and it takes longer to commit.
+        if (underWayNanos.size() < (waitingBytes >= ENTRY_BYTES ? 2 * maxUnderWay : maxUnderWay)) {
+            fillEntry(now);
+            // A new leader appends until one entry gets through: in a new cluster, no node speaks before it has seen
+            // one.
+            boolean isFirst = appliedTerm != term && underWayNanos.isEmpty();
+            if (isFirst || entry.bytes() > 0) {
+                log.append(entry.seal(wallMicros.getAsLong()));
+                underWayNanos.enqueue(now);
+            }
+        }
+    }
+
+    /**
+     * A notice and the backstop stand in every entry until the ledger shows them, since an entry may be lost. A repeat
+     * alone is worth an entry only when none is under way.
+     */
+    private void fillEntry(long now) {
+        long overdueThrough = backstop.overdueThrough(now, ledger.lastPosition());
+        var notice = announcer.notice(ledger.announcedThrough(), ledger.lastPosition());
+        boolean hasNews = !waiting.isEmpty()
+                || notice.filter(next -> next.through() > noticedThrough).isPresent();
+        if (!hasNews && !underWayNanos.isEmpty()) {
+            return;
+        }
+        notice.ifPresent(next -> {
+            noticedThrough = next.through();
+            entry.add(next);
+        });
+        while (entry.bytes() < ENTRY_BYTES && !waiting.isEmpty()) {
+            var proposal = waiting.remove();
+            waitingBytes -= proposal.length;
+            entry.add(proposal);
+        }
+        if (ledger.owed().hasUndecidedThrough(overdueThrough)) {
+            entry.add(new Proposal.Overdue(overdueThrough));
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package ringwatch.pipeline.retention;
+
+import java.util.function.UnaryOperator;
+import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Retention;
+import ringwatch.cluster.ledger.Ledger;
+
+/** A retention, what is forgotten already, and what is forgotten once that retention is in force. */
+public record Forgetting(Retention retention, Cutoff before, Cutoff after) {
+    public static Forgetting of(Ledger ledger, UnaryOperator<Retention> change) {
+        var wanted = change.apply(ledger.aging().retention());
+        var inForce = ledger.policy().cutoff();
+        return new Forgetting(
+                wanted,
+                inForce,
+                ledger.aging()
+                        .beyond(inForce, wanted, ledger.lastPosition() + 1)
+                        .orElse(inForce));
+    }
+}

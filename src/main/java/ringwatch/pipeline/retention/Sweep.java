@@ -1,0 +1,103 @@
+package ringwatch.pipeline.retention;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import ringwatch.base.model.Cutoff;
+import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.RowSink;
+import ringwatch.store.FactKey;
+import ringwatch.store.FactStore;
+import ringwatch.store.Ids;
+import ringwatch.store.Table;
+
+/** One pass that erases from every shard the facts that a cutoff forgets. It goes in short steps, and may be repeated. */
+final class Sweep {
+    private static final int FACTS_PER_STEP = 20_000;
+
+    private final FactStore facts;
+    private final int shards;
+    private final Cutoff cutoff;
+    private final List<Table> tables;
+    private int part;
+    private byte[] from = FactKey.NONE;
+
+    Sweep(FactStore facts, int shards, Cutoff before, Cutoff cutoff) {
+        boolean onlyEdges = before.records() == cutoff.records()
+                && before.rows() == cutoff.rows()
+                && before.alerts() == cutoff.alerts();
+        this.tables = onlyEdges ? List.of(Table.SELF_PAYERS) : List.of(Table.values());
+        this.facts = facts;
+        this.shards = shards;
+        this.cutoff = cutoff;
+    }
+
+    /** Returns whether there is more to do. */
+    boolean step() {
+        if (part == shards * tables.size()) {
+            return facts.reclaim();
+        }
+        if (isDoneWith(part / tables.size(), tables.get(part % tables.size()))) {
+            part++;
+            from = FactKey.NONE;
+        }
+        return true;
+    }
+
+    private boolean isDoneWith(int shard, Table table) {
+        long forgotten = Kept.forgottenThrough(table, cutoff);
+        return switch (table) {
+            case IDS -> eraseBelow(shard, table, Ids.lowestKept(cutoff));
+            case TRANSFERS, ROWS, TIMEOUTS, ALERTS, CASE_FEED -> eraseBelow(shard, table, FactKey.of(forgotten + 1));
+            case TRANSFER_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.records() + 1));
+            case ROW_FEED -> eraseRows(shard);
+            case CASE_ALERTS, SELF_PAYERS -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);
+            case WORKLISTS -> eraseEach(shard, table, key -> Indexes.listsAlertThrough(key, cutoff.alerts()));
+            case REFERENCE, ACTIONS, COUNTRIES -> true;
+        };
+    }
+
+    /** A range that is erased slows reads for a while, so none is erased in vain. */
+    private boolean eraseBelow(int shard, Table table, byte[] end) {
+        var first = page(shard, table, FactKey.NONE, 1);
+        if (!first.isEmpty() && Arrays.compareUnsigned(first.getFirst().key(), end) < 0) {
+            facts.eraseBelow(shard, table, end);
+        }
+        return true;
+    }
+
+    /** Rows are not in the order of positions, so one that has left the feed may belong to a transfer that is kept. */
+    private boolean eraseRows(int shard) {
+        int[] passed = {0};
+        facts.scan(shard, Table.ROW_FEED, FactKey.NONE, from, (key, value) -> {
+            if (FactKey.number(key) > cutoff.rows() || RowSink.rowIn(value).position() > cutoff.records()) {
+                return false;
+            }
+            from = FactKey.after(key);
+            return ++passed[0] < FACTS_PER_STEP;
+        });
+        return passed[0] < FACTS_PER_STEP && eraseBelow(shard, Table.ROW_FEED, from);
+    }
+
+    private boolean eraseEach(int shard, Table table, Predicate<byte[]> isForgotten) {
+        var page = page(shard, table, from, FACTS_PER_STEP);
+        if (!page.isEmpty()) {
+            facts.erase(
+                    page.stream().filter(fact -> isForgotten.test(fact.key())).toList());
+            from = FactKey.after(page.getLast().key());
+        }
+        return page.size() < FACTS_PER_STEP;
+    }
+
+    private List<FactStore.Fact> page(int shard, Table table, byte[] start, int limit) {
+        var page = new ArrayList<FactStore.Fact>();
+        facts.scan(
+                shard,
+                table,
+                FactKey.NONE,
+                start,
+                (key, value) -> page.add(new FactStore.Fact(shard, table, key, value)) && page.size() < limit);
+        return page;
+    }
+}

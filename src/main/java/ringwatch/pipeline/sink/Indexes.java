@@ -1,0 +1,123 @@
+package ringwatch.pipeline.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.wire.Codec;
+import ringwatch.cluster.ledger.Change;
+import ringwatch.store.FactKey;
+import ringwatch.store.FactStore;
+import ringwatch.store.Table;
+
+/** The facts that casework adds to the stores: two for an alert, one for a timeout, and up to three for an action. */
+public final class Indexes {
+    public static final Codec<Action> ACTION = Codec.of(Action.class);
+
+    /** One of a transfer's alerts. */
+    public record Finding(Reason kind, String caseId, long number) {
+        public static final Codec<Finding> CODEC = Codec.of(Finding.class);
+    }
+
+    /** The key comes first because the store's filters look only at the start of a prefix. */
+    private record Subject(long key, Action.Target target, Name name) {}
+
+    /** The lists in {@link Table#WORKLISTS}. The order of the kinds is part of the stored format. */
+    public sealed interface Worklist {
+        Codec<Worklist> CODEC = Codec.of(Worklist.class);
+
+        /** An alert's amount, falling, and its number, to its case. */
+        record ByValue(Reason reason) implements Worklist {}
+
+        /** The position, falling, of an action on a case, to the case. */
+        record Worked() implements Worklist {}
+
+        /** The position of a release or rejection that may have counted, to its transfer. The hub's name is empty. */
+        record Resolved(String bank) implements Worklist {}
+
+        default byte[] prefix() {
+            return CODEC.encode(this);
+        }
+    }
+
+    private static final Codec<Subject> SUBJECT = Codec.of(Subject.class);
+    private static final List<byte[]> BY_VALUE = Arrays.stream(Reason.values())
+            .map(reason -> new Worklist.ByValue(reason).prefix())
+            .toList();
+
+    private Indexes() {}
+
+    /** All on the subject's shard. */
+    public static List<FactStore.Fact> factsOf(Keys keys, long position, Action action) {
+        int shard = keys.shard(action.subject());
+        var facts = new ArrayList<FactStore.Fact>();
+        var key = FactKey.of(actionsPrefix(keys, action.target(), action.subject()), position);
+        facts.add(new FactStore.Fact(shard, Table.ACTIONS, key, ACTION.encode(action)));
+        BiConsumer<Worklist, Long> list = (worklist, number) -> facts.add(new FactStore.Fact(
+                shard,
+                Table.WORKLISTS,
+                FactKey.of(worklist.prefix(), number),
+                action.subject().packed()));
+        if (action.verb().resolvesTransfer()) {
+            list.accept(new Worklist.Resolved(""), position);
+            var id = action.subject().toString();
+            if (id.indexOf(':') > 0) {
+                list.accept(new Worklist.Resolved(id.substring(0, id.indexOf(':'))), position);
+            }
+        } else if (action.verb() == Action.Verb.TAKE || action.verb().closesCase()) {
+            list.accept(new Worklist.Worked(), falling(position));
+        }
+        return facts;
+    }
+
+    /** On the case's shard. */
+    public static FactStore.Fact byValue(int shard, String caseId, Alert alert) {
+        var prefix = BY_VALUE.get(alert.evidence().kind().ordinal());
+        var key = FactKey.of(FactKey.of(prefix, falling(alert.amountMinor())), alert.number());
+        return new FactStore.Fact(shard, Table.WORKLISTS, key, caseId.getBytes(UTF_8));
+    }
+
+    /** On the shard of the transfer's id. */
+    public static FactStore.Fact byTransfer(int shard, String caseId, Alert alert) {
+        var key = FactKey.of(FactKey.of(alert.position()), alert.number());
+        var finding = new Finding(alert.evidence().kind(), caseId, alert.number());
+        return new FactStore.Fact(shard, Table.TRANSFER_ALERTS, key, Finding.CODEC.encode(finding));
+    }
+
+    /** On the shard of the transfer's id. */
+    public static FactStore.Fact ofTimeout(int shard, Change.Decided decided) {
+        var position = FactKey.of(decided.row().position());
+        return new FactStore.Fact(shard, Table.TIMEOUTS, FactKey.of(decided.number()), position);
+    }
+
+    /** Whether a key of {@link Table#WORKLISTS} was written by the time of this event and this alert. */
+    public static boolean wasListedBy(byte[] key, long lastPosition, long lastAlert) {
+        long number = FactKey.number(key);
+        return switch (Worklist.CODEC.decode(key)) {
+            case Worklist.ByValue _ -> number <= lastAlert;
+            case Worklist.Worked _ -> falling(number) <= lastPosition;
+            case Worklist.Resolved _ -> number <= lastPosition;
+        };
+    }
+
+    /** Whether a key of {@link Table#WORKLISTS} stands for an alert with this number or a lower one. */
+    public static boolean listsAlertThrough(byte[] key, long lastAlert) {
+        return FactKey.number(key) <= lastAlert && Worklist.CODEC.decode(key) instanceof Worklist.ByValue;
+    }
+
+    public static byte[] actionsPrefix(Keys keys, Action.Target target, Name subject) {
+        return SUBJECT.encode(new Subject(keys.key(subject), target, subject));
+    }
+
+    /** Reverses the order of numbers that are not negative. It is its own inverse. */
+    public static long falling(long number) {
+        return Long.MAX_VALUE - number;
+    }
+}

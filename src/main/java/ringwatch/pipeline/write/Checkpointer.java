@@ -1,0 +1,226 @@
+package ringwatch.pipeline.write;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.util.BitSet;
+import ringwatch.base.loop.Coalescer;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.pipeline.retention.Eraser;
+import ringwatch.store.Disk;
+
+/**
+ * Takes checkpoints while the writer goes on. The front loop notes the ledger, the writer sets its edges aside when it
+ * reaches that same entry, and the upkeep loop forces it all to disk, then merges runs until the next one.
+ *
+ * <p>Beside live traffic, the copies of a shard do that {@linkplain UpkeepTurns in turns}, each on a part of a core.
+ */
+public final class Checkpointer {
+    private static final long RECENT_BYTES_TO_SEAL = 96 << 20;
+
+    /** If sealing cannot keep up, the writer waits for it rather than run out of memory. */
+    private static final long MAX_RECENT_BYTES = 3 * RECENT_BYTES_TO_SEAL;
+
+    private static final long RECENT_BYTES_TO_HURRY = 3 * RECENT_BYTES_TO_SEAL / 2;
+
+    /** Merges wait for a checkpoint to delete what they have replaced, before that fills the disk. */
+    private static final long MAX_REPLACED_BYTES = 512 << 20;
+
+    private static final long SOON_NANOS = Nanos.seconds(2);
+
+    /** With no live transfer for this long, there is no check to spare. */
+    private static final long QUIET_NANOS = Nanos.seconds(2);
+
+    /** What the last checkpoint holds. */
+    public record Durable(long index, int[] shards) {}
+
+    private final int self;
+    private final String cluster;
+    private final GraphWriter.Stores stores;
+    private final Disk disk;
+    private final Rebuilder.Loops loops;
+    private final WriteQueue queue;
+    private final Holdings holdings;
+    private final long everyNanos;
+    private final Coalescer merging;
+    private final Eraser eraser;
+    private volatile Durable durable;
+    private volatile boolean busy;
+    private volatile boolean wantedSoon;
+    private volatile boolean fetching;
+    private volatile boolean wantedNow;
+
+    /** Somebody waits for the checkpoint that is under way. */
+    private volatile boolean awaited;
+
+    private volatile boolean quiet = true;
+    private volatile boolean hasTurn;
+    private volatile boolean mergeWaits;
+
+    // Owned by the front loop.
+    private UpkeepTurns turns;
+    private long placementVersion;
+    private long logAheadMicros;
+    private long liveTransfers;
+    private long liveNanos;
+    private long startedNanos;
+    private Runnable alsoSave = () -> {};
+
+    public Checkpointer(
+            Checkpoint last,
+            GraphWriter.Stores stores,
+            Disk disk,
+            Rebuilder.Loops loops,
+            WriteQueue queue,
+            GraphWriter writer,
+            Duration every) {
+        this.self = writer.self();
+        this.cluster = last.cluster();
+        this.stores = stores;
+        this.disk = disk;
+        this.loops = loops;
+        this.queue = queue;
+        this.holdings = writer.holdings();
+        this.everyNanos = every.toNanos();
+        this.merging = new Coalescer(loops.upkeep(), 0, () -> unhurried(this::merge));
+        this.eraser =
+                new Eraser(loops.upkeep(), stores.keys().shards(), stores.edges(), stores.facts(), stores.cutoffs());
+        this.durable = new Durable(last.ledger().index(), new int[0]);
+        this.startedNanos = loops.write().nowNanos();
+        this.liveNanos = startedNanos - QUIET_NANOS;
+        this.turns = turnsIn(last.ledger().placement());
+        this.placementVersion = last.ledger().placement().version();
+    }
+
+    /** Before the start. It runs on the upkeep loop, when the writer has passed a checkpoint that is not yet on disk. */
+    public void alsoSave(Runnable save) {
+        alsoSave = save;
+    }
+
+    /** From any thread. */
+    public Durable durable() {
+        return durable;
+    }
+
+    /** On the write loop: the whole shards that the last checkpoint and the log gave, with no other copy's help. */
+    public BitSet ownShards() {
+        return holdings.wholeAndNotFetched();
+    }
+
+    public Eraser eraser() {
+        return eraser;
+    }
+
+    /** On the write loop. A shard's move waits for its first checkpoint, so that is taken early. */
+    public void onHoldingsChanged() {
+        eraser.onHoldingsChanged();
+        wantedSoon = holdings.durable().length < holdings.whole().cardinality();
+        fetching = !holdings.isAllWhole();
+        durable = new Durable(durable.index, holdings.durable());
+    }
+
+    /** On the front loop: whether the last checkpoint and the log would give back all that this node holds, with no other copy. */
+    public boolean survivesRestart(Ledger ledger) {
+        return durable.index >= ledger.trimmedThrough() && !holdings.hasFetchedWhatIsNotDurable();
+    }
+
+    /** On the front loop: the next checkpoint is due now. */
+    public void hurry() {
+        wantedNow = true;
+    }
+
+    /** On the front loop: the leader's clock, as it stands in an entry. */
+    public void onLogTime(long wallMicros) {
+        logAheadMicros = wallMicros - NANOSECONDS.toMicros(loops.write().nowNanos());
+    }
+
+    /** On the front loop, between entries. */
+    public void tick(Ledger ledger) {
+        long now = loops.write().nowNanos();
+        noteTurn(ledger, now);
+        long since = now - startedNanos;
+        boolean isDue = wantedNow
+                || since >= (hasTurn ? everyNanos / 2 : everyNanos * 3 / 2)
+                || (wantedSoon && since >= SOON_NANOS)
+                || stores.edges().recentBytes() >= RECENT_BYTES_TO_SEAL;
+        if (isDue && !busy) {
+            busy = true;
+            awaited = wantedNow || wantedSoon;
+            wantedNow = false;
+            wantedSoon = false;
+            startedNanos += since;
+            var state = ledger.state();
+            queue.add(() -> freeze(state));
+        } else if (mergeWaits && (hasTurn || quiet)) {
+            mergeWaits = false;
+            merging.request();
+        }
+    }
+
+    private void noteTurn(Ledger ledger, long now) {
+        if (ledger.placement().version() != placementVersion) {
+            placementVersion = ledger.placement().version();
+            turns = turnsIn(ledger.placement());
+        }
+        if (ledger.owed().liveTransfers() != liveTransfers) {
+            liveTransfers = ledger.owed().liveTransfers();
+            liveNanos = now;
+        }
+        quiet = now - liveNanos >= QUIET_NANOS;
+        hasTurn = turns.mayBegin(NANOSECONDS.toMicros(now) + logAheadMicros);
+    }
+
+    private UpkeepTurns turnsIn(Placement placement) {
+        return UpkeepTurns.of(placement, self, NANOSECONDS.toMicros(everyNanos));
+    }
+
+    private void freeze(LedgerState state) {
+        var sealing = stores.edges().freeze();
+        int[] whole = holdings.onFreeze();
+        queue.waitWhile(() -> stores.edges().recentBytes() >= MAX_RECENT_BYTES);
+        loops.upkeep().execute(() -> unhurried(() -> store(new Checkpoint(cluster, state, sealing.get(), whole))));
+    }
+
+    private void store(Checkpoint checkpoint) {
+        stores.facts().flush();
+        alsoSave.run();
+        checkpoint.writeTo(disk);
+        stores.edges().onCheckpointed();
+        eraser.onCheckpointed(checkpoint.ledger().erasable());
+        loops.write().execute(() -> onDurable(checkpoint.ledger().index()));
+        merging.request();
+    }
+
+    /** Sealing and merging would take a whole core from the checks. They may, if there are none or somebody waits. */
+    private void unhurried(Runnable work) {
+        disk.unhurried(this::hasTime, work);
+    }
+
+    private boolean hasTime() {
+        return !(quiet || wantedNow || wantedSoon || awaited || fetching)
+                && stores.edges().recentBytes() < RECENT_BYTES_TO_HURRY;
+    }
+
+    private void onDurable(long index) {
+        holdings.onCheckpointed();
+        durable = new Durable(index, holdings.durable());
+        queue.waitWhile(() -> false);
+        awaited = false;
+        busy = false;
+    }
+
+    private void merge() {
+        if (stores.edges().replacedBytes() >= MAX_REPLACED_BYTES) {
+            if (quiet && stores.edges().recentBytes() == 0) {
+                wantedSoon = true;
+            }
+        } else if (!hasTurn && hasTime() && !stores.edges().hasTooManyRuns()) {
+            mergeWaits = true;
+        } else if (stores.edges().compact()) {
+            merging.request();
+        }
+    }
+}

@@ -1,0 +1,277 @@
+package ringwatch.pipeline.write;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Invariant;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Saved;
+import ringwatch.cluster.ledger.Alerted;
+import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.cluster.ledger.Outcomes;
+import ringwatch.cluster.ledger.Rows;
+import ringwatch.cluster.ledger.SavedEvents;
+import ringwatch.cluster.ledger.Unannounced;
+import ringwatch.cluster.reads.Copies;
+import ringwatch.cluster.uplink.Uplink;
+import ringwatch.pipeline.retention.Cutoffs;
+import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.RowSink;
+import ringwatch.store.EdgeStore;
+import ringwatch.store.FactStore;
+import ringwatch.store.SelfPayers;
+import ringwatch.store.Transfers;
+import ringwatch.store.reference.ReferenceData;
+
+/**
+ * Applies each entry's changes to this node's copies, and only then says that it holds them. A crash at any line is
+ * safe: a restart goes back to the checkpoint, and writing a fact again changes nothing. Owned by the write loop.
+ */
+public final class GraphWriter {
+    /** The node's stores. */
+    public record Stores(Keys keys, EdgeStore edges, FactStore facts, Cutoffs cutoffs) {}
+
+    /** Called on the write loop. */
+    public interface Listener {
+        void onHeld(Uplink.Held report);
+
+        /** Comes before the notice's questions can be answered here. */
+        void onAnnounced(long index, long through, List<Saved> events);
+
+        /** Comes before the entry that gave or took a shard is known to be written, and when a shard has become whole. */
+        void onHoldingsChanged();
+    }
+
+    private final int self;
+    private final Keys keys;
+    private final EdgeStore edges;
+    private final FactStore facts;
+    private final Cutoffs cutoffs;
+    private final Copies copies;
+    private final Listener listener;
+    private final Rebuilder rebuilder;
+    private final Holdings holdings;
+    private final IdRulings rulings;
+    private final AlertSink alerts;
+    private final Unannounced unannounced = new Unannounced();
+    private final List<FactStore.Fact> batch = new ArrayList<>();
+    private long heldThrough;
+    private long announcedThrough;
+    private boolean open;
+    private volatile boolean caughtUp;
+
+    public GraphWriter(int self, Stores stores, Copies copies, Rebuilder.Loops loops, Listener listener) {
+        this.self = self;
+        this.keys = stores.keys;
+        this.edges = stores.edges;
+        this.facts = stores.facts;
+        this.cutoffs = stores.cutoffs;
+        this.copies = copies;
+        this.listener = listener;
+        this.rebuilder = new Rebuilder(stores, loops, this::onRebuilt);
+        this.holdings = new Holdings(edges, facts, rebuilder);
+        this.rulings = new IdRulings(facts);
+        this.alerts = new AlertSink(facts);
+    }
+
+    /** The stores hold the given shards whole, through the ledger's announced position. */
+    public void begin(LedgerState state, BitSet whole) {
+        holdings.begin(whole, state.index() > 0, keys.shards());
+        announcedThrough = state.announcedThrough();
+        heldThrough = announcedThrough;
+        cutoffs.add(state.announcedCutoff());
+        edges.announce(announcedThrough, new long[0]);
+        save(SavedEvents.of(state.unannounced()));
+        holdings.assign(state.placement().shardsOf(self), heldThrough, this::publish);
+        listener.onAnnounced(state.index(), announcedThrough, List.of());
+        finish(state.index());
+    }
+
+    /**
+     * This start has caught up with the log. Until now it has neither answered nor reported, because it may have been
+     * replaying onto a shard that it went on to drop before the crash.
+     */
+    public void open() {
+        open = true;
+        publish();
+        report();
+    }
+
+    public void write(long index, List<Change> changes) {
+        long before = heldThrough;
+        for (var change : changes) {
+            switch (change) {
+                case Change.Accepted accepted -> save(accepted.events());
+                case Change.Announced notice -> announce(index, notice);
+                case Rows rows -> record(rows);
+                case Alerted alerted -> record(alerted);
+                case Change.Placed(var placement, long lastPosition) -> {
+                    writeFacts();
+                    holdings.assign(placement.shardsOf(self), lastPosition, this::publish);
+                }
+                case Change.Trimmed _, Change.OutOfTurn _ -> {}
+            }
+        }
+        finish(index);
+        if (heldThrough > before) {
+            report();
+        }
+    }
+
+    /** From any thread: since this start, it has once been up to date with all its shards whole. */
+    public boolean hasCaughtUp() {
+        return caughtUp;
+    }
+
+    int self() {
+        return self;
+    }
+
+    Holdings holdings() {
+        return holdings;
+    }
+
+    private void save(SavedEvents events) {
+        if (!events.isEmpty()) {
+            long first = events.firstPosition();
+            Invariant.check(first == heldThrough + 1, "no gap in the log", first);
+            heldThrough += events.size();
+            unannounced.add(events);
+            SavedEvents.sift(events, keys, (id, payer, payee) -> holds(id) || holds(payer) || holds(payee), this::save);
+        }
+    }
+
+    private boolean holds(long key) {
+        return holdings.holds(keys.shard(key));
+    }
+
+    private void save(Saved saved) {
+        if (saved.event() instanceof Event.Payment payment) {
+            // Whether it is void is known only on its id's shard, so its edges go in now and the notice annuls them.
+            Writes.addEdges(keys, edges, saved.position(), payment.transfer(), holdings::holds);
+            rule(saved, holdings::isWhole);
+        } else if (saved.event() instanceof Event.Forgot(var cutoff)) {
+            cutoffs.add(cutoff);
+        } else if (saved.event() instanceof Event.Acted(var action)) {
+            if (holdings.holds(keys.shard(action.subject()))) {
+                batch.addAll(Indexes.factsOf(keys, saved.position(), action));
+            }
+        } else {
+            ReferenceData.addFacts(keys, saved, holdings::holds, batch);
+        }
+    }
+
+    private void rule(Saved saved, IntPredicate onShard) {
+        if (saved.event() instanceof Event.Payment payment) {
+            int shard = keys.shard(payment.transfer().id());
+            if (onShard.test(shard)) {
+                batch.addAll(rulings.rule(shard, saved.position(), payment, cutoffs.at(saved.position())));
+            }
+        }
+    }
+
+    private void announce(long index, Change.Announced notice) {
+        announcedThrough = notice.through();
+        edges.announce(announcedThrough, notice.voids());
+        rulings.onAnnounced(announcedThrough);
+        unannounced.takeThrough(announcedThrough, notice.voids());
+        SavedEvents.sift(
+                notice.events(),
+                keys,
+                (_, payer, payee) -> payer == payee,
+                saved -> SelfPayers.factOf(keys, saved)
+                        .filter(fact -> holdings.holds(fact.shard()))
+                        .ifPresent(batch::add));
+        if (!holdings.isAllWhole()) {
+            SavedEvents.sift(notice.events(), keys, (id, _, _) -> holds(id), this::takeRulingFromNotice);
+        }
+        cutoffs.onAnnounced(announcedThrough);
+        listener.onAnnounced(index, announcedThrough, notice.events());
+    }
+
+    /** A copy that is being rebuilt lacks the earlier ids, and so cannot rule for itself. */
+    private void takeRulingFromNotice(Saved saved) {
+        if (saved.event() instanceof Event.Payment payment) {
+            int shard = keys.shard(payment.transfer().id());
+            if (holdings.holds(shard) && !holdings.isWhole(shard)) {
+                batch.addAll(Transfers.factsOf(shard, saved.position(), payment, cutoffs.at(saved.position())));
+            }
+        }
+    }
+
+    private void record(Rows rows) {
+        for (int i = 0; i < rows.size(); i++) {
+            int shard = keys.shard(rows.idKey(i, keys));
+            if (holdings.holds(shard)) {
+                var decided = rows.get(i);
+                batch.addAll(RowSink.factsOf(shard, decided));
+                if (decided.row().timedOut()) {
+                    batch.add(Indexes.ofTimeout(shard, decided));
+                }
+            }
+        }
+    }
+
+    private void record(Alerted alerted) {
+        int caseShard = alerted.caseShard();
+        if (caseShard == Outcomes.ANY_SHARD || holdings.holds(caseShard) || holds(alerted.idKey(keys))) {
+            record(alerted.alert());
+        }
+    }
+
+    private void record(Alert alert) {
+        var caseId = alert.caseId();
+        int shard = AlertSink.shardOf(keys, caseId);
+        if (holdings.holds(shard)) {
+            batch.addAll(alerts.factsOf(shard, caseId, alert));
+            batch.add(Indexes.byValue(shard, caseId, alert));
+        }
+        int idShard = keys.shard(alert.transfer());
+        if (holdings.holds(idShard)) {
+            batch.add(Indexes.byTransfer(idShard, caseId, alert));
+        }
+    }
+
+    private void finish(long index) {
+        writeFacts();
+        copies.setWrittenIndex(index);
+        rebuilder.onWritten(index, announcedThrough);
+    }
+
+    private void writeFacts() {
+        if (!batch.isEmpty()) {
+            facts.write(batch);
+            batch.clear();
+        }
+        rulings.onWritten();
+    }
+
+    private void onRebuilt(int shard) {
+        unannounced.all().forEach(saved -> rule(saved, other -> other == shard));
+        writeFacts();
+        holdings.onRebuilt(shard);
+        publish();
+        report();
+    }
+
+    private void publish() {
+        listener.onHoldingsChanged();
+        if (open) {
+            copies.setWhole(holdings.whole());
+            caughtUp = caughtUp || holdings.isAllWhole();
+        }
+    }
+
+    /** The only place that reports progress, so no notice can run ahead of the graph. */
+    private void report() {
+        if (open && !holdings.whole().isEmpty()) {
+            listener.onHeld(
+                    new Uplink.Held(holdings.whole().toLongArray(), announcedThrough, heldThrough, rulings.voids()));
+        }
+    }
+}

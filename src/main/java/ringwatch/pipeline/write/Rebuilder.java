@@ -1,0 +1,97 @@
+package ringwatch.pipeline.write;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.base.loop.Loop;
+import ringwatch.cluster.reads.Job;
+import ringwatch.cluster.reads.Router;
+
+/** Fetches the shards that this node was given and lacks, a few at a time. Owned by the writer. */
+public final class Rebuilder {
+    private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
+    private static final int AT_ONCE = 2;
+
+    /** Pages are asked for through the router, and stored on the upkeep loop. */
+    public record Loops(Loop write, Loop upkeep, Router background) {}
+
+    private final GraphWriter.Stores stores;
+    private final Loops loops;
+    private final IntConsumer onRebuilt;
+
+    /** For each shard that waits its turn, the last position that the writer has not written. */
+    private final Map<Integer, Long> waiting = new TreeMap<>();
+
+    private final Map<Integer, ShardFetch> fetching = new TreeMap<>();
+    /** Shards whose source had erased what the writer may still need, each with the position that ends the need. */
+    private final Map<Integer, Long> early = new TreeMap<>();
+
+    private long index;
+    private long announcedThrough;
+
+    Rebuilder(GraphWriter.Stores stores, Loops loops, IntConsumer onRebuilt) {
+        this.stores = stores;
+        this.loops = loops;
+        this.onRebuilt = onRebuilt;
+    }
+
+    void add(int shard, long throughPosition) {
+        waiting.put(shard, throughPosition);
+    }
+
+    void cancel(int shard) {
+        waiting.remove(shard);
+        early.remove(shard);
+        var fetch = fetching.remove(shard);
+        if (fetch != null) {
+            fetch.cancel();
+        }
+    }
+
+    void onWritten(long writtenIndex, long announced) {
+        index = writtenIndex;
+        announcedThrough = announced;
+        finishFetched();
+        startMore();
+    }
+
+    /** Another copy can give the edges through a position only once that is announced. */
+    private void startMore() {
+        for (var all = waiting.entrySet().iterator(); fetching.size() < AT_ONCE && all.hasNext(); ) {
+            var next = all.next();
+            int shard = next.getKey();
+            long position = next.getValue();
+            if (position <= announcedThrough) {
+                all.remove();
+                var job = new Job(index);
+                var fetch = new ShardFetch(
+                        stores, loops, shard, position, job, () -> loops.write.execute(() -> onFetched(shard, job)));
+                fetching.put(shard, fetch);
+                fetch.start();
+            }
+        }
+    }
+
+    private void onFetched(int shard, Job job) {
+        if (!job.isCalledOff()) {
+            fetching.remove(shard);
+            early.put(shard, stores.cutoffs().erasedSince());
+            finishFetched();
+            startMore();
+        }
+    }
+
+    /** A copy that lacked ids would take a resend for a new transfer, so it is not whole until those are forgotten here too. */
+    private void finishFetched() {
+        for (var fetched : List.copyOf(early.keySet())) {
+            if (early.getOrDefault(fetched, Long.MAX_VALUE) <= announcedThrough) {
+                early.remove(fetched);
+                LOG.info("Rebuilt shard {} from other copies; {} to go", fetched, waiting.size() + fetching.size());
+                onRebuilt.accept(fetched);
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package ringwatch.pipeline.write;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.reads.Job;
+import ringwatch.cluster.reads.Question;
+import ringwatch.store.EdgeStore;
+import ringwatch.store.FactKey;
+import ringwatch.store.Table;
+
+/**
+ * Copies one shard's past from other nodes: its edges through a position, then its facts. One page is under way at a
+ * time, which spares live traffic. Facts that came from the log meanwhile are the same, so the union is the whole shard.
+ */
+final class ShardFetch {
+    private final GraphWriter.Stores stores;
+    private final Rebuilder.Loops loops;
+    private final int shard;
+    private final long position;
+    private final Job job;
+    private final Runnable done;
+
+    /** Owned by the upkeep loop. */
+    private EdgeStore.@Nullable Loader loader;
+
+    ShardFetch(GraphWriter.Stores stores, Rebuilder.Loops loops, int shard, long position, Job job, Runnable done) {
+        this.stores = stores;
+        this.loops = loops;
+        this.shard = shard;
+        this.position = position;
+        this.job = job;
+        this.done = done;
+    }
+
+    void start() {
+        loops.upkeep().execute(() -> {
+            loader = stores.edges().load(shard);
+            fetchEdges(loader, FactKey.NONE);
+        });
+    }
+
+    void cancel() {
+        job.callOff();
+        loops.upkeep().execute(() -> {
+            if (loader != null) {
+                loader.abandon();
+            }
+        });
+    }
+
+    private void fetchEdges(EdgeStore.Loader into, byte[] from) {
+        fetch(new ShardPages.EdgesFrom(position, from), answer -> {
+            stores.cutoffs().onErased(answer.erasedSince());
+            var page = answer.edges();
+            into.append(page);
+            if (page.next().length > 0) {
+                fetchEdges(into, page.next());
+            } else {
+                into.finish();
+                loader = null;
+                fetchFacts(0, FactKey.NONE);
+            }
+        });
+    }
+
+    private void fetchFacts(int table, byte[] from) {
+        if (table == Table.values().length) {
+            done.run();
+            return;
+        }
+        fetch(new ShardPages.FactsFrom(Table.values()[table], from), page -> {
+            stores.cutoffs().onErased(page.erasedSince());
+            stores.facts().write(page.facts());
+            if (page.isLast()) {
+                fetchFacts(table + 1, FactKey.NONE);
+            } else {
+                fetchFacts(table, FactKey.after(page.facts().getLast().key()));
+            }
+        });
+    }
+
+    private <A> void fetch(Question<A> question, Consumer<A> store) {
+        loops.background()
+                .run(
+                        job,
+                        reads -> reads.ask(
+                                shard,
+                                question,
+                                page -> loops.upkeep().execute(() -> {
+                                    if (!job.isCalledOff()) {
+                                        store.accept(page);
+                                    }
+                                })));
+    }
+}

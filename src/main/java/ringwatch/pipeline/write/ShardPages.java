@@ -1,0 +1,63 @@
+package ringwatch.pipeline.write;
+
+import java.util.ArrayList;
+import java.util.List;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.retention.Cutoffs;
+import ringwatch.store.EdgeStore;
+import ringwatch.store.FactKey;
+import ringwatch.store.FactStore;
+import ringwatch.store.Facts;
+import ringwatch.store.Table;
+
+/** Hands out a shard in pages. It keeps no state, so whoever is copying can go on at any other copy. */
+public final class ShardPages {
+    private static final int EDGES_PER_PAGE = 32_768;
+    private static final int FACT_BYTES_PER_PAGE = 512 << 10;
+
+    /** Asks for the next of a shard's edges at or below a position. */
+    @WireId(215)
+    public record EdgesFrom(long position, byte[] from) implements Question.Background<EdgePage> {}
+
+    /** It lacks nothing that the cutoff set at position {@code erasedSince} keeps. */
+    public record EdgePage(EdgeStore.Page edges, long erasedSince) {}
+
+    /** Asks for the next facts of a table. */
+    @WireId(216)
+    public record FactsFrom(Table table, byte[] from) implements Question.Background<FactPage> {}
+
+    /** Facts in the order of their keys, as whole as an {@link EdgePage}. */
+    public record FactPage(List<FactStore.Fact> facts, boolean isLast, long erasedSince) {}
+
+    private final EdgeStore edges;
+    private final Facts facts;
+    private final Cutoffs cutoffs;
+
+    public ShardPages(GraphWriter.Stores stores) {
+        this.edges = stores.edges();
+        this.facts = stores.facts();
+        this.cutoffs = stores.cutoffs();
+    }
+
+    public void serve(Answers answers) {
+        answers.serve(
+                EdgesFrom.class,
+                EdgePage.class,
+                (shard, ask) ->
+                        new EdgePage(edges.page(shard, ask.position, ask.from, EDGES_PER_PAGE), cutoffs.erasedSince()));
+        answers.serve(FactsFrom.class, FactPage.class, this::factPage);
+    }
+
+    private FactPage factPage(int shard, FactsFrom ask) {
+        var page = new ArrayList<FactStore.Fact>();
+        int[] bytes = {0};
+        facts.scan(shard, ask.table, FactKey.NONE, ask.from, (key, value) -> {
+            page.add(new FactStore.Fact(shard, ask.table, key, value));
+            bytes[0] += key.length + value.length;
+            return bytes[0] < FACT_BYTES_PER_PAGE;
+        });
+        return new FactPage(page, bytes[0] < FACT_BYTES_PER_PAGE, cutoffs.erasedSince());
+    }
+}

@@ -1,0 +1,35 @@
+package ringwatch.serve;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import ringwatch.base.model.Retention;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.placement.Resize;
+import ringwatch.pipeline.retention.Forgetting;
+import ringwatch.serve.backup.Cursor;
+import ringwatch.serve.backup.Part;
+import ringwatch.serve.backup.Snapshot;
+import ringwatch.serve.query.Read;
+
+/** What an operator's commands ask of a node. Any thread may call. Every future completes, and normally. */
+public interface Controls {
+    /** The start of a backup. It has all that was acknowledged before the call. */
+    CompletableFuture<Read<Snapshot>> snapshot();
+
+    /** Missing if the cursor is not from a snapshot of this cluster. */
+    CompletableFuture<Read<Part>> part(Cursor cursor);
+
+    /**
+     * An operator's word that a node's disk is gone for good. It needs no log, and so holds only on this node and until
+     * it stops. False if that node still answers.
+     */
+    boolean declareLost(int node);
+
+    CompletableFuture<Read<Placement>> placement();
+
+    /** Tries once, and gives the placement after that. Trying again is harmless. */
+    CompletableFuture<Read<Placement>> resize(Resize resize);
+
+    /** What a change of the retention in force would forget. It saves nothing. The change runs on the front loop, and must not throw. */
+    CompletableFuture<Read<Forgetting>> retention(UnaryOperator<Retention> change);
+}

@@ -1,0 +1,38 @@
+package ringwatch.serve;
+
+import java.util.List;
+import ringwatch.base.model.Grant;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.pipeline.ingest.Intake;
+import ringwatch.serve.backtest.Backtests;
+import ringwatch.serve.casework.Casework;
+import ringwatch.serve.metrics.Outlook;
+import ringwatch.serve.query.Read;
+import ringwatch.serve.query.Results;
+
+/** A running node, as its HTTP server and its tests see it. Any thread may call. */
+public interface Service {
+    Intake intake();
+
+    Results results();
+
+    Casework casework();
+
+    Backtests backtests();
+
+    Controls controls();
+
+    NodeStatus status();
+
+    Outlook outlook();
+
+    /** As far as this node has followed the log. Does not wait. */
+    Placement placement();
+
+    /** The last that each other node said of itself, for those heard from lately. */
+    List<NodeStatus> peers();
+
+    /** The token with this hash, as of a moment ago, or unavailable if this node may be further behind. Does not wait. */
+    Read<Grant> grant(String tokenHash);
+}

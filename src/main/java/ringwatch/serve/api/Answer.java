@@ -1,0 +1,41 @@
+package ringwatch.serve.api;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** A status and one JSON object, which becomes either a whole reply or one line of it. */
+record Answer(int status, Json.Members members) {
+    private static final Map<String, String> RETRY_SOON = Map.of("retry-after", "1");
+
+    Answer withId(@Nullable String id) {
+        return id == null
+                ? this
+                : new Answer(status, json -> {
+                    json.writeStringProperty("id", id);
+                    members.write(json);
+                });
+    }
+
+    Reply reply() {
+        return new Reply(
+                status,
+                isProblem() ? "application/problem+json" : Reply.JSON,
+                Json.bytes(json -> Json.line(json, members)),
+                status == 429 || status == 503 ? RETRY_SOON : Map.of());
+    }
+
+    void writeLine(JsonGenerator json) {
+        Json.line(json, _ -> {
+            members.write(json);
+            if (!isProblem()) {
+                json.writeNumberProperty("status", status);
+            }
+        });
+    }
+
+    /** A problem document has a {@code status} of its own. */
+    private boolean isProblem() {
+        return status >= 400;
+    }
+}

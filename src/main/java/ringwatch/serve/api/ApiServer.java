@@ -1,0 +1,182 @@
+package ringwatch.serve.api;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.Credentials;
+import ringwatch.base.input.EventParser;
+import ringwatch.base.model.Member;
+import ringwatch.serve.Service;
+
+/** Serves a node's API over HTTP/1.1 and HTTP/2. */
+public final class ApiServer implements AutoCloseable {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final int EVENT_LOOPS = Math.clamp(CORES / 8, 1, 4);
+    private static final int WORKERS = Math.clamp(CORES / 2, 2, 4);
+    private static final int ACCEPT_BACKLOG = 4096;
+    private static final int DRAIN_SECONDS = 3;
+
+    /** Enough for a few connections to carry peak traffic through a stall of the cluster. */
+    private static final int STREAMS_PER_CONNECTION = 4096;
+
+    /** The longest identifier takes over 6,000 characters in an address, where Vert.x would stop at 4,096. */
+    private static final int REQUEST_LINE_CHARS = 8192;
+
+    private final Vertx vertx = Vertx.vertx(new VertxOptions()
+            .setPreferNativeTransport(true)
+            .setEventLoopPoolSize(EVENT_LOOPS)
+            .setFileSystemOptions(
+                    new FileSystemOptions().setClassPathResolvingEnabled(false).setFileCachingEnabled(false)));
+
+    /** Its queue is bounded by the {@link Budget}, in which every waiting task's request has a lease. */
+    private final ExecutorService workers = Executors.newFixedThreadPool(
+            WORKERS, Thread.ofPlatform().name("api-worker-", 0).daemon().factory());
+
+    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+
+    private ApiServer() {}
+
+    /** Returns once it listens at {@code self}'s address, which must be loopback unless there are credentials for TLS. */
+    public static ApiServer start(
+            ClusterConfig config, Member self, Optional<Credentials> tls, Service service, PrometheusRegistry metrics) {
+        return start(config, self, tls, service, metrics, Limits.DEFAULT);
+    }
+
+    static ApiServer start(
+            ClusterConfig config,
+            Member self,
+            Optional<Credentials> tls,
+            Service service,
+            PrometheusRegistry metrics,
+            Limits limits) {
+        var options = options(self, tls, limits);
+        var routes = routes(config, service, metrics);
+        var budget = new Budget(limits.memoryBytes());
+        var server = new ApiServer();
+        var shared = new Listener.Shared(
+                routes,
+                new Gate(service),
+                limits,
+                budget,
+                new Semaphore(limits.connections()),
+                server.workers,
+                new HttpMetrics(metrics, budget));
+        try {
+            server.listen(shared, options);
+            return server;
+        } catch (CompletionException e) {
+            server.close();
+            throw new IllegalStateException(
+                    "Cannot serve HTTP at " + self.host() + ":" + self.port() + ": " + e.getCause(), e);
+        }
+    }
+
+    /** A new group of calls is one more line here, and its entries in {@code openapi.json}. */
+    static Routes routes(ClusterConfig config, Service service, PrometheusRegistry metrics) {
+        var parser = new EventParser(config.currency(), config.zone());
+        var routes = new Routes();
+        new TransferRoutes(service, parser, config.currency()).addTo(routes);
+        new ReferenceRoutes(service, parser).addTo(routes);
+        new ResultRoutes(service).addTo(routes);
+        new RuleRoutes(service).addTo(routes);
+        new RetentionRoutes(service).addTo(routes);
+        new BacktestRoutes(service).addTo(routes);
+        new TokenRoutes(service).addTo(routes);
+        new ImportRoutes(service).addTo(routes);
+        new CaseRoutes(service, config.currency()).addTo(routes);
+        new ActionRoutes(service).addTo(routes);
+        new LookRoutes(service, config.currency()).addTo(routes);
+        new ConsoleRoutes(service, config.currency()).addTo(routes);
+        new BackupRoutes(service).addTo(routes);
+        new MemberRoutes(service).addTo(routes);
+        new NodeRoutes(service, config, metrics).addTo(routes);
+        return routes;
+    }
+
+    /** Sends clients elsewhere. Completes once all that was under way is answered, or after a few seconds. */
+    public CompletableFuture<?> drain() {
+        var drained = listeners.stream()
+                .map(listener -> listener.drain(Duration.ofSeconds(DRAIN_SECONDS)))
+                .toList();
+        return Future.join(drained).otherwiseEmpty().toCompletionStage().toCompletableFuture();
+    }
+
+    /** Cuts off whatever is still under way. When it returns, the port is free. */
+    @Override
+    public void close() {
+        listeners.stream().filter(Listener::isListening).forEach(Listener::dropAll);
+        vertx.close().toCompletionStage().toCompletableFuture().join();
+        workers.shutdown();
+    }
+
+    private void listen(Listener.Shared shared, HttpServerOptions options) {
+        Supplier<Listener> next = () -> {
+            var listener = new Listener(shared, options);
+            listeners.add(listener);
+            return listener;
+        };
+        vertx.deployVerticle(next, new DeploymentOptions().setInstances(EVENT_LOOPS))
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+    }
+
+    private static HttpServerOptions options(Member self, Optional<Credentials> tls, Limits limits) {
+        var address = resolve(self.host());
+        if (tls.isEmpty() && !address.isLoopbackAddress()) {
+            throw new IllegalArgumentException(
+                    "Will not serve " + self.host() + " without TLS credentials: tokens would travel in the clear");
+        }
+        var options = new HttpServerOptions()
+                .setHost(address.getHostAddress())
+                .setPort(self.port())
+                .setAcceptBacklog(ACCEPT_BACKLOG)
+                .setIdleTimeout(Math.toIntExact(limits.idle().toMillis()))
+                .setIdleTimeoutUnit(TimeUnit.MILLISECONDS)
+                .setMaxInitialLineLength(REQUEST_LINE_CHARS)
+                .setMaxChunkSize(Body.SMALL_BYTES)
+                // A cancelled request keeps its place in the budget until it is answered, so cancelling gains nothing.
+                .setHttp2RstFloodMaxRstFramePerWindow(Integer.MAX_VALUE)
+                .setPerFrameWebSocketCompressionSupported(false)
+                .setPerMessageWebSocketCompressionSupported(false);
+        options.getInitialSettings()
+                .setMaxConcurrentStreams(STREAMS_PER_CONNECTION)
+                .setMaxHeaderListSize(2L * REQUEST_LINE_CHARS);
+        tls.ifPresent(credentials -> options.setSsl(true)
+                .setSslEngineOptions(new OpenSSLEngineOptions())
+                .setUseAlpn(true)
+                .setKeyCertOptions(new PemKeyCertOptions()
+                        .setCertPath(credentials.certificate().toString())
+                        .setKeyPath(credentials.key().toString())));
+        return options;
+    }
+
+    private static InetAddress resolve(String host) {
+        try {
+            return InetAddress.getAllByName(host)[0];
+        } catch (UnknownHostException e) {
+            throw new UncheckedIOException("Cannot resolve this node's host, " + host, e);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package ringwatch.serve.api;
+
+import java.util.concurrent.CompletionStage;
+import ringwatch.base.input.BadInput;
+import ringwatch.serve.Service;
+import ringwatch.serve.backtest.Backtests;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Judges saved transfers under other rules. It saves nothing, so a call may be sent again. */
+final class BacktestRoutes {
+    /** Both outcomes of a transfer, each with a ring, a path to a mule and a chain. */
+    private static final long ANSWER_BYTES_PER_POSITION = 8_192;
+
+    private final Service service;
+
+    BacktestRoutes(Service service) {
+        this.service = service;
+    }
+
+    void addTo(Routes routes) {
+        routes.add("POST", "/v1/backtest", Access.ANALYST, this::step);
+    }
+
+    private CompletionStage<Reply> step(Call call) {
+        var body = call.body().take();
+        var change = RuleRoutes.parse(new JsonRow().read(body, 0, body.length), "positions");
+        long[] positions = positions(JsonMapper.shared().readTree(body).path("positions"));
+        call.reserve(positions.length * ANSWER_BYTES_PER_POSITION);
+        return call.read(
+                service.backtests().step(positions, change),
+                () -> new BadInput(
+                        "positions",
+                        Long.toString(positions[positions.length - 1]),
+                        "none above announced_through of /v1/committed"),
+                result -> Reply.ok(view(result)));
+    }
+
+    private static long[] positions(JsonNode list) {
+        if (!list.isArray()
+                || list.isEmpty()
+                || list.size() > Backtests.MAX_POSITIONS
+                || !list.valueStream().allMatch(BacktestRoutes::isPosition)) {
+            throw new BadInput(
+                    "positions",
+                    list.toString(),
+                    "a list of 1 to " + Backtests.MAX_POSITIONS + " positive whole numbers");
+        }
+        return list.valueStream()
+                .mapToLong(JsonNode::asLong)
+                .sorted()
+                .distinct()
+                .toArray();
+    }
+
+    private static boolean isPosition(JsonNode value) {
+        return value.isIntegralNumber() && value.canConvertToLong() && value.asLong() > 0;
+    }
+
+    private static Json.Members view(Backtests.Result result) {
+        return json -> {
+            Json.object(json, "in_force", RuleRoutes.settings(result.inForce()));
+            Json.object(json, "tried", RuleRoutes.settings(result.tried()));
+            Json.objects(json, "items", result.judged(), BacktestRoutes::view);
+            json.writeArrayPropertyStart("left");
+            result.left().forEach(json::writeNumber);
+            json.writeEndArray();
+        };
+    }
+
+    private static Json.Members view(Backtests.Judged judged) {
+        return json -> {
+            json.writeStringProperty("id", judged.id().toString());
+            json.writeNumberProperty("position", judged.position());
+            Json.object(json, "in_force", view(judged.inForce()));
+            Json.object(json, "tried", view(judged.tried()));
+        };
+    }
+
+    private static Json.Members view(Backtests.Outcome outcome) {
+        return json -> {
+            json.writeBooleanProperty("finished", outcome.finished());
+            Json.objects(json, "findings", outcome.findings(), Views::evidence);
+        };
+    }
+}

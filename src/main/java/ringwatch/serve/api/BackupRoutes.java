@@ -1,0 +1,39 @@
+package ringwatch.serve.api;
+
+import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
+import ringwatch.base.input.BadInput;
+import ringwatch.serve.Service;
+import ringwatch.serve.backup.Cursor;
+import ringwatch.serve.backup.Part;
+import ringwatch.serve.backup.Snapshot;
+
+/** What the {@code backup} command speaks: the ledger at one moment, and then each shard in pages. */
+final class BackupRoutes {
+    private static final String BINARY = "application/octet-stream";
+    private static final long PAGE_BYTES = 2 << 20;
+
+    private final Service service;
+
+    BackupRoutes(Service service) {
+        this.service = service;
+    }
+
+    void addTo(Routes routes) {
+        routes.add("GET", "/v1/backup", Access.ADMIN, this::snapshot);
+        routes.add("GET", "/v1/backup/{cursor}", Access.ADMIN, this::part);
+    }
+
+    private CompletionStage<Reply> snapshot(Call call) {
+        return call.read(service.controls().snapshot(), found -> Reply.ok(BINARY, Snapshot.SEALED.seal(found)));
+    }
+
+    private CompletionStage<Reply> part(Call call) {
+        var text = call.parameter("cursor");
+        Supplier<RuntimeException> bad =
+                () -> new BadInput("cursor", text, "one from a backup of this cluster, by this release");
+        var cursor = Cursor.parse(text).orElseThrow(bad);
+        call.reserve(PAGE_BYTES);
+        return call.read(service.controls().part(cursor), bad, found -> Reply.ok(BINARY, Part.SEALED.seal(found)));
+    }
+}

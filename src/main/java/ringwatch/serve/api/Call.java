@@ -1,0 +1,85 @@
+package ringwatch.serve.api;
+
+import io.vertx.core.http.HttpServerRequest;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.model.Grant;
+import ringwatch.serve.query.Read;
+
+/**
+ * A request that has been read whole, from someone who may make it.
+ *
+ * @param token null on a route for anyone
+ * @param executor where the reply is made: the connection's own thread for a small write, and a worker for all else
+ */
+record Call(
+        HttpServerRequest request,
+        Routes.Route route,
+        @Nullable Grant token,
+        Body body,
+        long arrivedNanos,
+        Budget.Lease memory,
+        Executor executor) {
+    Grant caller() {
+        return Objects.requireNonNull(token, "A route for anyone has no caller");
+    }
+
+    /** What stands before the caller's transfer ids inside the hub. */
+    String idPrefix() {
+        return caller().role() == Grant.Role.BANK ? caller().name() + ":" : "";
+    }
+
+    String parameter(String name) {
+        return route.parameter(name, String.valueOf(request.path()));
+    }
+
+    /** Null if it is absent or empty. */
+    @Nullable
+    String query(String name) {
+        try {
+            var value = request.getParam(name);
+            return value == null || value.isEmpty() ? null : value;
+        } catch (IllegalArgumentException _) {
+            throw new BadInput("query", String.valueOf(request.query()), "percent-encoded text");
+        }
+    }
+
+    /** The body as one JSON object. */
+    JsonRow json() {
+        var bytes = body.take();
+        return new JsonRow().read(bytes, 0, bytes.length);
+    }
+
+    /** Claims memory for a large answer before it is fetched. */
+    void reserve(long bytes) {
+        if (!memory.tryGrow(bytes)) {
+            throw Problem.unavailable("too many large answers are on their way to this token");
+        }
+    }
+
+    /** Goes on from a future of the node, and off the node's own threads. */
+    <T, R> CompletionStage<R> after(CompletableFuture<T> future, Function<T, R> next) {
+        return future.thenApplyAsync(next, executor);
+    }
+
+    /** Answers a query: with what it found, with {@code missing}, or with 503. */
+    <T, R> CompletionStage<R> read(
+            CompletableFuture<Read<T>> query, Supplier<RuntimeException> missing, Function<T, R> found) {
+        return after(query, read -> switch (read) {
+            case Read.Found<T>(T value) -> found.apply(value);
+            case Read.Missing<T> _ -> throw missing.get();
+            case Read.Unavailable<T>(String cause) -> throw Problem.unavailable(cause);
+        });
+    }
+
+    /** Answers a query for something that always exists. */
+    <T, R> CompletionStage<R> read(CompletableFuture<Read<T>> query, Function<T, R> found) {
+        return read(query, () -> new IllegalStateException("Nothing found for " + route.template()), found);
+    }
+}

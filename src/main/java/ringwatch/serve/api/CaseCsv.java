@@ -1,0 +1,131 @@
+package ringwatch.serve.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import ringwatch.base.input.Amounts;
+import ringwatch.base.input.Times;
+import ringwatch.base.model.Alert;
+import ringwatch.serve.casework.CaseFile;
+import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.Sentence;
+import ringwatch.serve.casework.TransferFile;
+
+/** A case as one table: a row for each action on it, each alert, each leg, and each action on an alert's transfer. */
+final class CaseCsv {
+    private static final List<String> COLUMNS = List.of(
+            "case",
+            "record",
+            "alert",
+            "kind",
+            "transfer",
+            "payer",
+            "payee",
+            "amount",
+            "currency",
+            "time",
+            "decision",
+            "rules_version",
+            "by",
+            "text");
+
+    /** A spreadsheet takes such a cell for a formula, also where it splits cells at semicolons, tabs or line ends. */
+    private static final Pattern FORMULA = Pattern.compile("(^|[;\\t\\r\\n])(?=[\\s\\p{Z}\"]*[=+\\-@＝＋－＠])");
+
+    /** A spreadsheet takes such a cell for a number, and shows only a short whole one as it was written. */
+    private static final Pattern ALTERED_NUMBER = Pattern.compile("(?![1-9]\\d{0,10}$)\\d[\\d.,]*([eE][+-]?\\d+)?");
+
+    private final CaseFile file;
+    private final Currency currency;
+    private final List<Map<String, String>> rows = new ArrayList<>();
+
+    private CaseCsv(CaseFile file, Currency currency) {
+        this.file = file;
+        this.currency = currency;
+    }
+
+    /** Only the first page has the header and the case's own rows, so that pages can be joined as they are. */
+    static byte[] of(CaseFile file, Currency currency, boolean isFirstPage) {
+        var table = new CaseCsv(file, currency);
+        if (isFirstPage) {
+            table.add("case").put("kind", CaseViews.status(file.state()));
+            file.state().history().entries().forEach(table::addAction);
+        }
+        file.exhibits().forEach(table::addExhibit);
+        var text = new StringWriter();
+        try (var csv = CsvWriter.builder().build(text)) {
+            if (isFirstPage) {
+                csv.writeRecord(COLUMNS);
+            }
+            table.rows.forEach(row -> csv.writeRecord(COLUMNS.stream()
+                    .map(column -> asText(row.getOrDefault(column, "")))
+                    .toList()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toString().getBytes(UTF_8);
+    }
+
+    static String asText(String cell) {
+        return FORMULA.matcher(cell).replaceAll("$1'");
+    }
+
+    static String asName(Object name) {
+        var text = name.toString();
+        return ALTERED_NUMBER.matcher(text).matches() ? "'" + text : text;
+    }
+
+    private void addExhibit(CaseFile.Exhibit exhibit) {
+        var alert = exhibit.alert();
+        var row = addTransfer("alert", alert, exhibit.subject());
+        row.put("kind", alert.evidence().kind().label());
+        row.put("text", Sentence.of(exhibit, currency));
+        exhibit.legs().forEach(leg -> addTransfer("leg", alert, leg));
+        alert.evidence().links().forEach(link -> add("link").putAll(Map.of("alert", alert.id(), "text", link)));
+        exhibit.subject()
+                .history()
+                .entries()
+                .forEach(entry -> addAction(entry).put("transfer", asName(alert.transfer())));
+    }
+
+    private Map<String, String> addTransfer(String record, Alert alert, TransferFile leg) {
+        var transfer = leg.transfer();
+        var row = add(record);
+        row.put("alert", alert.id());
+        row.put("transfer", asName(transfer.id()));
+        row.put("payer", asName(transfer.payer()));
+        row.put("payee", asName(transfer.payee()));
+        row.put("amount", Amounts.format(transfer.amountMinor(), currency));
+        row.put("currency", currency.getCurrencyCode());
+        row.put("time", Times.format(transfer.timeMicros()));
+        var decided = leg.stored().row();
+        if (decided != null) {
+            row.put("decision", decided.decision().label());
+            row.put("rules_version", Long.toString(decided.rulesVersion()));
+        }
+        return row;
+    }
+
+    private Map<String, String> addAction(History.Entry entry) {
+        var row = add(entry.counts() ? "action" : "refused_action");
+        row.put("kind", entry.action().verb().label());
+        row.put("time", Times.format(entry.action().atMicros()));
+        row.put("by", entry.action().by());
+        row.put("text", entry.action().why());
+        return row;
+    }
+
+    private Map<String, String> add(String record) {
+        rows.add(new HashMap<>(Map.of("case", file.state().id(), "record", record)));
+        return rows.getLast();
+    }
+}

@@ -1,0 +1,135 @@
+package ringwatch.serve.api;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Currency;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.Amounts;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.serve.Service;
+import ringwatch.serve.casework.CaseFile;
+import ringwatch.serve.casework.CaseQueue;
+import ringwatch.serve.casework.Listing;
+import ringwatch.serve.casework.TimeoutQueue;
+
+/** The queues, and the files of cases and transfers. */
+final class CaseRoutes {
+    static final int MAX_ALERTS = 500;
+
+    private static final int USUAL_ROWS = 50;
+    private static final int MAX_ROWS = 200;
+    private static final int USUAL_ALERTS = 20;
+    private static final int BYTES_PER_ALERT = 4096;
+    private static final List<Reason> ALERTED =
+            List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW);
+
+    private final Service service;
+    private final Currency currency;
+    private final CaseViews views;
+
+    CaseRoutes(Service service, Currency currency) {
+        this.service = service;
+        this.currency = currency;
+        this.views = new CaseViews(currency);
+    }
+
+    void addTo(Routes routes) {
+        routes.add(
+                "GET",
+                "/v1/decided-transfers",
+                Access.ANALYST,
+                Paging.of(
+                        (after, limit) -> service.casework()
+                                .withTransfers(service.results().decisions(after, limit)),
+                        views::decided));
+        routes.add("GET", "/v1/queue", Access.ANALYST, this::queue);
+        routes.add("GET", "/v1/timeouts", Access.ANALYST, this::timeouts);
+        routes.add(
+                "GET",
+                "/v1/cases/{id}/file",
+                Access.ANALYST,
+                call -> caseFile(call, file -> Reply.ok(views.caseFile(file))));
+        routes.add("GET", "/v1/cases/{id}/file.csv", Access.ANALYST, call -> caseFile(call, file -> csv(call, file)));
+        routes.add("GET", "/v1/transfers/{id}/file", Access.ANALYST, this::transferFile);
+    }
+
+    static Problem missing(String kind, String id) {
+        return new Problem(404, "id: there is no " + kind + " " + BadInput.shown(id));
+    }
+
+    static long nowMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+
+    static long number(String field, @Nullable String text, long absent) {
+        if (text != null && !text.matches("[0-9]{1,18}")) {
+            throw new BadInput(field, text, "a whole number");
+        }
+        return text == null ? absent : Long.parseLong(text);
+    }
+
+    private CompletionStage<Reply> queue(Call call) {
+        var view = Objects.requireNonNullElse(call.query("view"), "largest");
+        var least = call.query("min_amount");
+        var filter = new CaseQueue.Filter(
+                Choices.one("view", view, List.of(CaseQueue.View.values())),
+                Choices.some(call, "reasons", ALERTED),
+                least == null ? 0 : Amounts.parse(least, currency),
+                call.caller().name());
+        return call.read(
+                service.casework().queue(filter, limit(call, USUAL_ROWS, MAX_ROWS)),
+                rows -> listing(rows, views::queued));
+    }
+
+    private CompletionStage<Reply> timeouts(Call call) {
+        var checks = Choices.some(call, "late_check", List.of(TimeoutQueue.LateCheck.values()));
+        return call.read(
+                service.casework().timeouts(checks, limit(call, USUAL_ROWS, MAX_ROWS)),
+                rows -> listing(rows, row -> json -> {
+                    views.transfer(row.file()).write(json);
+                    json.writeStringProperty("late_check", row.check().label());
+                }));
+    }
+
+    private CompletionStage<Reply> caseFile(Call call, Function<CaseFile, Reply> reply) {
+        var id = call.parameter("id");
+        int limit = limit(call, USUAL_ALERTS, MAX_ALERTS);
+        call.reserve((long) limit * BYTES_PER_ALERT);
+        return call.read(service.casework().caseFile(id, Paging.after(call), limit), () -> missing("case", id), reply);
+    }
+
+    private Reply csv(Call call, CaseFile file) {
+        var csv = Reply.ok("text/csv; charset=utf-8", CaseCsv.of(file, currency, Paging.after(call) == 0));
+        return file.next() == 0 ? csv : csv.with(Map.of("ringwatch-next", Long.toString(file.next())));
+    }
+
+    private CompletionStage<Reply> transferFile(Call call) {
+        var id = call.parameter("id");
+        return call.read(
+                service.casework().transferFile(Name.of(id)),
+                () -> missing("transfer", id),
+                file -> Reply.ok(views.transfer(file)));
+    }
+
+    private static <T> Reply listing(Listing<T> listing, Function<T, Json.Members> view) {
+        return Reply.ok(json -> {
+            Json.objects(json, "items", listing.items(), view);
+            json.writeBooleanProperty("complete", listing.complete());
+        });
+    }
+
+    private static int limit(Call call, int usual, int most) {
+        long limit = number("limit", call.query("limit"), usual);
+        if (limit < 1 || limit > most) {
+            throw new BadInput("limit", Long.toString(limit), "a number from 1 to " + most);
+        }
+        return (int) limit;
+    }
+}

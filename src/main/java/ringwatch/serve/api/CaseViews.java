@@ -1,0 +1,136 @@
+package ringwatch.serve.api;
+
+import java.util.Currency;
+import ringwatch.base.input.Amounts;
+import ringwatch.base.input.Times;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Alert;
+import ringwatch.serve.casework.CaseFile;
+import ringwatch.serve.casework.CaseQueue;
+import ringwatch.serve.casework.CaseState;
+import ringwatch.serve.casework.DecidedTransfers;
+import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.Sentence;
+import ringwatch.serve.casework.TransferFile;
+import tools.jackson.core.JsonGenerator;
+
+/** How casework looks as JSON. */
+record CaseViews(Currency currency) {
+    /** What was done, and when. */
+    static Json.Members deed(History.Entry entry) {
+        return json -> {
+            json.writeNumberProperty("position", entry.position());
+            json.writeStringProperty("action", entry.action().verb().label());
+            json.writeStringProperty("at", Times.format(entry.action().atMicros()));
+        };
+    }
+
+    static Json.Members action(History.Entry entry) {
+        return json -> {
+            deed(entry).write(json);
+            json.writeStringProperty("by", entry.action().by());
+            json.writeStringProperty("why", entry.action().why());
+            json.writeBooleanProperty("counts", entry.counts());
+        };
+    }
+
+    static String status(CaseState state) {
+        return state.outcome()
+                .map(verb -> verb == Action.Verb.CONFIRM ? "confirmed" : "false_alarm")
+                .orElse("open");
+    }
+
+    Json.Members transfer(TransferFile file) {
+        return json -> {
+            json.writeStringProperty("id", file.transfer().id().toString());
+            Views.transfer(file.stored(), currency).write(json);
+            Json.objects(json, "alerts", file.findings(), finding -> _ -> {
+                json.writeStringProperty("kind", finding.kind().label());
+                json.writeStringProperty("case", finding.caseId());
+                json.writeNumberProperty("number", finding.number());
+            });
+            json.writeStringProperty(
+                    "resolution",
+                    file.history()
+                            .resolution()
+                            .map(entry -> entry.action().verb().label())
+                            .orElse(null));
+            Json.objects(json, "actions", file.history().entries(), CaseViews::action);
+        };
+    }
+
+    Json.Members decided(DecidedTransfers.Item item) {
+        return json -> {
+            Views.rowWithId(item.row()).write(json);
+            var transfer = item.transfer();
+            if (transfer != null) {
+                json.writeStringProperty("payer", transfer.payer().toString());
+                json.writeStringProperty("payee", transfer.payee().toString());
+                json.writeStringProperty("amount", Amounts.format(transfer.amountMinor(), currency));
+                json.writeStringProperty("currency", currency.getCurrencyCode());
+                json.writeStringProperty("time", Times.format(transfer.timeMicros()));
+            }
+        };
+    }
+
+    Json.Members queued(CaseQueue.Row row) {
+        return json -> {
+            state(row.state()).write(json);
+            object(json, "alert", alert(row.alert()));
+        };
+    }
+
+    Json.Members caseFile(CaseFile file) {
+        return json -> {
+            state(file.state()).write(json);
+            json.writeNumberProperty("alerts_through", file.alertsThrough());
+            json.writeNumberProperty("read_at", file.readAt());
+            json.writeNumberProperty(
+                    "confirmed_through",
+                    file.state()
+                            .history()
+                            .confirmation()
+                            .map(entry -> entry.action().alertsThrough())
+                            .orElse(0L));
+            json.writeNumberProperty("closed_through", file.state().history().closedThrough());
+            Json.objects(json, "actions", file.state().history().entries(), CaseViews::action);
+            Json.objects(json, "alerts", file.exhibits(), this::exhibit);
+            json.writeStringProperty("next", file.next() == 0 ? null : Long.toString(file.next()));
+        };
+    }
+
+    static void object(JsonGenerator json, String name, Json.Members members) {
+        json.writeObjectPropertyStart(name);
+        members.write(json);
+        json.writeEndObject();
+    }
+
+    private static Json.Members state(CaseState state) {
+        return json -> {
+            json.writeStringProperty("id", state.id());
+            json.writeStringProperty("status", status(state));
+            json.writeStringProperty("owner", state.history().owner().orElse(null));
+            json.writeNumberProperty("seen", state.history().lastPosition());
+            json.writeNumberProperty("alert_count", state.alerts());
+            json.writeNumberProperty("open_alert_count", state.openAlerts());
+        };
+    }
+
+    private Json.Members alert(Alert alert) {
+        return json -> {
+            Views.alert(alert).write(json);
+            json.writeNumberProperty("number", alert.number());
+            json.writeStringProperty("amount", Amounts.format(alert.amountMinor(), currency));
+        };
+    }
+
+    private Json.Members exhibit(CaseFile.Exhibit exhibit) {
+        return json -> {
+            alert(exhibit.alert()).write(json);
+            json.writeStringProperty("summary", Sentence.of(exhibit, currency));
+            Json.strings(json, "countries", exhibit.countries(), country -> country);
+            object(json, "subject", transfer(exhibit.subject()));
+            Json.objects(json, "legs", exhibit.legs(), this::transfer);
+        };
+    }
+}

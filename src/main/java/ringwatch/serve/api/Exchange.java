@@ -1,0 +1,269 @@
+package ringwatch.serve.api;
+
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.model.Grant;
+import ringwatch.serve.query.Read;
+
+/** One request, from its headers to the last byte of its reply. Owned by its connection's thread. */
+final class Exchange {
+    private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+    /** Roughly what the objects of a request, and of each piece of its body, take. */
+    private static final int REQUEST_BYTES = 4096;
+
+    private static final int PIECE_BYTES = 128;
+
+    private enum Stage {
+        READING,
+        HANDLING,
+        REPLYING
+    }
+
+    private final Listener listener;
+    private final Listener.Shared shared;
+    private final HttpServerRequest request;
+    private final Body body;
+    private Budget.Lease memory;
+    private Stage stage = Stage.READING;
+    private long stageBeganNanos = System.nanoTime();
+    private String routeName = "none";
+    private boolean bodyAskedFor;
+    private boolean endedUnidentified;
+    private boolean isLight;
+
+    /** Set if this node took the token from its own state, which may have been behind. */
+    private @Nullable String trustedTokenHash;
+
+    Exchange(Listener listener, Listener.Shared shared, HttpServerRequest request) {
+        this.listener = listener;
+        this.shared = shared;
+        this.request = request;
+        this.body = new Body(BodyType.of(request.getHeader(HttpHeaders.CONTENT_TYPE)));
+        this.memory = shared.budget().lease("", Budget.Lane.READS);
+    }
+
+    void begin() {
+        request.exceptionHandler(_ -> onClientGone());
+        whileReading(() -> {
+            var route = shared.routes().find(request.method().name(), String.valueOf(request.path()));
+            routeName = route.template();
+            if (route.access() == Access.ANYONE) {
+                readBody(route, null);
+            } else {
+                identify(route, Gate.tokenHash(request.getHeader(HttpHeaders.AUTHORIZATION)));
+            }
+        });
+    }
+
+    /** Drops the connection if it is the client that has kept this waiting since before the given time. */
+    void dropIfStuckSince(long nanos) {
+        if (stage != Stage.HANDLING && stageBeganNanos - nanos < 0) {
+            stage = Stage.REPLYING;
+            Listener.drop(request.connection());
+            finish();
+        }
+    }
+
+    private void identify(Routes.Route route, String tokenHash) {
+        if (shared.gate().known(tokenHash) instanceof Read.Found<Grant>(Grant grant)) {
+            trustedTokenHash = tokenHash;
+            admit(route, grant);
+            return;
+        }
+        // The body is read meanwhile, at the cost of all unknown tokens. Paused, it would queue where nothing counts
+        // it.
+        claim(REQUEST_BYTES);
+        request.handler(this::onPiece);
+        request.endHandler(_ -> endedUnidentified = true);
+        var _ = shared.gate()
+                .lookUp(tokenHash)
+                .thenAcceptAsync(read -> whileReading(() -> admit(route, inForce(read))), listener);
+    }
+
+    private void admit(Routes.Route route, Grant grant) {
+        if (!route.access().admits(grant.role())) {
+            var role = grant.role().name().toLowerCase(Locale.ROOT);
+            throw new Problem(403, "Authorization: the role " + role + " may not " + route.method() + " " + routeName);
+        }
+        readBody(route, grant);
+    }
+
+    private void readBody(Routes.Route route, @Nullable Grant grant) {
+        var encoding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
+        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+            throw new Problem(415, "Content-Encoding: got " + BadInput.shown(encoding) + ", expected none");
+        }
+        var declared = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+        long length = declared == null ? 0 : Long.parseLong(declared);
+        body.type().checkSize(length);
+        boolean small = declared == null ? body.type() == BodyType.JSON : length <= Body.SMALL_BYTES;
+        var lane = isRead() ? Budget.Lane.READS : small ? Budget.Lane.SMALL_WRITES : Budget.Lane.LARGE_WRITES;
+        long bytes = Math.max(REQUEST_BYTES, memory.bytes());
+        memory.resize(0);
+        memory = shared.budget().lease(grant == null ? ":anyone" : grant.name(), lane);
+        claim(bytes);
+        if (endedUnidentified) {
+            handle(route, grant);
+            return;
+        }
+        request.handler(this::onPiece);
+        request.endHandler(_ -> whileReading(() -> handle(route, grant)));
+        if (waitsToSendBody()) {
+            bodyAskedFor = true;
+            request.response().writeContinue();
+        }
+    }
+
+    private void onPiece(Buffer piece) {
+        whileReading(() -> {
+            claim(PIECE_BYTES + (long) piece.length());
+            body.add(piece);
+        });
+    }
+
+    private void handle(Routes.Route route, @Nullable Grant grant) {
+        checkNotRevoked();
+        enter(Stage.HANDLING);
+        isLight = !isRead() && body.isSmall();
+        if (isLight) {
+            listener.onLightWork();
+        }
+        var call =
+                new Call(request, route, grant, body, stageBeganNanos, memory, isLight ? listener : shared.workers());
+        CompletionStage<Reply> reply = isLight
+                ? route.handler().handle(call)
+                : CompletableFuture.supplyAsync(() -> route.handler().handle(call), shared.workers())
+                        .thenCompose(started -> started);
+        reply.whenCompleteAsync(this::onHandled, listener);
+    }
+
+    private void onHandled(@Nullable Reply reply, @Nullable Throwable failure) {
+        try {
+            if (isLight) {
+                listener.onLightWork();
+            } else if (isRead()) {
+                // The query brought this node up to date, so a revocation that it had missed shows now.
+                checkNotRevoked();
+                memory.resize(0);
+                claim(reply == null ? 0 : reply.body().length);
+            }
+            send(reply != null ? reply : replyTo(failure));
+        } catch (Problem e) {
+            send(e.reply());
+        }
+    }
+
+    private void send(Reply reply) {
+        shared.metrics().onReply(routeName, reply.status(), stage == Stage.HANDLING, stageBeganNanos);
+        enter(Stage.REPLYING);
+        body.discard();
+        memory.resize(reply.body().length);
+        var response = request.response().setStatusCode(reply.status());
+        response.putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType());
+        reply.headers().forEach(response::putHeader);
+        // Such a client may or may not send its body now, so what follows on the connection cannot be understood.
+        boolean hangUp = request.version() != HttpVersion.HTTP_2 && waitsToSendBody() && !bodyAskedFor;
+        if (hangUp) {
+            response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+        }
+        if (!request.isEnded()) {
+            request.handler(null);
+        }
+        response.end(Buffer.buffer(reply.body())).onComplete(sent -> onSent(sent.succeeded(), hangUp));
+    }
+
+    /** The rest of a refused body is read and thrown away: many clients look at no reply until they have sent it all. */
+    private void onSent(boolean succeeded, boolean hangUp) {
+        if (hangUp) {
+            request.connection().close();
+        }
+        if (!succeeded || hangUp || request.isEnded()) {
+            finish();
+        } else {
+            request.endHandler(_ -> finish());
+        }
+    }
+
+    private void onClientGone() {
+        if (stage != Stage.HANDLING) {
+            enter(Stage.REPLYING);
+            finish();
+        }
+    }
+
+    private void finish() {
+        memory.resize(0);
+        listener.forget(this);
+    }
+
+    private void whileReading(Runnable step) {
+        try {
+            if (stage == Stage.READING) {
+                step.run();
+            }
+        } catch (RuntimeException e) {
+            send(replyTo(e));
+        }
+    }
+
+    private Reply replyTo(@Nullable Throwable failure) {
+        return switch (failure) {
+            case CompletionException e -> replyTo(e.getCause());
+            case Problem problem -> problem.reply();
+            case BadInput bad -> new Problem(400, String.valueOf(bad.getMessage())).reply();
+            case null, default -> {
+                LOG.error("Could not answer {} {}", request.method(), routeName, failure);
+                yield new Problem(500, "The node met a fault, which is in its log. Send the same again.").reply();
+            }
+        };
+    }
+
+    private void checkNotRevoked() {
+        if (trustedTokenHash != null) {
+            var _ = inForce(shared.gate().known(trustedTokenHash));
+        }
+    }
+
+    private Grant inForce(Read<Grant> read) {
+        return switch (read) {
+            case Read.Found<Grant>(Grant grant) -> grant;
+            case Read.Missing<Grant> _ -> throw Gate.unknownToken();
+            case Read.Unavailable<Grant>(String cause) -> throw notNow(cause);
+        };
+    }
+
+    private void claim(long bytes) {
+        if (!memory.tryGrow(bytes)) {
+            throw notNow("it holds too much of this token's requests and replies");
+        }
+    }
+
+    private Problem notNow(String cause) {
+        return isRead() ? Problem.unavailable(cause) : Problem.refused(cause);
+    }
+
+    private void enter(Stage next) {
+        stage = next;
+        stageBeganNanos = System.nanoTime();
+    }
+
+    private boolean isRead() {
+        return request.method().equals(HttpMethod.GET);
+    }
+
+    private boolean waitsToSendBody() {
+        return "100-continue".equalsIgnoreCase(request.getHeader(HttpHeaders.EXPECT));
+    }
+}

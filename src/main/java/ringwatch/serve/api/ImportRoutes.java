@@ -1,0 +1,66 @@
+package ringwatch.serve.api;
+
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.ImportChunk;
+import ringwatch.base.model.Chunk;
+import ringwatch.pipeline.ingest.Intake;
+import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.Service;
+
+/** What the {@code import} command speaks: files in numbered chunks, each of which is saved only once. */
+final class ImportRoutes {
+    private final Service service;
+
+    ImportRoutes(Service service) {
+        this.service = service;
+    }
+
+    void addTo(Routes routes) {
+        routes.add("GET", "/v1/imports/{digest}", Access.ADMIN, this::savedChunks);
+        routes.add("PUT", "/v1/imports/{digest}/{chunk}", Access.ADMIN, this::load);
+    }
+
+    private CompletionStage<Reply> savedChunks(Call call) {
+        return call.read(service.results().loadedChunks(digest(call)), chunks -> numbers("chunks", chunks));
+    }
+
+    private CompletionStage<Reply> load(Call call) {
+        // Every node's ledger keeps a bit for each number up to a file's highest, for ever.
+        var chunk = new Chunk(
+                digest(call), Integer.parseInt(matching(call, "chunk", "[0-9]{1,6}", "a number of 1 to 6 digits")));
+        var body = call.body().take();
+        // Whatever type the body claims, it has to fit in one entry of the log.
+        BodyType.BINARY.checkSize(body.length);
+        var events = ImportChunk.decodeChecked(body).events();
+        if (events.size() > Intake.MAX_EVENTS) {
+            throw new Problem(413, "body: got over " + Intake.MAX_EVENTS + " rows. Send them in several chunks");
+        }
+        return call.after(service.intake().load(chunk, events), receipt -> {
+            if (receipt instanceof Receipt.Loaded(List<Integer> conflicts)) {
+                return numbers("conflicts", conflicts);
+            } else if (receipt instanceof Receipt.NoRoom) {
+                throw new Problem(413, "digest: the cluster remembers as many imported files as it can");
+            }
+            throw Outcomes.failure(receipt);
+        });
+    }
+
+    private static String digest(Call call) {
+        return matching(call, "digest", "\\p{Graph}{1,128}", "1 to 128 visible ASCII characters");
+    }
+
+    private static String matching(Call call, String parameter, String pattern, String accepted) {
+        var text = call.parameter(parameter);
+        if (!text.matches(pattern)) {
+            throw new BadInput(parameter, text, accepted);
+        }
+        return text;
+    }
+
+    private static Reply numbers(String name, List<Integer> numbers) {
+        return Reply.ok(json -> Json.numbers(
+                json, name, numbers.stream().mapToInt(Integer::intValue).toArray()));
+    }
+}

@@ -1,0 +1,116 @@
+package ringwatch.serve.api;
+
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.EventParser;
+import ringwatch.base.input.Fields;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.StreamConstraintsException;
+
+/** The fields of one JSON object. What is wrong with a field matters only if it is asked for, so unknown ones never do. */
+final class JsonRow implements Fields {
+    static final int MAX_BYTES = 1 << 20;
+
+    /** Beyond this no exponent gives a valid amount, and writing its zeros out could take gigabytes. */
+    private static final int MAX_SCALE = 1000;
+
+    private record Value(JsonToken token, String text) {}
+
+    private static final Value REPEATED = new Value(JsonToken.NOT_AVAILABLE, "");
+
+    private final Map<String, Value> values = new HashMap<>();
+
+    /** Throws {@link BadInput} unless the bytes are exactly one object. The fields before the fault can still be read. */
+    JsonRow read(byte[] bytes, int from, int to) {
+        if (to - from > MAX_BYTES) {
+            throw new BadInput("JSON: got " + (to - from) + " bytes, expected an object of at most 1 MiB");
+        }
+        try (var json = Json.parser(bytes, from, to)) {
+            readObject(json);
+            return this;
+        } catch (StreamConstraintsException _) {
+            throw new BadInput("JSON: nested over " + Json.MAX_DEPTH + " deep, or with an overlong number or name");
+        } catch (JacksonException e) {
+            var at =
+                    e.getLocation() == null ? "" : " at byte " + e.getLocation().getByteOffset();
+            throw new BadInput("JSON: malformed" + at + ": " + BadInput.shown(e.getOriginalMessage()));
+        }
+    }
+
+    /** Whether the field is there at all, if only as null. */
+    boolean has(String name) {
+        return values.containsKey(name);
+    }
+
+    /** For settings, where a misspelt field would otherwise leave things as they are without a word. */
+    void requireOnly(List<String> known) {
+        values.keySet().stream()
+                .filter(name -> !known.contains(name))
+                .sorted()
+                .findFirst()
+                .ifPresent(name -> {
+                    throw new BadInput(BadInput.shown(name) + ": unknown field, expected " + String.join(", ", known));
+                });
+    }
+
+    /** A whole number serves as text. A fraction does only as an amount, where {@code 1.0} and {@code 1.00} are one. */
+    @Override
+    public @Nullable String get(String name) {
+        var value = values.get(name);
+        if (value == null) {
+            return null;
+        }
+        return switch (value.token()) {
+            case VALUE_NULL -> null;
+            case VALUE_STRING, VALUE_NUMBER_INT -> value.text();
+            case NOT_AVAILABLE -> throw new BadInput(name + ": came twice, expected it once");
+            default -> {
+                if (value.token().isNumeric() && name.equals("amount")) {
+                    yield withoutExponent(value.text());
+                } else if (value.token().isBoolean() && name.equals("remove")) {
+                    yield value.text();
+                }
+                throw new BadInput(name + ": got " + value.text() + ", expected a string or a whole number");
+            }
+        };
+    }
+
+    @Nullable
+    Boolean bool(String name) {
+        var value = values.get(name);
+        var text = value != null && value.token().isBoolean() ? value.text() : get(name);
+        return text == null ? null : EventParser.bool(name, text);
+    }
+
+    private void readObject(JsonParser json) {
+        if (json.nextToken() != JsonToken.START_OBJECT) {
+            throw new BadInput("JSON: expected an object. Send many as " + Reply.NDJSON + ", one on each line");
+        }
+        for (var name = json.nextName(); name != null; name = json.nextName()) {
+            var token = json.nextToken();
+            var text = token == JsonToken.START_ARRAY
+                    ? "an array"
+                    : token == JsonToken.START_OBJECT ? "an object" : json.getString();
+            values.merge(name, new Value(token, text), (_, _) -> REPEATED);
+            json.skipChildren();
+        }
+        if (json.nextToken() != null) {
+            throw new BadInput("JSON: got more after the object. Send many as " + Reply.NDJSON + ", one on each line");
+        }
+    }
+
+    private static String withoutExponent(String number) {
+        try {
+            var exact = new BigDecimal(number);
+            return Math.abs((long) exact.scale()) <= MAX_SCALE ? exact.toPlainString() : number;
+        } catch (NumberFormatException _) {
+            return number;
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package ringwatch.serve.api;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+
+/**
+ * What a server spends on its clients.
+ *
+ * @param memoryBytes for all open requests and unsent replies
+ * @param patience how long a client may take to send a body, and again to take a reply
+ * @param idle how long a connection may stay silent
+ */
+record Limits(long memoryBytes, int connections, Duration patience, Duration idle) {
+    static final Limits DEFAULT = new Limits(
+            Math.clamp(Runtime.getRuntime().maxMemory() / 4, 128L << 20, 512L << 20),
+            (int) Math.min(20_000, maxOpenFiles() / 2),
+            Duration.ofSeconds(30),
+            Duration.ofMinutes(5));
+
+    /** Connections must leave some for the stores and the log, or the node would stop. */
+    private static long maxOpenFiles() {
+        return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
+    }
+}

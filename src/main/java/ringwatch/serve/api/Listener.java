@@ -1,0 +1,148 @@
+package ringwatch.serve.api;
+
+import io.netty.channel.SingleThreadEventLoop;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.VerticleBase;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.client.GatheredWrites;
+
+/** One event loop's share of the connections. As an executor it runs a task on that loop, at once if it is there already. */
+final class Listener extends VerticleBase implements Executor {
+    private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
+    private static final int SWEEPS_PER_PATIENCE = 10;
+
+    /** What all listeners of a server have in common. */
+    record Shared(
+            Routes routes,
+            Gate gate,
+            Limits limits,
+            Budget budget,
+            Semaphore connections,
+            Executor workers,
+            HttpMetrics metrics) {}
+
+    private final Shared shared;
+    private final HttpServerOptions options;
+    private final Set<Exchange> open = new HashSet<>();
+    private final Set<HttpConnection> connections = new HashSet<>();
+    private volatile @Nullable HttpServer server;
+    private @Nullable Turns turns;
+    private boolean closing;
+
+    Listener(Shared shared, HttpServerOptions options) {
+        this.shared = shared;
+        this.options = options;
+    }
+
+    /** Closes at once. Vert.x's own close first waits until all is written, which a stuck reader never allows. */
+    static void drop(HttpConnection connection) {
+        var first = ((ConnectionBase) connection).channel().pipeline().firstContext();
+        if (first != null) {
+            var _ = first.close();
+        }
+    }
+
+    @Override
+    public Future<?> start() {
+        turns = new Turns((SingleThreadEventLoop) ((ContextInternal) context).nettyEventLoop());
+        var patience = shared.limits().patience();
+        vertx.setPeriodic(patience.toMillis() / SWEEPS_PER_PATIENCE, _ -> {
+            long since = System.nanoTime() - patience.toNanos();
+            List.copyOf(open).forEach(exchange -> exchange.dropIfStuckSince(since));
+        });
+        return vertx.createHttpServer(options)
+                .connectionHandler(this::onConnection)
+                .exceptionHandler(Listener::onBrokenConnection)
+                .invalidRequestHandler(Listener::onMalformedRequest)
+                .requestHandler(this::onRequest)
+                .listen()
+                .onSuccess(listening -> server = listening);
+    }
+
+    /** From any thread. Takes no more connections, and closes each once its requests are answered. */
+    Future<Void> drain(Duration patience) {
+        return Objects.requireNonNull(server).shutdown(patience);
+    }
+
+    boolean isListening() {
+        return server != null;
+    }
+
+    /** From any thread. Cuts every connection, now and from now on, so that closing waits for no client. */
+    void dropAll() {
+        execute(() -> {
+            closing = true;
+            List.copyOf(connections).forEach(Listener::drop);
+        });
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (Context.isOnEventLoopThread() && context.equals(Vertx.currentContext())) {
+            task.run();
+        } else {
+            context.runOnContext(_ -> task.run());
+        }
+    }
+
+    /** A small write has come or been answered. */
+    void onLightWork() {
+        Objects.requireNonNull(turns).onWork();
+    }
+
+    void forget(Exchange exchange) {
+        open.remove(exchange);
+    }
+
+    private void onConnection(HttpConnection connection) {
+        connection.exceptionHandler(Listener::onBrokenConnection);
+        if (!closing && shared.connections().tryAcquire()) {
+            connections.add(connection);
+            connection.closeHandler(_ -> {
+                connections.remove(connection);
+                shared.connections().release();
+            });
+            GatheredWrites.enable(connection);
+        } else {
+            drop(connection);
+        }
+    }
+
+    private void onRequest(HttpServerRequest request) {
+        var exchange = new Exchange(this, shared, request);
+        open.add(exchange);
+        exchange.begin();
+    }
+
+    private static void onMalformedRequest(HttpServerRequest request) {
+        var reply = new Problem(400, "HTTP: malformed, or the request line or the headers are too long").reply();
+        request.response()
+                .setStatusCode(reply.status())
+                .putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType())
+                .end(Buffer.buffer(reply.body()))
+                .onComplete(_ -> request.connection().close());
+    }
+
+    private static void onBrokenConnection(Throwable cause) {
+        LOG.debug("A client's connection broke", cause);
+    }
+}

@@ -1,0 +1,125 @@
+package ringwatch.serve.api;
+
+import java.util.Currency;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import java.util.stream.Stream;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.Names;
+import ringwatch.base.model.Grant;
+import ringwatch.base.model.Name;
+import ringwatch.serve.Service;
+import ringwatch.serve.casework.Surroundings;
+import ringwatch.serve.casework.Surroundings.Kind;
+import ringwatch.serve.casework.Surroundings.Thing;
+
+/** Finding things by name, and looking one step around them. */
+final class LookRoutes {
+    private static final int MAX_QUERY_CHARS = 600;
+    private static final List<String> IDENTIFIER_PREFIXES = List.of("", "phone:", "email:", "address:", "device:");
+
+    private final Service service;
+    private final CaseViews views;
+
+    LookRoutes(Service service, Currency currency) {
+        this.service = service;
+        this.views = new CaseViews(currency);
+    }
+
+    void addTo(Routes routes) {
+        routes.add("GET", "/v1/search", Access.ANALYST, this::search);
+        routes.add("GET", "/v1/neighbours", Access.ANALYST, this::neighbours);
+    }
+
+    private CompletionStage<Reply> search(Call call) {
+        var text = required(call, "q").strip();
+        return call.read(service.results().grants(), grants -> candidates(text, grants))
+                .thenCompose(candidates -> call.read(
+                        service.casework().existing(candidates),
+                        found -> Reply.ok(json -> Json.objects(json, "items", found, LookRoutes::thing))));
+    }
+
+    private CompletionStage<Reply> neighbours(Call call) {
+        var kind = Choices.one("kind", call.query("kind"), List.of(Kind.ACCOUNT, Kind.CUSTOMER, Kind.IDENTIFIER));
+        var id = required(call, "id");
+        var via = call.query("via") == null ? null : required(call, "via");
+        return call.read(
+                service.casework().around(named(kind, id), via == null ? null : Name.of(via)),
+                () -> CaseRoutes.missing(Choices.label(kind), id),
+                around -> Reply.ok(json -> {
+                    thing(around.centre()).write(json);
+                    var account = around.account();
+                    if (account != null) {
+                        CaseViews.object(json, "account", Views.account(account));
+                    }
+                    json.writeNumberProperty("seen", around.history().lastPosition());
+                    Json.objects(json, "actions", around.history().entries(), CaseViews::action);
+                    Json.objects(json, "groups", around.groups(), this::group);
+                }));
+    }
+
+    /** Every way to read the text. A transfer's id may be the one that its bank knows it by. */
+    private static List<Thing> candidates(String text, List<Grant> grants) {
+        var bankIds = grants.stream()
+                .filter(grant -> grant.role() == Grant.Role.BANK)
+                .flatMap(bank -> reading(Kind.TRANSFER, bank.name() + ":" + text));
+        var plain =
+                Stream.of(Kind.TRANSFER, Kind.CASE, Kind.ACCOUNT, Kind.CUSTOMER).flatMap(kind -> reading(kind, text));
+        var identifiers = IDENTIFIER_PREFIXES.stream().flatMap(prefix -> reading(Kind.IDENTIFIER, prefix + text));
+        return Stream.of(plain, bankIds, identifiers)
+                .flatMap(things -> things)
+                .distinct()
+                .toList();
+    }
+
+    private static Stream<Thing> reading(Kind kind, String text) {
+        try {
+            return Stream.of(named(kind, text));
+        } catch (BadInput _) {
+            return Stream.of();
+        }
+    }
+
+    private static Thing named(Kind kind, String text) {
+        return new Thing(
+                kind,
+                Name.of(
+                        switch (kind) {
+                            case ACCOUNT -> Names.anyAccount("id", text);
+                            case IDENTIFIER -> Names.identifier("id", text);
+                            case TRANSFER, CASE, CUSTOMER -> text;
+                        }));
+    }
+
+    private static String required(Call call, String parameter) {
+        var text = call.query(parameter);
+        var accepted = "1 to " + MAX_QUERY_CHARS + " characters";
+        if (text == null || text.length() > MAX_QUERY_CHARS) {
+            throw text == null ? BadInput.missing(parameter, accepted) : new BadInput(parameter, text, accepted);
+        }
+        return text;
+    }
+
+    private Json.Members group(Surroundings.Group group) {
+        return json -> {
+            json.writeStringProperty("tie", Choices.label(group.tie()));
+            json.writeNumberProperty("count", group.count());
+            Json.objects(json, "items", group.listed(), neighbour -> _ -> {
+                thing(neighbour.thing()).write(json);
+                json.writeNumberProperty("transfers", neighbour.transfers());
+                json.writeBooleanProperty("mule", neighbour.mule());
+                var by = neighbour.by();
+                if (by != null) {
+                    CaseViews.object(json, "transfer", views.transfer(by));
+                }
+            });
+        };
+    }
+
+    private static Json.Members thing(Thing thing) {
+        return json -> {
+            json.writeStringProperty("kind", Choices.label(thing.kind()));
+            json.writeStringProperty("id", thing.name().toString());
+        };
+    }
+}

@@ -1,0 +1,85 @@
+package ringwatch.serve.api;
+
+import java.util.Objects;
+import java.util.concurrent.CompletionStage;
+import ringwatch.base.config.Blueprint;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.model.Member;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.placement.Resize;
+import ringwatch.serve.Service;
+
+/** What the {@code nodes} command speaks. */
+final class MemberRoutes {
+    private final Service service;
+
+    MemberRoutes(Service service) {
+        this.service = service;
+    }
+
+    void addTo(Routes routes) {
+        routes.add(
+                "GET",
+                "/v1/nodes",
+                Access.ADMIN,
+                call -> call.read(service.controls().placement(), MemberRoutes::view));
+        routes.add("PUT", "/v1/nodes/{id}", Access.ADMIN, call -> resize(call, new Resize.Add(member(call))));
+        routes.add("DELETE", "/v1/nodes/{id}", Access.ADMIN, call -> resize(call, new Resize.Remove(id(call))));
+        routes.add("PUT", "/v1/nodes/{id}/lost", Access.ADMIN, this::declareLost);
+    }
+
+    private CompletionStage<Reply> declareLost(Call call) {
+        int node = id(call);
+        if (!service.controls().declareLost(node)) {
+            throw new Problem(409, "id: node " + node + " still answers");
+        }
+        return Reply.ok(json -> json.writeNumberProperty("lost", node)).now();
+    }
+
+    private CompletionStage<Reply> resize(Call call, Resize resize) {
+        return call.read(service.controls().resize(resize), placement -> {
+            if (resize.isMetBy(placement)) {
+                return view(placement);
+            }
+            throw resize.objection(placement)
+                    .map(cause -> new Problem(409, "id: " + cause))
+                    .orElseGet(() -> Problem.unavailable("another change came first"));
+        });
+    }
+
+    private static Reply view(Placement placement) {
+        return Reply.ok(json -> {
+            Json.objects(json, "items", placement.members(), member -> item -> {
+                item.writeNumberProperty("id", member.id());
+                item.writeStringProperty("host", member.host());
+                item.writeNumberProperty("port", member.port());
+                item.writeBooleanProperty("holds_graph", member.holdsGraph());
+                item.writeBooleanProperty("seated", placement.seats().contains(member.id()));
+                item.writeBooleanProperty("leaving", placement.retired().contains(member.id()));
+                item.writeNumberProperty(
+                        "shards", placement.shardsOf(member.id()).cardinality());
+            });
+            json.writeNumberProperty("next_id", placement.nextId());
+            json.writeNumberProperty("moving", placement.moving());
+        });
+    }
+
+    private static Member member(Call call) {
+        var host = Objects.requireNonNullElse(call.query("host"), "");
+        var port = Objects.requireNonNullElse(call.query("port"), "");
+        if (!host.matches(Blueprint.HOST)) {
+            throw new BadInput("host", host, "a DNS name or an IPv4 address");
+        } else if (!port.matches("[1-9][0-9]{0,4}") || Integer.parseInt(port) > Blueprint.LAST_FIRST_PORT) {
+            throw new BadInput("port", port, "a number from 1 to " + Blueprint.LAST_FIRST_PORT);
+        }
+        return new Member(id(call), host, Integer.parseInt(port), true);
+    }
+
+    private static int id(Call call) {
+        var text = call.parameter("id");
+        if (!text.matches("[0-9]{1,4}")) {
+            throw new BadInput("id", text, "a node's number");
+        }
+        return Integer.parseInt(text);
+    }
+}

@@ -1,0 +1,48 @@
+package ringwatch.serve.api;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Map;
+import tools.jackson.core.JsonGenerator;
+
+/** Ends a call with an RFC 9457 problem document. The message is its {@code detail}. */
+final class Problem extends RuntimeException {
+    private final int status;
+    private final Map<String, String> headers;
+
+    Problem(int status, String detail) {
+        this(status, detail, Map.of());
+    }
+
+    Problem(int status, String detail, Map<String, String> headers) {
+        super(detail, null, false, false);
+        this.status = status;
+        this.headers = headers;
+    }
+
+    static Problem refused(String cause) {
+        return new Problem(429, "Not saved: " + cause);
+    }
+
+    static Problem unknown() {
+        return new Problem(504, "It is not known whether this was saved. Send the same again.");
+    }
+
+    static Problem unavailable(String cause) {
+        return new Problem(503, "This node cannot answer now: " + cause);
+    }
+
+    Answer answer() {
+        return new Answer(status, this::write);
+    }
+
+    Reply reply() {
+        return answer().reply().with(headers);
+    }
+
+    private void write(JsonGenerator json) {
+        json.writeStringProperty("type", "about:blank");
+        json.writeStringProperty("title", HttpResponseStatus.valueOf(status).reasonPhrase());
+        json.writeNumberProperty("status", status);
+        json.writeStringProperty("detail", getMessage());
+    }
+}

@@ -1,0 +1,267 @@
+package ringwatch.serve.api;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Name;
+import ringwatch.serve.Service;
+import ringwatch.serve.casework.CaseFile;
+import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.Standing;
+import ringwatch.serve.casework.TimeoutQueue;
+
+/**
+ * Releases and rejections. Each is judged on its transfer's {@link Standing}, and saved on the condition that this has
+ * not changed at its place in the log. If it has, it is judged again.
+ */
+final class ResolutionRoutes {
+    /** With these two bounds a bulk release fits in one entry of the log. */
+    private static final int MAX_BULK = 1000;
+
+    private static final int MAX_BULK_WHY_CHARS = 200;
+    private static final int MAX_TRIES = 5;
+
+    private final Service service;
+    private final Actions actions;
+
+    ResolutionRoutes(Service service, Actions actions) {
+        this.service = service;
+        this.actions = actions;
+    }
+
+    void addTo(Routes routes) {
+        routes.add("POST", "/v1/transfers/{id}/actions", Access.ANALYST, this::onTransfer);
+        routes.add("POST", "/v1/cases/{id}/transfers", Access.ANALYST, this::resolveCase);
+        routes.add("POST", "/v1/timeouts/release", Access.ANALYST, this::releaseClean);
+        routes.add("GET", "/v1/resolutions", Access.ANY_TOKEN, this::resolutions);
+    }
+
+    /**
+     * An action on one transfer, and what its author knew.
+     *
+     * @param despite she overrules the objections through this position
+     */
+    private record Request(Action action, long seen, long alertsThrough, long despite) {}
+
+    private CompletionStage<Reply> onTransfer(Call call) {
+        var row = call.json();
+        var request = new Request(
+                Actions.parse(call, row, Action.Target.TRANSFER, call.parameter("id")),
+                Actions.seenIfGiven(row),
+                Actions.alertsThrough(row),
+                CaseRoutes.number("despite", row.get("despite"), 0));
+        return onTransfer(call, request, MAX_TRIES);
+    }
+
+    private CompletionStage<Reply> onTransfer(Call call, Request request, int triesLeft) {
+        return standings(call, List.of(request.action.subject()), triesLeft).thenCompose(found -> {
+            if (found.isEmpty()) {
+                throw CaseRoutes.missing("transfer", call.parameter("id"));
+            }
+            var standing = found.getFirst();
+            var history = standing.file().history();
+            var attempt = new Actions.Attempt(request.action, null);
+            if (request.action.verb().resolvesTransfer() && history.resolution().isEmpty()) {
+                refuseIfStale(request, standing);
+                var objections = objectionsTo(request.action.verb(), standing);
+                if (objections.stream().anyMatch(objection -> objection.position() > request.despite)) {
+                    return objected(objections).now();
+                }
+                var action = objections.isEmpty() ? request.action : request.action.despite(textOf(objections));
+                attempt = new Actions.Attempt(action, standing.condition());
+            }
+            return actions.act(call, attempt, history)
+                    .thenCompose(entry -> entry.isPresent()
+                            ? Reply.ok(CaseViews.action(entry.get())).now()
+                            : onTransfer(call, request, triesLeft - 1));
+        });
+    }
+
+    private static void refuseIfStale(Request request, Standing standing) {
+        if (!standing.file().wasStopped()) {
+            throw new Problem(409, "action: the transfer is neither held nor in review");
+        }
+        standing.cases()
+                .forEach(history -> Actions.refuse(history.changeByColleague(request.action.by(), request.seen)));
+        for (var finding : standing.file().findings()) {
+            if (finding.number() > request.alertsThrough) {
+                throw new Problem(
+                        409,
+                        "action: refused, because the transfer has raised a %s alert since, in case %s"
+                                .formatted(finding.kind().label(), finding.caseId()));
+            }
+        }
+    }
+
+    private static List<Standing.Objection> objectionsTo(Action.Verb verb, Standing standing) {
+        return verb == Action.Verb.RELEASE ? standing.objections() : List.of();
+    }
+
+    private static String textOf(List<Standing.Objection> objections) {
+        return objections.stream().map(Standing.Objection::text).collect(Collectors.joining(", and "));
+    }
+
+    private static Reply objected(List<Standing.Objection> objections) {
+        var problem = new Problem(409, "action: refused, because " + textOf(objections)).answer();
+        long last = objections.stream()
+                .mapToLong(Standing.Objection::position)
+                .max()
+                .orElseThrow();
+        return new Answer(409, json -> {
+                    problem.members().write(json);
+                    json.writeNumberProperty("despite", last);
+                })
+                .reply();
+    }
+
+    private CompletionStage<Reply> releaseClean(Call call) {
+        var bulk = new Bulk(
+                call,
+                Action.Verb.RELEASE,
+                call.json(),
+                standing -> standing.file().findings().isEmpty());
+        var clean = service.casework().timeouts(List.of(TimeoutQueue.LateCheck.CLEAN), MAX_BULK);
+        return call.read(clean, listing -> listing).thenCompose(listing -> {
+            var ids = listing.items().stream().map(row -> row.file().transfer().id());
+            return bulk.resolve(ids.toList(), MAX_TRIES)
+                    .thenApply(_ -> Reply.ok(json -> {
+                        json.writeNumberProperty("released", bulk.resolved);
+                        json.writeBooleanProperty("more", listing.items().size() == MAX_BULK || !listing.complete());
+                    }));
+        });
+    }
+
+    /** Goes through one page of a case's alerts. It releases no transfer that another case has a claim on. */
+    private CompletionStage<Reply> resolveCase(Call call) {
+        var id = call.parameter("id");
+        var row = call.json();
+        var verb = Choices.one("action", row.get("action"), List.of(Action.Verb.RELEASE, Action.Verb.REJECT));
+        long through = Actions.alertsThrough(row);
+        long seen = Actions.seenIfGiven(row);
+        var bulk = new Bulk(call, verb, row, standing -> {
+            var findings = standing.file().findings();
+            for (int i = 0; i < findings.size(); i++) {
+                if (findings.get(i).caseId().equals(id)) {
+                    Actions.refuse(standing.cases()
+                            .get(i)
+                            .changeByColleague(call.caller().name(), seen));
+                }
+            }
+            return verb == Action.Verb.REJECT || findings.size() == 1;
+        });
+        var page = service.casework().caseFile(id, Paging.after(call), CaseRoutes.MAX_ALERTS);
+        return call.read(page, () -> CaseRoutes.missing("case", id), file -> file)
+                .thenCompose(file -> {
+                    if (verb == Action.Verb.RELEASE) {
+                        refuseIfAllIsFraud(file, through);
+                    }
+                    var ids = file.exhibits().stream()
+                            .filter(exhibit -> exhibit.alert().number() <= through)
+                            .map(exhibit -> exhibit.alert().transfer())
+                            .distinct();
+                    boolean more = file.next() != 0 && file.next() < through;
+                    return bulk.resolve(ids.toList(), MAX_TRIES)
+                            .thenApply(_ -> Reply.ok(json -> {
+                                json.writeNumberProperty("resolved", bulk.resolved);
+                                json.writeNumberProperty("in_other_cases", bulk.passedOver);
+                                bulk.objected.forEach(
+                                        (ground, count) -> json.writeNumberProperty(Choices.label(ground), count));
+                                json.writeStringProperty("next", more ? Long.toString(file.next()) : null);
+                            }));
+                });
+    }
+
+    private static void refuseIfAllIsFraud(CaseFile file, long through) {
+        var state = file.state();
+        Actions.refuse(state.history()
+                .confirmation()
+                .filter(entry -> through <= entry.action().alertsThrough()
+                        || state.outcome().filter(Action.Verb.CONFIRM::equals).isPresent()));
+    }
+
+    /** One call's resolutions of many transfers, and their counts. It overrules no objection. */
+    private final class Bulk {
+        private final Call call;
+        private final Action.Verb verb;
+        private final String why;
+        private final Predicate<Standing> wanted;
+        private final Map<Standing.Ground, Integer> objected = new EnumMap<>(Standing.Ground.class);
+        private int resolved;
+        private int passedOver;
+
+        Bulk(Call call, Action.Verb verb, JsonRow row, Predicate<Standing> wanted) {
+            this.call = call;
+            this.verb = verb;
+            this.why = Actions.why(row, verb, MAX_BULK_WHY_CHARS);
+            this.wanted = wanted;
+        }
+
+        CompletionStage<Boolean> resolve(List<Name> ids, int triesLeft) {
+            if (ids.isEmpty()) {
+                return CompletableFuture.completedFuture(true);
+            }
+            return standings(call, ids, triesLeft).thenCompose(standings -> {
+                var attempts = standings.stream()
+                        .filter(this::admit)
+                        .map(this::attempt)
+                        .toList();
+                return actions.save(call, attempts).thenCompose(entries -> {
+                    resolved +=
+                            (int) entries.stream().filter(History.Entry::counts).count();
+                    var saved = entries.stream()
+                            .map(entry -> entry.action().subject())
+                            .collect(Collectors.toSet());
+                    var left = attempts.stream()
+                            .map(attempt -> attempt.action().subject())
+                            .filter(id -> !saved.contains(id));
+                    return resolve(left.toList(), triesLeft - 1);
+                });
+            });
+        }
+
+        private boolean admit(Standing standing) {
+            if (standing.file().history().resolution().isPresent()) {
+                return false;
+            } else if (!wanted.test(standing)) {
+                passedOver++;
+                return false;
+            }
+            var objection = objectionsTo(verb, standing).stream().findFirst();
+            objection.ifPresent(first -> objected.merge(first.ground(), 1, Integer::sum));
+            return objection.isEmpty();
+        }
+
+        private Actions.Attempt attempt(Standing standing) {
+            var id = standing.file().transfer().id();
+            return new Actions.Attempt(
+                    new Action(
+                            Action.Target.TRANSFER, id, verb, call.caller().name(), CaseRoutes.nowMicros(), why, 0, 0),
+                    standing.condition());
+        }
+    }
+
+    private CompletionStage<List<Standing>> standings(Call call, List<Name> ids, int triesLeft) {
+        if (triesLeft == 0) {
+            throw Problem.unavailable("cases and flags keep changing while this is being saved");
+        }
+        return call.read(service.casework().standings(ids), found -> found);
+    }
+
+    /** A bank learns what became of its transfers, but not who decided it or why. */
+    private CompletionStage<Reply> resolutions(Call call) {
+        var prefix = call.idPrefix();
+        var bank = prefix.isEmpty() ? "" : call.caller().name();
+        return Paging.<History.Entry>of(
+                        (after, limit) -> service.casework().resolutions(bank, after, limit), entry -> json -> {
+                            json.writeStringProperty(
+                                    "id", entry.action().subject().toString().substring(prefix.length()));
+                            (bank.isEmpty() ? CaseViews.action(entry) : CaseViews.deed(entry)).write(json);
+                        })
+                .handle(call);
+    }
+}

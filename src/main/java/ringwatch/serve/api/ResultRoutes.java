@@ -1,0 +1,49 @@
+package ringwatch.serve.api;
+
+import java.util.concurrent.CompletionStage;
+import ringwatch.base.input.BadInput;
+import ringwatch.serve.Service;
+import ringwatch.serve.query.Results;
+
+/** The feeds of decisions, alerts and cases. They span all banks, so no bank may read them. */
+final class ResultRoutes {
+    private final Results results;
+
+    ResultRoutes(Service service) {
+        this.results = service.results();
+    }
+
+    void addTo(Routes routes) {
+        routes.add("GET", "/v1/decisions", Access.ANALYST, Paging.of(results::decisions, Views::rowWithId));
+        routes.add("GET", "/v1/alerts", Access.ANALYST, Paging.of(results::alerts, Views::alert));
+        routes.add("GET", "/v1/cases", Access.ANALYST, Paging.of(results::cases, Views::oneCase));
+        routes.add("GET", "/v1/cases/{id}", Access.ANALYST, this::oneCase);
+        routes.add("GET", "/v1/committed", Access.ANY_TOKEN, this::committed);
+        routes.add("GET", "/v1/totals", Access.ANALYST, this::totals);
+    }
+
+    private CompletionStage<Reply> totals(Call call) {
+        return call.read(
+                results.totals(),
+                totals -> Reply.ok(json -> {
+                    json.writeNumberProperty("live_transfers", totals.liveTransfers());
+                    json.writeNumberProperty("decisions", totals.decisions());
+                    json.writeNumberProperty("alerts", totals.alerts());
+                    json.writeNumberProperty("owed_checks", totals.owedChecks());
+                }));
+    }
+
+    private CompletionStage<Reply> oneCase(Call call) {
+        var id = call.parameter("id");
+        return call.read(
+                results.oneCase(id, Paging.after(call)),
+                () -> new Problem(404, "id: there is no case " + BadInput.shown(id)),
+                found -> Reply.ok(Views.oneCase(found)));
+    }
+
+    private CompletionStage<Reply> committed(Call call) {
+        return call.read(
+                results.announcedThrough(),
+                position -> Reply.ok(json -> json.writeNumberProperty("announced_through", position)));
+    }
+}

@@ -1,0 +1,104 @@
+package ringwatch.serve.api;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.UnaryOperator;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Retention;
+import ringwatch.pipeline.retention.Forgetting;
+import ringwatch.serve.Service;
+
+/** Shows and changes how long edges and records are kept. */
+final class RetentionRoutes {
+    private static final long SHORTEST_MICROS = 1_000_000;
+
+    private final Service service;
+
+    RetentionRoutes(Service service) {
+        this.service = service;
+    }
+
+    void addTo(Routes routes) {
+        routes.add("GET", "/v1/retention", Access.ANALYST, this::show);
+        routes.add("POST", "/v1/retention", Access.ADMIN, this::change);
+    }
+
+    private CompletionStage<Reply> show(Call call) {
+        return call.read(service.controls().retention(UnaryOperator.identity()), now -> Reply.ok(view(now)));
+    }
+
+    private CompletionStage<Reply> change(Call call) {
+        var row = call.json();
+        row.requireOnly(List.of("edges", "records", "dry_run", "confirm"));
+        var edges = micros(row, "edges");
+        var records = micros(row, "records");
+        boolean dryRun = Boolean.TRUE.equals(row.bool("dry_run"));
+        boolean confirmed = Boolean.TRUE.equals(row.bool("confirm"));
+        if (edges.isEmpty() && records.isEmpty()) {
+            throw new Problem(400, "edges, records: got neither, expected one or both");
+        }
+        UnaryOperator<Retention> change = inForce -> {
+            long recordsMicros = records.orElse(inForce.recordsMicros());
+            return new Retention(Math.min(edges.orElse(inForce.edgesMicros()), recordsMicros), recordsMicros);
+        };
+        return call.read(service.controls().retention(change), planned -> planned)
+                .thenCompose(planned -> {
+                    if (edges.orElse(0) > planned.retention().recordsMicros()) {
+                        throw new BadInput("edges", String.valueOf(row.get("edges")), "no longer than records");
+                    }
+                    return dryRun
+                            ? CompletableFuture.completedFuture(Reply.ok(view(planned)))
+                            : save(call, planned, confirmed);
+                });
+    }
+
+    /** Nothing brings back what is forgotten, and PT6M is easily written for six months. */
+    private CompletionStage<Reply> save(Call call, Forgetting planned, boolean confirmed) {
+        if (!confirmed && !planned.after().equals(planned.before())) {
+            throw new Problem(
+                    409,
+                    ("confirm: this would at once, and for good, take the transfers through position %d out of the graph,"
+                                    + " and forget %d rows and %d alerts. Nothing is changed unless you confirm it")
+                            .formatted(
+                                    planned.after().edges(),
+                                    planned.after().rows() - planned.before().rows(),
+                                    planned.after().alerts() - planned.before().alerts()));
+        }
+        return call.after(service.intake().save(List.of(new Event.RetentionChanged(planned.retention()))), receipt -> {
+            var position = Views.position(Outcomes.firstPosition(receipt));
+            return Reply.ok(json -> {
+                position.write(json);
+                view(planned).write(json);
+            });
+        });
+    }
+
+    /** Empty if the field is absent. Null is a value: for ever. */
+    private static OptionalLong micros(JsonRow row, String field) {
+        if (!row.has(field)) {
+            return OptionalLong.empty();
+        }
+        long micros = RuleRoutes.windowMicros(row, field);
+        if (micros < SHORTEST_MICROS) {
+            throw new BadInput(field, String.valueOf(row.get(field)), "a second or more");
+        }
+        return OptionalLong.of(micros);
+    }
+
+    private static Json.Members view(Forgetting forgetting) {
+        var cutoff = forgetting.after();
+        return json -> {
+            json.writeStringProperty(
+                    "edges", RuleRoutes.window(forgetting.retention().edgesMicros()));
+            json.writeStringProperty(
+                    "records", RuleRoutes.window(forgetting.retention().recordsMicros()));
+            json.writeNumberProperty("edges_forgotten_through", cutoff.edges());
+            json.writeNumberProperty("records_forgotten_through", cutoff.records());
+            json.writeNumberProperty("decisions_forgotten", cutoff.rows());
+            json.writeNumberProperty("alerts_forgotten", cutoff.alerts());
+        };
+    }
+}

@@ -1,0 +1,124 @@
+package ringwatch.serve.api;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import ringwatch.base.config.Tokens;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.Names;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Grant;
+import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.cluster.uplink.Outbox;
+import ringwatch.serve.Service;
+
+/** Creates, lists and revokes tokens. Tokens of one name share an id space, so a bank can change its token. */
+final class TokenRoutes {
+    private static final int ID_CHARS = 16;
+    private static final long POLL_MILLIS = 10;
+
+    /** A node trusts its tokens only while it is in touch. The rest is a margin for clocks that run at different rates. */
+    private static final long MAX_WAIT_NANOS = Outbox.IN_TOUCH_NANOS * 4 / 3;
+
+    private final Service service;
+
+    TokenRoutes(Service service) {
+        this.service = service;
+    }
+
+    void addTo(Routes routes) {
+        routes.add("POST", "/v1/tokens", Access.ADMIN, this::create);
+        routes.add("GET", "/v1/tokens", Access.ADMIN, this::list);
+        routes.add("DELETE", "/v1/tokens/{id}", Access.ADMIN, this::revoke);
+    }
+
+    private CompletionStage<Reply> create(Call call) {
+        var row = call.json();
+        var token = Tokens.create();
+        var grant = new Grant(Tokens.hash(token), name(row), role(row));
+        return call.after(service.intake().save(List.of(new Event.TokenGranted(grant))), Outcomes::firstPosition)
+                .thenApply(_ -> Reply.ok(json -> {
+                    json.writeStringProperty("token", token);
+                    view(grant).write(json);
+                }));
+    }
+
+    private CompletionStage<Reply> list(Call call) {
+        return call.read(
+                service.results().grants(),
+                grants -> Reply.ok(json -> Json.objects(json, "items", grants, TokenRoutes::view)));
+    }
+
+    private CompletionStage<Reply> revoke(Call call) {
+        var id = call.parameter("id");
+        return call.read(service.results().grants(), grants -> find(id, grants))
+                .thenCompose(grant -> call.after(
+                                service.intake().save(List.of(new Event.TokenRevoked(grant.tokenHash()))),
+                                Outcomes::firstPosition)
+                        .thenCompose(position -> peersPass(position, System.nanoTime(), call))
+                        .thenApply(_ -> Reply.ok(view(grant))));
+    }
+
+    /**
+     * Each node judges tokens by its own copy of the log, so that a transfer costs no round trip for it. A revocation
+     * therefore answers only when all nodes have followed the log past it, or have stopped trusting their copy.
+     */
+    private CompletionStage<Boolean> peersPass(long position, long beganNanos, Call call) {
+        if (allHavePassed(position) || System.nanoTime() - beganNanos > MAX_WAIT_NANOS) {
+            return CompletableFuture.completedFuture(true);
+        }
+        var later = CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS, call.executor());
+        return CompletableFuture.completedFuture(position)
+                .thenComposeAsync(_ -> peersPass(position, beganNanos, call), later);
+    }
+
+    private boolean allHavePassed(long position) {
+        var passed = service.peers().stream()
+                .filter(peer -> peer.announcedThrough() >= position)
+                .map(NodeStatus::id)
+                .toList();
+        int self = service.status().id();
+        return service.placement().members().stream()
+                .allMatch(member -> member.id() == self || passed.contains(member.id()));
+    }
+
+    private static Grant find(String id, List<Grant> grants) {
+        return grants.stream()
+                .filter(grant -> id(grant).equals(id))
+                .findFirst()
+                .orElseThrow(() -> new Problem(404, "id: no token in force has the id " + BadInput.shown(id)));
+    }
+
+    /** With a colon in it, one bank's ids could spell another's. */
+    private static String name(JsonRow row) {
+        var name = Names.id("name", Objects.requireNonNullElse(row.get("name"), ""));
+        if (name.contains(":") || !name.equals(name.strip())) {
+            throw new BadInput("name", name, "a name with no colon, and no space at either end");
+        }
+        return name;
+    }
+
+    private static Grant.Role role(JsonRow row) {
+        var text = Objects.requireNonNullElse(row.get("role"), "");
+        try {
+            return Grant.Role.valueOf(text.toUpperCase(Locale.ROOT));
+        } catch (IllegalArgumentException _) {
+            throw new BadInput("role", text, "bank, analyst or admin");
+        }
+    }
+
+    private static Json.Members view(Grant grant) {
+        return json -> {
+            json.writeStringProperty("id", id(grant));
+            json.writeStringProperty("name", grant.name());
+            json.writeStringProperty("role", grant.role().name().toLowerCase(Locale.ROOT));
+        };
+    }
+
+    private static String id(Grant grant) {
+        return grant.tokenHash().substring(0, ID_CHARS);
+    }
+}

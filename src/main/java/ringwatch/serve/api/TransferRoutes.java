@@ -1,0 +1,163 @@
+package ringwatch.serve.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.vertx.core.http.HttpHeaders;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.EventParser;
+import ringwatch.base.input.Fields;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.serve.Service;
+import ringwatch.serve.iso.Pacs002Writer;
+import ringwatch.serve.iso.Pacs008Reader;
+import ringwatch.serve.iso.Transaction;
+
+/** The main job: a bank submits transfers and is told their decisions. It never sees an id outside its own space. */
+final class TransferRoutes {
+    private static final int WARM_UP_ROUNDS = 200;
+    private static final String SAMPLE_JSON = """
+            {"id":"8a562c67-ca16-48ba-b074-65581be6f011","payer":"de89 3704 0044","payee":"B","amount":1.0}""";
+    private static final String SAMPLE_XML = """
+            <FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId><CreDtTm>2027-01-05T10:00:00</CreDtTm></GrpHdr><CdtTrfTxInf>
+            <IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt><DbtrAcct><Id><IBAN>A</IBAN></Id></DbtrAcct>
+            <CdtrAcct><Id><IBAN>B</IBAN></Id></CdtrAcct></CdtTrfTxInf></FIToFICstmrCdtTrf>""";
+
+    private record Refusal(String cause, Reply reply) {}
+
+    private final Service service;
+    private final EventParser parser;
+    private final Currency currency;
+    private volatile @Nullable Refusal lastRefusal;
+
+    TransferRoutes(Service service, EventParser parser, Currency currency) {
+        this.service = service;
+        this.parser = parser;
+        this.currency = currency;
+    }
+
+    void addTo(Routes routes) {
+        warmUp();
+        routes.add("POST", "/v1/transfers", Access.BANK, this::submit);
+        routes.add("GET", "/v1/transfers/{id}", Access.ANY_TOKEN, this::show);
+    }
+
+    /** Reads and answers sample transfers and saves nothing, so that no real one spends its deadline on loading classes. */
+    private void warmUp() {
+        var json = SAMPLE_JSON.getBytes(UTF_8);
+        var xml = SAMPLE_XML.replace("EUR", currency.getCurrencyCode()).getBytes(UTF_8);
+        List<Outcome> outcomes = List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0)));
+        for (int round = 0; round < WARM_UP_ROUNDS; round++) {
+            inJson(Batch.read(BodyType.JSON, json, parser::transfer), outcomes);
+            var _ = readXml(xml, Batch.of(parser::transfer)).apply(outcomes);
+        }
+    }
+
+    private CompletionStage<Reply> submit(Call call) {
+        // A large body may wait its turn instead.
+        var cause =
+                call.body().isSmall() ? service.intake().refusal(call.caller().name()) : null;
+        if (cause != null) {
+            return refusal(cause).now();
+        }
+        var resends = new OldResends(parser, call.idPrefix());
+        Function<Fields, Transfer> parse = resends::parse;
+        if (call.body().type() == BodyType.XML) {
+            var batch = Batch.of(parse);
+            var inXml = readXml(call.body().take(), batch);
+            return resends.sift(
+                    call,
+                    service,
+                    batch,
+                    () -> decide(call, batch, wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes)));
+        }
+        var batch = Batch.read(call.body().type(), call.body().take(), parse);
+        return resends.sift(call, service, batch, () -> decide(call, batch, outcomes -> inJson(batch, outcomes)));
+    }
+
+    private CompletionStage<Reply> decide(Call call, Batch<Transfer> batch, Function<List<Outcome>, Reply> reply) {
+        if (batch.values().isEmpty()) {
+            return reply.apply(List.of()).now();
+        }
+        var decided = service.intake().submit(call.caller().name(), batch.values(), call.arrivedNanos());
+        return call.after(decided, outcomes -> {
+            if (outcomes.getFirst() instanceof Outcome.Refused(String cause)
+                    && outcomes.stream().allMatch(Outcome.Refused.class::isInstance)) {
+                return refusal(cause);
+            }
+            return reply.apply(outcomes);
+        });
+    }
+
+    /** A flood gets the same answer again and again, so the last is kept. */
+    private Reply refusal(String cause) {
+        var last = lastRefusal;
+        if (last == null || !last.cause.equals(cause)) {
+            last = new Refusal(cause, Problem.refused(cause).reply());
+            lastRefusal = last;
+        }
+        return last.reply;
+    }
+
+    private CompletionStage<Reply> show(Call call) {
+        var id = call.parameter("id");
+        // A decided row is found without asking the log, so a node that is cut off could show it to a revoked token.
+        var status = service.status();
+        if (!status.ready()) {
+            throw Problem.unavailable(status.problem());
+        }
+        return call.read(
+                service.results().transfer(Name.of(call.idPrefix() + id)),
+                () -> new Problem(404, "id: no transfer is saved as " + BadInput.shown(id)),
+                stored -> {
+                    boolean undecided = stored.row() == null && stored.payment() instanceof Event.Live;
+                    return new Answer(undecided ? 202 : 200, Views.transfer(stored, currency))
+                            .withId(id)
+                            .reply();
+                });
+    }
+
+    private static Reply inJson(Batch<Transfer> batch, List<Outcome> outcomes) {
+        var answers = new ArrayList<Answer>(outcomes.size());
+        outcomes.forEach(outcome -> answers.add(Outcomes.answer(outcome)));
+        return batch.reply(answers);
+    }
+
+    /** Adds the message's transactions to the batch, and returns the way to answer them with a pacs.002. */
+    private static Function<List<Outcome>, Reply> readXml(byte[] message, Batch<Transfer> batch) {
+        var transactions = new ArrayList<Transaction>();
+        int version = Pacs008Reader.read(new ByteArrayInputStream(message), transaction -> {
+            batch.add(transaction);
+            transactions.add(transaction);
+        });
+        return outcomes -> {
+            var id = UUID.randomUUID().toString().replace("-", "");
+            long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+            var statuses = batch.results(outcomes.stream().map(Outcomes::status).toList(), Outcomes::invalid);
+            var out = new ByteArrayOutputStream();
+            Pacs002Writer.write(new Pacs002Writer.Report(id, nowMicros, version, transactions), statuses, out);
+            return Reply.ok(Reply.XML, out.toByteArray());
+        };
+    }
+
+    private static boolean wantsXml(Call call) {
+        var accept =
+                String.valueOf(call.request().getHeader(HttpHeaders.ACCEPT)).toLowerCase(Locale.ROOT);
+        return (accept.contains(Reply.XML) || accept.contains("text/xml")) && !accept.contains(Reply.NDJSON);
+    }
+}

@@ -1,0 +1,133 @@
+package ringwatch.serve.backtest;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Keys;
+import ringwatch.base.wire.Codec;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Copies;
+import ringwatch.cluster.reads.Job;
+import ringwatch.cluster.reads.Mishaps;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.cluster.reads.Router;
+import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.mule.MuleCheck;
+import ringwatch.pipeline.check.trail.FlowCheck;
+import ringwatch.pipeline.check.trail.HardSearches;
+import ringwatch.pipeline.check.trail.RingCheck;
+import ringwatch.store.Edges;
+import ringwatch.store.Facts;
+
+/**
+ * A second set of the checks, for which the log stopped at one notice. It serves every position through that notice, and
+ * what it builds or learns stays out of the live checks. Owned by the background loop.
+ */
+final class Workbench {
+    /** Checks start their background work on a notice, so they hear the same one again and again. */
+    private static final long REPEAT_NOTICE_NANOS = Nanos.millis(20);
+
+    private record Kind<Q, A>(Codec<Q> question, Codec<A> answer, Answers.Handler<Q, A> handler) {
+        byte[] answer(int shard, byte[] asked) {
+            return answer.encode(handler.answer(shard, question.decode(asked)));
+        }
+    }
+
+    final Check ring;
+    final Check mule;
+    final Check flow;
+
+    private final Router router;
+    private final Notice notice;
+    private final Job background;
+    private final Map<Integer, Kind<?, ?>> kinds = new HashMap<>();
+
+    Workbench(Keys keys, Edges edges, Facts facts, Copies copies, Router router, Notice notice) {
+        var hardSearches = new HardSearches(keys, router.loop());
+        this.ring = new RingCheck(keys, edges, facts, hardSearches);
+        this.mule = new MuleCheck(keys, edges, facts, copies::whole);
+        this.flow = new FlowCheck(keys, edges, facts, hardSearches);
+        this.router = router;
+        this.notice = notice;
+        this.background = newJob(() -> {});
+    }
+
+    void open() {
+        var answers = new Answers() {
+            @Override
+            public <A, Q extends Question<A>> void serve(Class<Q> kind, Class<A> answerKind, Handler<Q, A> handler) {
+                kinds.putIfAbsent(Mesh.tagOf(kind), new Kind<>(Codec.of(kind), Codec.of(answerKind), handler));
+            }
+        };
+        checks().forEach(check -> check.serve(answers));
+        repeatNotice();
+    }
+
+    void close() {
+        background.callOff();
+    }
+
+    boolean reaches(long position) {
+        return position <= notice.through();
+    }
+
+    /** A job that reads as of this bench's notice. */
+    Job newJob(Runnable onFailure) {
+        return Job.expendable(notice.index(), Mishaps.Work.READ, onFailure);
+    }
+
+    /** Runs work in a later turn of the background loop, with reads that stay on the background loops however they are used. */
+    void run(Job job, long position, Consumer<Reads> work) {
+        router.run(
+                job,
+                plain -> work.accept(new Reads() {
+                    @Override
+                    public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
+                        send(plain, position, shard, question, then);
+                    }
+
+                    @Override
+                    public boolean isCalledOff() {
+                        return job.isCalledOff();
+                    }
+
+                    @Override
+                    public void slowly(Consumer<Reads> rest) {
+                        run(job, position, rest);
+                    }
+                }));
+    }
+
+    Errand.Done answer(int shard, Errand errand) {
+        return new Errand.Done(Objects.requireNonNull(kinds.get(errand.kind())).answer(shard, errand.question()));
+    }
+
+    @SuppressWarnings("unchecked") // A kind is filed under its question's class.
+    private <A> void send(Reads plain, long position, int shard, Question<A> question, Consumer<A> then) {
+        int tag = Mesh.tagOf(question.getClass());
+        var kind = (Kind<Question<A>, A>) Objects.requireNonNull(kinds.get(tag));
+        plain.ask(
+                shard,
+                new Errand(position, notice, tag, kind.question.encode(question), question.delayNanos()),
+                done -> then.accept(kind.answer.decode(done.answer())));
+    }
+
+    private List<Check> checks() {
+        return List.of(ring, mule, flow);
+    }
+
+    private void repeatNotice() {
+        if (!background.isCalledOff()) {
+            // Background reads go to the stores alone, so any bench can answer them.
+            Consumer<Consumer<Reads>> reads = work -> run(background, 0, work);
+            checks().forEach(check -> check.onNotice(notice.through(), List.of(), reads));
+            checks().forEach(check -> check.onAnnounced(notice.through(), List.of(), reads));
+            router.loop().after(REPEAT_NOTICE_NANOS, this::repeatNotice);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package ringwatch.serve.backup;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import ringwatch.base.wire.Sealed;
+import ringwatch.client.CallFailed;
+import ringwatch.client.RingwatchClient;
+import ringwatch.store.disk.FolderDisk;
+
+/** A finished backup in a folder. */
+public final class Backup {
+    /** Each has one page under way, which spares live traffic. */
+    private static final int SHARDS_AT_ONCE = 4;
+
+    private final Path folder;
+    private final Manifest manifest;
+
+    private Backup(Path folder, Manifest manifest) {
+        this.folder = folder;
+        this.manifest = manifest;
+    }
+
+    /** Copies a running cluster into a new or empty folder, which only its owner can then read. */
+    public static Backup take(RingwatchClient cluster, Path folder)
+            throws IOException, InterruptedException, ExecutionException {
+        var snapshot = fetch(cluster, "/v1/backup", Snapshot.SEALED);
+        return take(snapshot, cursor -> fetch(cluster, "/v1/backup/" + cursor.text(), Part.SEALED), folder);
+    }
+
+    static Backup take(Snapshot snapshot, Function<Cursor, Part> parts, Path folder)
+            throws IOException, InterruptedException, ExecutionException {
+        requireEmpty(folder);
+        var disk = new FolderDisk(folder);
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+        var horizon = Horizon.of(snapshot.ledger());
+        long needed = snapshot.ledger().erasable().since();
+        var digests = Crew.run(
+                snapshot.shards(),
+                SHARDS_AT_ONCE,
+                shard -> new ShardFile(folder, shard).write(horizon, cursor -> whole(parts.apply(cursor), needed)));
+        var manifest = new Manifest(UUID.randomUUID().toString(), snapshot, digests);
+        disk.replace(Manifest.FILE, Manifest.SEALED.seal(manifest));
+        return new Backup(folder, manifest);
+    }
+
+    /** Reads only the manifest. */
+    public static Backup open(Path folder) throws IOException {
+        var file = folder.resolve(Manifest.FILE);
+        if (!Files.exists(file)) {
+            throw new IOException(folder + " holds no backup, or one that was never finished: it has no manifest");
+        }
+        return new Backup(
+                folder,
+                Manifest.SEALED
+                        .open(Files.readAllBytes(file))
+                        .orElseThrow(() -> new IOException("The backup is damaged: " + file + " fails its checksum")));
+    }
+
+    /** Reads every byte, and fails unless all are as they were written. Gives their number. */
+    public long verify() throws InterruptedException, ExecutionException {
+        var sizes = Crew.run(snapshot().shards(), SHARDS_AT_ONCE, shard -> {
+            var file = file(shard);
+            if (!Arrays.equals(file.digest(), manifest.digests().get(shard))) {
+                throw file.damaged();
+            }
+            return Files.size(file.path());
+        });
+        return sizes.stream().mapToLong(Long::longValue).sum();
+    }
+
+    public UUID id() {
+        return UUID.fromString(manifest.id());
+    }
+
+    public Snapshot snapshot() {
+        return manifest.snapshot();
+    }
+
+    ShardFile file(int shard) {
+        return new ShardFile(folder, shard);
+    }
+
+    private static Part whole(Part part, long neededSince) {
+        if (part.erasedSince() > neededSince) {
+            throw new CallFailed(
+                    "A node erased what had outlived the retention while the backup still needed it. Take it again");
+        }
+        return part;
+    }
+
+    private static void requireEmpty(Path folder) throws IOException {
+        if (Files.exists(folder)) {
+            var entries = folder.toFile().list();
+            if (entries == null || entries.length > 0) {
+                throw new IOException(folder + " is not an empty folder. Give each backup a new one");
+            }
+        }
+    }
+
+    private static <T> T fetch(RingwatchClient cluster, String path, Sealed<T> sealed) {
+        var reply = cluster.get(path).join().orThrow();
+        return sealed.open(reply.body())
+                .orElseThrow(() -> new CallFailed(reply.node() + " sent a page that fails its checksum"));
+    }
+}

@@ -1,0 +1,18 @@
+package ringwatch.serve.backup;
+
+import java.util.List;
+import ringwatch.base.wire.Sealed;
+import ringwatch.pipeline.write.Checkpoint;
+
+/**
+ * Written last, so that a backup without it is known to be unfinished.
+ *
+ * @param digests the SHA-256 of each shard's file
+ */
+record Manifest(String id, Snapshot snapshot, List<byte[]> digests) {
+    /** Of the files, and of the calls that fetch them. */
+    static final int FORMAT = Checkpoint.FORMAT;
+
+    static final String FILE = "manifest";
+    static final Sealed<Manifest> SEALED = new Sealed<>(Manifest.class, FORMAT);
+}

@@ -1,0 +1,148 @@
+package ringwatch.serve.casework;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Row;
+import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.store.FactKey;
+import ringwatch.store.Facts;
+import ringwatch.store.Table;
+import ringwatch.store.Transfers;
+import ringwatch.store.reference.FlagState;
+import ringwatch.store.reference.ReferenceData;
+import ringwatch.store.reference.Span;
+
+/** Reads single things from this node's shards, and answers the questions that ask for one. Any thread may call. */
+final class Archive {
+    private static final Codec<Alert> ALERT = Codec.of(Alert.class);
+    private static final Codec<Row> ROW = Codec.of(Row.class);
+
+    @WireId(702)
+    record HistoryOf(Action.Target target, Name subject) implements Question.Query<History> {}
+
+    @WireId(703)
+    record TransferNamed(Name id) implements Question.Query<MaybeTransfer> {}
+
+    record MaybeTransfer(@Nullable TransferFile file) {}
+
+    @WireId(704)
+    record TransferAt(long position) implements Question.Query<TransferFile> {}
+
+    @WireId(711)
+    record MuleFlagOf(Name account, long position) implements Question.Query<FlagState> {}
+
+    final Keys keys;
+    final Facts facts;
+    final ReferenceData reference;
+
+    Archive(Keys keys, Facts facts) {
+        this.keys = keys;
+        this.facts = facts;
+        this.reference = new ReferenceData(keys, facts);
+    }
+
+    void serve(Answers answers) {
+        answers.serve(HistoryOf.class, History.class, (_, ask) -> history(ask.target, ask.subject));
+        answers.serve(
+                MuleFlagOf.class,
+                FlagState.class,
+                (_, ask) ->
+                        reference.account(ask.account, Span.at(ask.position)).mule());
+        answers.serve(TransferAt.class, TransferFile.class, (shard, ask) -> transfer(shard, ask.position));
+        answers.serve(TransferNamed.class, MaybeTransfer.class, (shard, ask) -> {
+            var position = Transfers.positionOf(facts, shard, ask.id);
+            return new MaybeTransfer(position.isEmpty() ? null : transfer(shard, position.getAsLong()));
+        });
+    }
+
+    /** Gives the files of those transfers that exist. */
+    void askTransfers(Reads reads, List<Name> ids, Consumer<List<TransferFile>> then) {
+        reads.<Name, MaybeTransfer>askAll(
+                ids,
+                keys::shard,
+                TransferNamed::new,
+                found -> then.accept(found.stream()
+                        .map(MaybeTransfer::file)
+                        .filter(Objects::nonNull)
+                        .toList()));
+    }
+
+    void askHistories(Reads reads, Action.Target target, List<Name> subjects, Consumer<List<History>> then) {
+        reads.askAll(subjects, keys::shard, subject -> new HistoryOf(target, subject), then);
+    }
+
+    /** Whether each transfer's payee is a mule at a position. */
+    void askPayeeFlags(Reads reads, List<TransferFile> files, long position, Consumer<List<FlagState>> then) {
+        var payees = files.stream().map(file -> file.transfer().payee()).toList();
+        reads.askAll(payees, keys::shard, payee -> new MuleFlagOf(payee, position), then);
+    }
+
+    History history(Action.Target target, Name subject) {
+        History[] history = {History.EMPTY};
+        var prefix = Indexes.actionsPrefix(keys, target, subject);
+        // What was done to a forgotten transfer does not pass to the next with its id.
+        long after = target == Action.Target.TRANSFER
+                ? Transfers.positionOf(facts, keys.shard(subject), subject).orElse(0)
+                : 0;
+        facts.scanNumbers(keys.shard(subject), Table.ACTIONS, prefix, after, Long.MAX_VALUE, (key, value) -> {
+            history[0] = history[0].with(FactKey.number(key), Indexes.ACTION.decode(value));
+            return true;
+        });
+        return history[0];
+    }
+
+    TransferFile transfer(int shard, long position) {
+        var payment = Transfers.at(facts, shard, position);
+        var number = facts.get(shard, Table.ROWS, FactKey.of(position));
+        var row = number == null ? null : facts.get(shard, Table.ROW_FEED, number);
+        var findings = new ArrayList<Indexes.Finding>();
+        facts.scan(
+                shard,
+                Table.TRANSFER_ALERTS,
+                FactKey.of(position),
+                FactKey.NONE,
+                (_, value) -> findings.add(Indexes.Finding.CODEC.decode(value)));
+        return new TransferFile(
+                new StoredTransfer(position, payment, row == null ? null : ROW.decode(row)),
+                findings,
+                history(Action.Target.TRANSFER, payment.transfer().id()));
+    }
+
+    Alert alert(int shard, long number) {
+        return ALERT.decode(Objects.requireNonNull(facts.get(shard, Table.ALERTS, FactKey.of(number))));
+    }
+
+    /** A shard's alerts with numbers above one and through another, for as long as the visitor returns true. */
+    void alerts(int shard, long after, long through, Predicate<Alert> visitor) {
+        facts.scanNumbers(
+                shard, Table.ALERTS, FactKey.NONE, after, through, (_, value) -> visitor.test(ALERT.decode(value)));
+    }
+
+    /** The first numbers of a case's alerts above one and through another. */
+    List<Long> alertNumbers(int shard, String caseId, long after, long through, int limit) {
+        var numbers = new ArrayList<Long>();
+        facts.scanNumbers(
+                shard,
+                Table.CASE_ALERTS,
+                AlertSink.prefix(caseId),
+                after,
+                through,
+                (key, _) -> numbers.add(FactKey.number(key)) && numbers.size() < limit);
+        return numbers;
+    }
+}

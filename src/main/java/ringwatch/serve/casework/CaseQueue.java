@@ -1,0 +1,218 @@
+package ringwatch.serve.casework;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.pipeline.sink.Indexes;
+import ringwatch.store.FactKey;
+import ringwatch.store.Table;
+
+/**
+ * Lists cases. The indexes hold alerts, and a case stands where the first of its open alerts that passes the filter does.
+ * So a new alert moves a case, or brings a closed one back, without anything being rewritten.
+ */
+public final class CaseQueue {
+    /** There are no reverse scans, so the newest come from a stretch of the feed with about this many on each shard. */
+    private static final int STRETCH_PER_SHARD = 64;
+
+    /** Most closed cases have no waiting transfer, so many are asked for to find a few. */
+    private static final int MIN_CLOSED_PER_QUESTION = 100;
+
+    /** Which cases, and in what order. */
+    public enum View {
+        LARGEST,
+        OLDEST,
+        NEWEST,
+        /** Those that the asker has taken, the last taken first. */
+        MINE,
+        /** The last closed first. */
+        CLOSED,
+        /** Closed, but with a transfer that is neither released nor rejected. The last closed first. */
+        UNRESOLVED
+    }
+
+    /** The reasons and the amount are those of an alert. They do not narrow the last three views. */
+    public record Filter(View view, List<Reason> reasons, long minAmountMinor, String asker) {}
+
+    /** A case, and the alert that it is listed for. */
+    public record Row(CaseState state, Alert alert) {}
+
+    @WireId(700)
+    record Scan(Filter filter, long through, Rank from, int wanted) implements Question.Query<Hits> {}
+
+    record Hit(Rank rank, String caseId, long number) implements Merge.Item {
+        @Override
+        public Object identity() {
+            return caseId;
+        }
+    }
+
+    record Hits(List<Hit> items, @Nullable Rank next) implements Merge.Part<Hit> {}
+
+    @WireId(701)
+    record RowOf(String caseId, long number, boolean orLarger, long through) implements Question.Query<Row> {}
+
+    private final Archive archive;
+    private final WaitingTransfers waiting;
+
+    CaseQueue(Archive archive) {
+        this.archive = archive;
+        this.waiting = new WaitingTransfers(archive);
+    }
+
+    void serve(Answers answers) {
+        answers.serve(Scan.class, Hits.class, (shard, scan) -> new Scanner(shard, scan).run());
+        answers.serve(RowOf.class, Row.class, this::row);
+    }
+
+    private Row row(int shard, RowOf ask) {
+        var alert = archive.alert(shard, ask.number);
+        if (ask.orLarger) {
+            for (long number : archive.alertNumbers(shard, ask.caseId, ask.number, ask.through, CaseState.MAX_COUNT)) {
+                var later = archive.alert(shard, number);
+                alert = later.amountMinor() > alert.amountMinor() ? later : alert;
+            }
+        }
+        return new Row(CaseState.read(archive, shard, ask.caseId, ask.through), alert);
+    }
+
+    void list(Reads reads, Filter filter, long through, int limit, Consumer<Listing<Row>> done) {
+        // Each reason has an index by value of its own, so that a rare one is not buried under the common ones.
+        var filters = filter.view == View.LARGEST
+                ? filter.reasons.stream().map(one -> new Filter(filter.view, List.of(one), filter.minAmountMinor, ""))
+                : Stream.of(filter);
+        var sources = filters.flatMap(part ->
+                        Merge.<Hits>everyShard(archive.keys, (from, wanted) -> new Scan(part, through, from, wanted))
+                                .stream())
+                .toList();
+        var search = waiting.new Search(reads, through);
+        boolean byLargest = filter.view == View.MINE || filter.view == View.CLOSED;
+        new Merge<Hit, Hits>(
+                        reads,
+                        limit,
+                        filter.view == View.UNRESOLVED ? search::sift : (hits, then) -> then.accept(hits),
+                        hits -> reads.<Hit, Row>askAll(
+                                hits.items(),
+                                hit -> AlertSink.shardOf(archive.keys, hit.caseId),
+                                hit -> new RowOf(hit.caseId, hit.number, byLargest, through),
+                                rows -> done.accept(
+                                        new Listing<>(rows, hits.gaveUpAt() == null && search.isComplete()))))
+                .gather(sources, Rank.FIRST);
+    }
+
+    /** Answers one question. */
+    private final class Scanner {
+        private final int shard;
+        private final Scan scan;
+        private final Gleaner<Hit> gleaner;
+
+        /** For each case met so far, the number up to which its alerts are passed over. */
+        private final Map<String, Long> passedThrough = new HashMap<>();
+
+        Scanner(int shard, Scan scan) {
+            this.shard = shard;
+            this.scan = scan;
+            this.gleaner = new Gleaner<>(
+                    scan.filter.view == View.UNRESOLVED ? Math.max(scan.wanted, MIN_CLOSED_PER_QUESTION) : scan.wanted);
+        }
+
+        Hits run() {
+            switch (scan.filter.view) {
+                case LARGEST -> largest();
+                case OLDEST ->
+                    archive.alerts(
+                            shard,
+                            Math.max(0, scan.from.major() - 1),
+                            scan.through,
+                            alert -> step(Rank.of(alert.number()), alert));
+                case NEWEST -> newest();
+                case MINE, CLOSED, UNRESOLVED -> worked();
+            }
+            return new Hits(gleaner.items(), gleaner.next());
+        }
+
+        private void largest() {
+            var prefix = new Indexes.Worklist.ByValue(scan.filter.reasons.getFirst()).prefix();
+            var from = FactKey.of(FactKey.of(prefix, scan.from.major()), scan.from.minor());
+            archive.facts.scan(shard, Table.WORKLISTS, prefix, from, (key, value) -> {
+                var rank = new Rank(ByteBuffer.wrap(key).getLong(prefix.length), FactKey.number(key));
+                return Indexes.falling(rank.major()) >= scan.filter.minAmountMinor
+                        && gleaner.step(rank, () -> ifOpen(rank, new String(value, UTF_8), rank.minor()));
+            });
+        }
+
+        private void newest() {
+            long stretch = (long) STRETCH_PER_SHARD * archive.keys.shards();
+            long end = Math.min(scan.through, Indexes.falling(scan.from.major()));
+            // Moving on to a stretch is a step too, so a shard with few alerts is not searched without end.
+            for (; end > 0 && gleaner.step(Rank.of(Indexes.falling(end)), Optional::empty); end -= stretch) {
+                var alerts = new ArrayList<Alert>();
+                archive.alerts(shard, Math.max(0, end - stretch), end, alerts::add);
+                for (var alert : alerts.reversed()) {
+                    if (!step(Rank.of(Indexes.falling(alert.number())), alert)) {
+                        return;
+                    }
+                }
+            }
+        }
+
+        private void worked() {
+            var prefix = new Indexes.Worklist.Worked().prefix();
+            archive.facts.scan(shard, Table.WORKLISTS, prefix, FactKey.of(prefix, scan.from.major()), (key, value) -> {
+                var rank = Rank.of(FactKey.number(key));
+                return gleaner.step(rank, () -> ifInView(rank, new Name(value).toString()));
+            });
+        }
+
+        private boolean step(Rank rank, Alert alert) {
+            boolean passes = alert.amountMinor() >= scan.filter.minAmountMinor
+                    && scan.filter.reasons.contains(alert.evidence().kind());
+            return gleaner.step(rank, () -> passes ? ifOpen(rank, alert.caseId(), alert.number()) : Optional.empty());
+        }
+
+        private Optional<Hit> ifOpen(Rank rank, String caseId, long number) {
+            long passed = passedThrough.computeIfAbsent(
+                    caseId,
+                    _ -> archive.history(Action.Target.CASE, Name.of(caseId)).closedThrough());
+            if (number <= passed || number > scan.through) {
+                return Optional.empty();
+            }
+            passedThrough.put(caseId, Long.MAX_VALUE);
+            return Optional.of(new Hit(rank, caseId, number));
+        }
+
+        private Optional<Hit> ifInView(Rank rank, String caseId) {
+            var history = archive.history(Action.Target.CASE, Name.of(caseId));
+            var open = archive.alertNumbers(shard, caseId, history.closedThrough(), scan.through, 1);
+            boolean inView = scan.filter.view == View.MINE
+                    ? history.owner().equals(Optional.of(scan.filter.asker))
+                    : open.isEmpty();
+            if (!inView) {
+                return Optional.empty();
+            }
+            if (scan.filter.view == View.UNRESOLVED) {
+                // No alert of the case is above this number.
+                return Optional.of(new Hit(rank, caseId, history.closedThrough()));
+            }
+            var shown = open.isEmpty() ? archive.alertNumbers(shard, caseId, 0, scan.through, 1) : open;
+            return shown.stream().findFirst().map(number -> new Hit(rank, caseId, number));
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package ringwatch.serve.casework;
+
+import java.util.Optional;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Name;
+
+/**
+ * Where a case stands. Reading it costs the same however many alerts the case has.
+ *
+ * @param alerts how many it has, counted no further than {@link #MAX_COUNT}, as are {@code openAlerts}
+ */
+public record CaseState(String id, History history, int alerts, int openAlerts) {
+    public static final int MAX_COUNT = 1000;
+
+    static CaseState read(Archive archive, int shard, String id, long through) {
+        var history = archive.history(Action.Target.CASE, Name.of(id));
+        long closed = history.closedThrough();
+        int alerts = archive.alertNumbers(shard, id, 0, through, MAX_COUNT).size();
+        int open = closed == 0
+                ? alerts
+                : archive.alertNumbers(shard, id, closed, through, MAX_COUNT).size();
+        return new CaseState(id, history, alerts, open);
+    }
+
+    /** How it was closed, or nothing if it is open. */
+    public Optional<Action.Verb> outcome() {
+        return history.closing().filter(_ -> openAlerts == 0).map(Action::verb);
+    }
+}

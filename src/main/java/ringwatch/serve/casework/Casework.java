@@ -1,0 +1,167 @@
+package ringwatch.serve.casework;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Member;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Row;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.serve.query.Inquiries;
+import ringwatch.serve.query.Read;
+import ringwatch.serve.query.Results;
+
+/** A node's answers to analysts. Any thread may call. Every future completes, and normally. */
+public final class Casework {
+    /** What a node knows without asking anyone, so it can be shown during an outage too. */
+    public record Overview(List<Pulse.Second> seconds, List<Member> members, long owedChecks) {}
+
+    /** The front loop, with the state that it owns. */
+    public record Front(Loop loop, Ledger ledger, Pulse pulse) {}
+
+    private final Readers readers;
+    private final Inquiries inquiries;
+    private final Front front;
+
+    public Casework(Readers readers, Inquiries inquiries, Front front) {
+        this.readers = readers;
+        this.inquiries = inquiries;
+        this.front = front;
+    }
+
+    public CompletableFuture<Overview> overview(long nowMicros) {
+        return CompletableFuture.supplyAsync(
+                () -> new Overview(
+                        front.pulse.before(nowMicros),
+                        front.ledger.placement().members(),
+                        front.ledger.owed().size()),
+                front.loop);
+    }
+
+    public CompletableFuture<Read<Listing<CaseQueue.Row>>> queue(CaseQueue.Filter filter, int limit) {
+        return inquiries.ofShards(
+                (moment, reads, done) -> readers.cases.list(reads, filter, moment.alerts(), limit, found(done)));
+    }
+
+    public CompletableFuture<Read<Listing<TimeoutQueue.Row>>> timeouts(List<TimeoutQueue.LateCheck> checks, int limit) {
+        return afterChecks(through -> (moment, reads, done) ->
+                readers.timeouts.list(reads, checks, through, moment.lastPosition(), limit, found(done)));
+    }
+
+    /** Of those of the transfers that exist. */
+    public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids) {
+        return afterChecks(through -> (moment, reads, done) ->
+                Standing.read(readers.archive, reads, ids, through, moment.lastPosition(), found(done)));
+    }
+
+    /** A page of the feed of decisions, with their transfers. */
+    public CompletableFuture<Read<Results.Page<DecidedTransfers.Item>>> withTransfers(
+            CompletableFuture<Read<Results.Page<Row>>> decisions) {
+        return next(
+                decisions,
+                page -> (_, reads, done) -> DecidedTransfers.read(
+                        readers.archive,
+                        reads,
+                        page.items(),
+                        items -> done.accept(new Read.Found<>(new Results.Page<>(items, page.next(), page.missed())))));
+    }
+
+    public CompletableFuture<Read<Long>> lastPosition() {
+        return inquiries.ofLedger(Ledger::lastPosition);
+    }
+
+    public CompletableFuture<Read<CaseFile>> caseFile(String id, long after, int limit) {
+        return inquiries.ofShards((moment, reads, done) -> CaseFile.read(
+                readers.archive,
+                reads,
+                new CaseFile.PageOf(id, after, moment.alerts(), limit),
+                moment.lastPosition(),
+                file -> done.accept(Read.of(file))));
+    }
+
+    public CompletableFuture<Read<TransferFile>> transferFile(Name id) {
+        return inquiries.ofShards((_, reads, done) -> readers.archive.askTransfers(
+                reads, List.of(id), files -> done.accept(Read.of(files.stream().findFirst()))));
+    }
+
+    public CompletableFuture<Read<List<History>>> histories(Action.Target target, List<Name> subjects) {
+        return inquiries.ofShards(
+                (_, reads, done) -> readers.archive.askHistories(reads, target, subjects, found(done)));
+    }
+
+    /** Of the transfers of one bank, or of all if its name is empty. */
+    public CompletableFuture<Read<Results.Page<History.Entry>>> resolutions(String bank, long after, int limit) {
+        return inquiries.ofShards((moment, reads, done) -> {
+            if (after > moment.lastPosition()) {
+                done.accept(new Read.Missing<>());
+            } else {
+                readers.resolutions.page(reads, bank, after, moment.lastPosition(), limit, found(done));
+            }
+        });
+    }
+
+    /** The transfer {@code via} is listed even among a hub's. */
+    public CompletableFuture<Read<Surroundings>> around(Surroundings.Thing centre, @Nullable Name via) {
+        return inquiries.ofShards((moment, reads, done) -> readers.neighbours.around(
+                centre,
+                via,
+                moment,
+                reads,
+                around -> done.accept(around.isEmpty() ? new Read.Missing<>() : new Read.Found<>(around))));
+    }
+
+    /** Those of the candidates that exist, in the same order. */
+    public CompletableFuture<Read<List<Surroundings.Thing>>> existing(List<Surroundings.Thing> candidates) {
+        return inquiries.ofShards((moment, reads, done) -> {
+            var left = new ArrayList<>(candidates);
+            int[] unanswered = {candidates.size()};
+            candidates.forEach(thing -> exists(thing, moment, reads, exists -> {
+                if (!exists) {
+                    left.remove(thing);
+                }
+                if (--unanswered[0] == 0) {
+                    done.accept(new Read.Found<>(left));
+                }
+            }));
+        });
+    }
+
+    private void exists(Surroundings.Thing thing, Inquiries.Moment moment, Reads reads, Consumer<Boolean> then) {
+        switch (thing.kind()) {
+            case TRANSFER ->
+                readers.archive.askTransfers(reads, List.of(thing.name()), files -> then.accept(!files.isEmpty()));
+            case CASE ->
+                reads.ask(
+                        readers.archive.keys.shard(thing.name()),
+                        new CaseFile.PageOf(thing.name().toString(), 0, moment.alerts(), 1),
+                        page -> then.accept(page.state().alerts() > 0));
+            case ACCOUNT, CUSTOMER, IDENTIFIER ->
+                readers.neighbours.around(thing, null, moment, reads, around -> then.accept(!around.isEmpty()));
+        }
+    }
+
+    /** Asks the ledger first which checks have ended, so that the shards then have all that those found. */
+    private <T> CompletableFuture<Read<T>> afterChecks(Function<Long, Inquiries.OfShards<T>> query) {
+        return next(inquiries.ofLedger(Ledger::checkedThrough), query);
+    }
+
+    private <A, T> CompletableFuture<Read<T>> next(
+            CompletableFuture<Read<A>> first, Function<A, Inquiries.OfShards<T>> query) {
+        return first.thenCompose(read -> switch (read) {
+            case Read.Found<A>(A value) -> inquiries.ofShards(query.apply(value));
+            case Read.Missing<A> _ -> CompletableFuture.<Read<T>>completedFuture(new Read.Missing<>());
+            case Read.Unavailable<A>(String cause) ->
+                CompletableFuture.<Read<T>>completedFuture(new Read.Unavailable<>(cause));
+        });
+    }
+
+    private static <T> Consumer<T> found(Consumer<Read<T>> done) {
+        return value -> done.accept(new Read.Found<>(value));
+    }
+}

@@ -1,0 +1,114 @@
+package ringwatch.serve.casework;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import ringwatch.base.model.Action;
+
+/** The actions on one subject in the order of their positions, and what they add up to. */
+public record History(List<Entry> entries) {
+    static final History EMPTY = new History(List.of());
+
+    private static final long RESEND_MICROS = 60_000_000;
+
+    /** A saved action. One that lost a race with a colleague's stays on record, and has no effect. */
+    public record Entry(long position, Action action, boolean counts) {}
+
+    History with(long position, Action action) {
+        var longer = new ArrayList<>(entries);
+        longer.add(new Entry(position, action, clashOf(action).isEmpty()));
+        return new History(longer);
+    }
+
+    /**
+     * The action that stands in the way of a new one. A transfer is resolved once and for all. A case is changed only by
+     * someone who has seen what colleagues did to it. Notes and flags get in nobody's way.
+     */
+    public Optional<Entry> clashOf(Action next) {
+        if (next.verb() == Action.Verb.NOTE) {
+            return Optional.empty();
+        }
+        return switch (next.target()) {
+            case TRANSFER -> resolution();
+            case CASE -> changeByColleague(next.by(), next.seen());
+            case ACCOUNT -> Optional.empty();
+        };
+    }
+
+    /** The last thing but a note that someone else did after a position. */
+    public Optional<Entry> changeByColleague(String author, long seen) {
+        return last(action -> action.verb() != Action.Verb.NOTE && !action.by().equals(author))
+                .filter(entry -> entry.position > seen);
+    }
+
+    /**
+     * The action of which this is a resend. A flag is never one, since other events change flags too. The same note is one
+     * only for a minute, and only if its author had not seen the first.
+     */
+    public Optional<Entry> originalOf(Action next) {
+        Predicate<Action> isSame = action -> action.verb() == next.verb()
+                && action.by().equals(next.by())
+                && action.hasReason(next.why())
+                && action.alertsThrough() == next.alertsThrough();
+        if (next.verb() == Action.Verb.NOTE) {
+            return last(isSame)
+                    .filter(entry ->
+                            entry.position > next.seen() && next.atMicros() - entry.action.atMicros() < RESEND_MICROS);
+        }
+        return last(action -> action.verb() != Action.Verb.NOTE)
+                .filter(entry -> next.target() != Action.Target.ACCOUNT && isSame.test(entry.action));
+    }
+
+    /** What the author of the next action has seen, having seen this. */
+    public long lastPosition() {
+        return entries.isEmpty() ? 0 : entries.getLast().position;
+    }
+
+    /** A transfer's release or rejection. */
+    public Optional<Entry> resolution() {
+        return last(action -> action.verb().resolvesTransfer());
+    }
+
+    /** Who has taken a case, and has neither closed it nor put it back. */
+    public Optional<String> owner() {
+        return last(action -> action.verb() != Action.Verb.NOTE)
+                .filter(entry -> entry.action.verb() == Action.Verb.TAKE)
+                .map(entry -> entry.action.by());
+    }
+
+    /** The action that last closed a case, unless the case was reopened since. */
+    public Optional<Action> closing() {
+        return last(action -> action.verb().closesCase() || action.verb() == Action.Verb.REOPEN)
+                .map(Entry::action)
+                .filter(action -> action.verb().closesCase());
+    }
+
+    /** The confirmation of fraud that stands. Closing later alerts as a false alarm does not undo it; reopening does. */
+    public Optional<Entry> confirmation() {
+        var closings = new ArrayList<Entry>();
+        for (var entry : entries) {
+            if (entry.counts && entry.action.verb().closesCase()) {
+                closings.add(entry);
+            } else if (entry.counts && entry.action.verb() == Action.Verb.REOPEN && !closings.isEmpty()) {
+                closings.removeLast();
+            }
+        }
+        return closings.stream()
+                .filter(entry -> entry.action.verb() == Action.Verb.CONFIRM)
+                .max(Comparator.comparingLong((Entry entry) -> entry.action.alertsThrough())
+                        .thenComparingLong(Entry::position));
+    }
+
+    /** A case is open as long as it has an alert with a higher number than this. */
+    public long closedThrough() {
+        return closing().map(Action::alertsThrough).orElse(0L);
+    }
+
+    private Optional<Entry> last(Predicate<Action> wanted) {
+        return entries.reversed().stream()
+                .filter(entry -> entry.counts && wanted.test(entry.action))
+                .findFirst();
+    }
+}

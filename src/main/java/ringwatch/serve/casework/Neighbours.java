@@ -1,0 +1,248 @@
+package ringwatch.serve.casework;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.serve.casework.Surroundings.Group;
+import ringwatch.serve.casework.Surroundings.Kind;
+import ringwatch.serve.casework.Surroundings.Neighbour;
+import ringwatch.serve.casework.Surroundings.Thing;
+import ringwatch.serve.casework.Surroundings.Tie;
+import ringwatch.serve.query.AccountLookup;
+import ringwatch.serve.query.Inquiries;
+import ringwatch.store.AccountView;
+import ringwatch.store.Direction;
+import ringwatch.store.Edges;
+import ringwatch.store.Ref;
+import ringwatch.store.reference.Names;
+import ringwatch.store.reference.ReferenceData;
+import ringwatch.store.reference.Span;
+
+/** Looks one step around. Of a hub's lists only a bounded part is read, and the latest of that are listed. */
+final class Neighbours {
+    /** Counting the names on a list stops after this many pages. */
+    private static final int MAX_PAGES = 20;
+
+    /** A list of edges is in the order of their amounts, so finding the latest means reading it. */
+    private static final int MAX_EDGES = 100_000;
+
+    @WireId(707)
+    record RefsOf(Name account, Direction direction, long position) implements Question.Query<Refs> {}
+
+    /** The latest of the refs that were read. */
+    record Refs(long count, List<Long> refs) {}
+
+    @WireId(708)
+    record GlanceAt(Name account, long position) implements Question.Query<Glance> {}
+
+    record Glance(long transfers, boolean mule, @Nullable Name customer) {}
+
+    @WireId(709)
+    record NamesOf(Tie tie, Name owner, @Nullable Name from, long position) implements Question.Query<Names> {}
+
+    private final Archive archive;
+    private final Keys keys;
+    private final Edges edges;
+    private final ReferenceData reference;
+    private final AccountLookup accounts;
+
+    Neighbours(Archive archive, Edges edges) {
+        this.archive = archive;
+        this.keys = archive.keys;
+        this.edges = edges;
+        this.reference = archive.reference;
+        this.accounts = new AccountLookup(keys, edges, archive.facts);
+    }
+
+    void serve(Answers answers) {
+        answers.serve(RefsOf.class, Refs.class, (_, ask) -> refs(ask));
+        answers.serve(GlanceAt.class, Glance.class, (_, ask) -> glance(ask));
+        answers.serve(NamesOf.class, Names.class, (_, ask) -> switch (ask.tie) {
+            case ACCOUNTS -> reference.accountsOf(ask.owner, ask.from, ask.position);
+            case IDENTIFIERS -> reference.identifiersOf(ask.owner, ask.from, Span.at(ask.position));
+            default -> reference.holdersOf(ask.owner, ask.from, Span.at(ask.position), ReferenceData.PAGE_NAMES);
+        });
+    }
+
+    void around(Thing centre, @Nullable Name via, Inquiries.Moment moment, Reads reads, Consumer<Surroundings> done) {
+        var look = new Look(centre.name(), moment, reads);
+        Consumer<List<Group>> plain = groups -> done.accept(new Surroundings(centre, null, History.EMPTY, groups));
+        switch (centre.kind()) {
+            case ACCOUNT ->
+                archive.askTransfers(
+                        reads, via == null ? List.of() : List.of(via), came -> look.aroundAccount(came, done));
+            case CUSTOMER ->
+                look.ownAccounts(
+                        own -> look.names(Tie.IDENTIFIERS, Kind.IDENTIFIER, held -> plain.accept(List.of(own, held))));
+            case IDENTIFIER -> look.names(Tie.HOLDERS, Kind.CUSTOMER, holders -> plain.accept(List.of(holders)));
+            case TRANSFER, CASE -> plain.accept(List.of());
+        }
+    }
+
+    private Refs refs(RefsOf ask) {
+        long key = keys.key(ask.account);
+        var latest = new PriorityQueue<Long>(Comparator.comparingLong(Ref::position));
+        int[] count = {0};
+        boolean whole = edges.scan(key, ask.direction, ask.position, (_, _, _, ref) -> {
+            latest.add(ref);
+            if (latest.size() > Surroundings.MAX_LISTED) {
+                latest.remove();
+            }
+            return ++count[0] < MAX_EDGES;
+        });
+        return new Refs(
+                whole ? count[0] : edges.degree(key, ask.direction),
+                latest.stream().sorted().toList());
+    }
+
+    private Glance glance(GlanceAt ask) {
+        long key = keys.key(ask.account);
+        var state = reference.account(ask.account, Span.at(ask.position));
+        long transfers = edges.degree(key, Direction.OUT) + edges.degree(key, Direction.IN);
+        return new Glance(transfers, state.mule().set(), state.customer());
+    }
+
+    /** One look, from the query loop. */
+    private final class Look {
+        private final Name centre;
+        private final Inquiries.Moment moment;
+        private final Reads reads;
+
+        Look(Name centre, Inquiries.Moment moment, Reads reads) {
+            this.centre = centre;
+            this.moment = moment;
+            this.reads = reads;
+        }
+
+        void aroundAccount(List<TransferFile> via, Consumer<Surroundings> done) {
+            var actions = new Archive.HistoryOf(Action.Target.ACCOUNT, centre);
+            accounts.find(
+                    centre,
+                    moment.lastPosition(),
+                    reads,
+                    view -> reads.ask(
+                            keys.shard(centre),
+                            actions,
+                            history -> payments(
+                                    Direction.IN,
+                                    via,
+                                    in -> payments(
+                                            Direction.OUT,
+                                            via,
+                                            out -> done.accept(new Surroundings(
+                                                    new Thing(Kind.ACCOUNT, centre),
+                                                    view,
+                                                    history,
+                                                    List.of(customerOf(view), in, out)))))));
+        }
+
+        /** Only an account's own row tells whether it is still the customer's. */
+        void ownAccounts(Consumer<Group> then) {
+            names(Tie.ACCOUNTS, Kind.ACCOUNT, ever -> {
+                var names =
+                        ever.listed().stream().map(one -> one.thing().name()).toList();
+                glanceAt(names, glances -> {
+                    var own = IntStream.range(0, names.size())
+                            .filter(i -> centre.equals(glances.get(i).customer))
+                            .mapToObj(i -> account(names.get(i), glances.get(i), null))
+                            .toList();
+                    then.accept(new Group(Tie.ACCOUNTS, ever.count() - names.size() + own.size(), own));
+                });
+            });
+        }
+
+        void names(Tie tie, Kind kind, Consumer<Group> then) {
+            var names = new ArrayList<Name>();
+            collect(new NamesOf(tie, centre, null, moment.lastPosition()), MAX_PAGES, names, () -> {
+                var listed = names.subList(0, Math.min(names.size(), Surroundings.MAX_LISTED));
+                then.accept(new Group(
+                        tie,
+                        names.size(),
+                        listed.stream().map(name -> plain(kind, name)).toList()));
+            });
+        }
+
+        private void collect(NamesOf ask, int pagesLeft, List<Name> names, Runnable then) {
+            reads.ask(keys.shard(centre), ask, page -> {
+                names.addAll(page.names());
+                if (page.next() == null || pagesLeft == 1) {
+                    then.run();
+                } else {
+                    collect(new NamesOf(ask.tie, centre, page.next(), ask.position), pagesLeft - 1, names, then);
+                }
+            });
+        }
+
+        private void payments(Direction direction, List<TransferFile> via, Consumer<Group> then) {
+            var tie = direction == Direction.OUT ? Tie.PAID : Tie.PAID_BY;
+            reads.ask(keys.shard(centre), new RefsOf(centre, direction, moment.announcedThrough()), list -> {
+                boolean isHub = list.count > list.refs.size();
+                reads.<Long, TransferFile>askAll(
+                        list.refs, Ref::idShard, ref -> new Archive.TransferAt(Ref.position(ref)), latest -> {
+                            var missed = via.stream()
+                                    .filter(came -> isHub
+                                            && latest.stream()
+                                                    .noneMatch(file -> file.stored()
+                                                                    .position()
+                                                            == came.stored().position()));
+                            farEnds(
+                                    Stream.concat(missed, latest.stream()).toList(),
+                                    direction,
+                                    ends -> then.accept(new Group(tie, isHub ? list.count : ends.size(), ends)));
+                        });
+            });
+        }
+
+        /** Edges are found by key, so their transfers confirm that they are this account's. */
+        private void farEnds(List<TransferFile> found, Direction direction, Consumer<List<Neighbour>> then) {
+            var files = found.stream()
+                    .filter(file -> end(file, direction.opposite()).equals(centre))
+                    .toList();
+            var names = files.stream().map(file -> end(file, direction)).toList();
+            glanceAt(
+                    names,
+                    glances -> then.accept(IntStream.range(0, files.size())
+                            .mapToObj(i -> account(names.get(i), glances.get(i), files.get(i)))
+                            .toList()));
+        }
+
+        private void glanceAt(List<Name> names, Consumer<List<Glance>> then) {
+            reads.askAll(names, keys::shard, name -> new GlanceAt(name, moment.lastPosition()), then);
+        }
+    }
+
+    private static Name end(TransferFile file, Direction direction) {
+        return direction == Direction.OUT
+                ? file.transfer().payee()
+                : file.transfer().payer();
+    }
+
+    private static Group customerOf(AccountView view) {
+        var customer = Optional.ofNullable(view.row()).map(Event.Account::customer).stream()
+                .map(name -> plain(Kind.CUSTOMER, name))
+                .toList();
+        return new Group(Tie.CUSTOMER, customer.size(), customer);
+    }
+
+    private static Neighbour account(Name name, Glance glance, @Nullable TransferFile by) {
+        return new Neighbour(new Thing(Kind.ACCOUNT, name), glance.transfers, glance.mule, by);
+    }
+
+    private static Neighbour plain(Kind kind, Name name) {
+        return new Neighbour(new Thing(kind, name), 0, false, null);
+    }
+}

@@ -1,0 +1,100 @@
+package ringwatch.serve.casework;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.Rows;
+import ringwatch.cluster.ledger.SavedEvents;
+
+/**
+ * Counts the whole cluster's decisions second by second, from the log that every node follows. Times are those at which
+ * the leader wrote the entries, so all nodes count alike, and catching up makes no spike. Owned by the front loop.
+ */
+public final class Pulse {
+    private static final int SECONDS_KEPT = 300;
+    private static final long MICROS_PER_SECOND = 1_000_000;
+    private static final long MAX_LATENCY_MICROS = 60 * MICROS_PER_SECOND;
+
+    /** A power of two. A transfer that is decided more than this many positions late has no latency. */
+    private static final int POSITIONS_KEPT = 1 << 16;
+
+    /** The latencies run from the entry that saved a transfer to the one that decided it. Timeouts are among the reviews. */
+    public record Second(
+            long epochSecond, long approve, long review, long hold, long timeouts, long p50Micros, long p99Micros) {}
+
+    private final @Nullable Second[] seconds = new Second[SECONDS_KEPT];
+    private final long[] savedAtMicros = new long[POSITIONS_KEPT];
+    private final long[] decisions = new long[Decision.values().length];
+    private final Histogram latencies = new Histogram(MAX_LATENCY_MICROS, 2);
+    private long second;
+    private long timeouts;
+    private long lastPosition;
+
+    public void onApplied(long wallMicros, List<Change> changes) {
+        if (wallMicros / MICROS_PER_SECOND != second) {
+            keepCurrent();
+            second = wallMicros / MICROS_PER_SECOND;
+            timeouts = 0;
+            Arrays.fill(decisions, 0);
+            latencies.reset();
+        }
+        for (var change : changes) {
+            if (change instanceof Rows rows) {
+                for (int i = 0; i < rows.size(); i++) {
+                    count(rows.position(i), rows.reasons(i), rows.decidedAtMicros(i));
+                }
+            } else if (change instanceof Change.Accepted accepted) {
+                note(accepted.events(), wallMicros);
+            }
+        }
+    }
+
+    /** The last minutes, oldest first, up to the last second whose entries have surely come. */
+    List<Second> before(long nowMicros) {
+        keepCurrent();
+        long end = nowMicros / MICROS_PER_SECOND - 1;
+        return LongStream.range(end - SECONDS_KEPT, end)
+                .mapToObj(at -> {
+                    var kept = seconds[Math.floorMod(at, SECONDS_KEPT)];
+                    return kept != null && kept.epochSecond == at ? kept : new Second(at, 0, 0, 0, 0, 0, 0);
+                })
+                .toList();
+    }
+
+    private void note(SavedEvents events, long wallMicros) {
+        for (int i = 0; i < events.size() && !events.isBulk(); i++) {
+            lastPosition = events.firstPosition() + i;
+            savedAtMicros[slotOf(lastPosition)] = wallMicros;
+        }
+    }
+
+    private void count(long position, List<Reason> reasons, long decidedAtMicros) {
+        decisions[Row.decisionFor(reasons).ordinal()]++;
+        timeouts += reasons.contains(Reason.TIMEOUT) ? 1 : 0;
+        long savedAt = savedAtMicros[slotOf(position)];
+        if (savedAt != 0 && lastPosition - position < POSITIONS_KEPT) {
+            latencies.recordValue(Math.clamp(decidedAtMicros - savedAt, 0, MAX_LATENCY_MICROS));
+        }
+    }
+
+    private void keepCurrent() {
+        seconds[Math.floorMod(second, SECONDS_KEPT)] = new Second(
+                second,
+                decisions[Decision.APPROVE.ordinal()],
+                decisions[Decision.REVIEW.ordinal()],
+                decisions[Decision.HOLD.ordinal()],
+                timeouts,
+                latencies.getValueAtPercentile(50),
+                latencies.getValueAtPercentile(99));
+    }
+
+    private static int slotOf(long position) {
+        return (int) position & (POSITIONS_KEPT - 1);
+    }
+}

@@ -1,0 +1,34 @@
+package ringwatch.serve.casework;
+
+import ringwatch.base.model.Keys;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.store.Edges;
+import ringwatch.store.Facts;
+
+/** The parts that read the shards. They are made before the rest of a node, which must know every kind of question. */
+public final class Readers {
+    final Archive archive;
+    final CaseQueue cases;
+    final TimeoutQueue timeouts;
+    final Resolutions resolutions;
+    final Neighbours neighbours;
+
+    public Readers(Keys keys, Edges edges, Facts facts) {
+        archive = new Archive(keys, facts);
+        cases = new CaseQueue(archive);
+        timeouts = new TimeoutQueue(archive);
+        resolutions = new Resolutions(archive);
+        neighbours = new Neighbours(archive, edges);
+    }
+
+    public void serve(Answers answers) {
+        archive.serve(answers);
+        cases.serve(answers);
+        timeouts.serve(answers);
+        resolutions.serve(answers);
+        neighbours.serve(answers);
+        CaseFile.serve(archive, answers);
+        TrailCountries.serve(archive, answers);
+        DecidedTransfers.serve(archive, answers);
+    }
+}

@@ -1,0 +1,57 @@
+package ringwatch.serve.casework;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Name;
+import ringwatch.store.AccountView;
+
+/**
+ * What lies one step from an account, a customer or an identifier.
+ *
+ * @param account the row and flags, if it is an account
+ */
+public record Surroundings(Thing centre, @Nullable AccountView account, History history, List<Group> groups) {
+    /** A group with more members than this is a hub's, and only so many of them are listed. */
+    public static final int MAX_LISTED = 40;
+
+    /** What a search can find. */
+    public enum Kind {
+        TRANSFER,
+        CASE,
+        ACCOUNT,
+        CUSTOMER,
+        IDENTIFIER
+    }
+
+    /** Something with a name. */
+    public record Thing(Kind kind, Name name) {}
+
+    /** How neighbours are tied to the centre. */
+    public enum Tie {
+        PAID,
+        PAID_BY,
+        CUSTOMER,
+        ACCOUNTS,
+        IDENTIFIERS,
+        HOLDERS
+    }
+
+    /**
+     * The neighbours with one kind of tie: one for each transfer, where the tie is a payment.
+     *
+     * @param count exact if all are listed. A large hub's count of transfers is close, and so are its other counts
+     */
+    public record Group(Tie tie, long count, List<Neighbour> listed) {}
+
+    /** An account comes with about how many transfers it has, so that a hub shows before it is opened. */
+    public record Neighbour(
+            Thing thing,
+            long transfers,
+            boolean mule,
+            @Nullable TransferFile by) {}
+
+    boolean isEmpty() {
+        return groups.stream().allMatch(group -> group.count == 0)
+                && (account == null || (account.row() == null && account.flags().isEmpty()));
+    }
+}

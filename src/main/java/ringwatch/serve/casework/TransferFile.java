@@ -1,0 +1,34 @@
+package ringwatch.serve.casework;
+
+import java.util.List;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.store.reference.FlagState;
+
+/** A transfer with its row, the alerts that it raised, and what analysts did about it. */
+public record TransferFile(StoredTransfer stored, List<Indexes.Finding> findings, History history) {
+    public Transfer transfer() {
+        return stored.payment().transfer();
+    }
+
+    /** Whether its payee's mule flag came after its check, which therefore did not know of it. */
+    boolean isOutdatedBy(FlagState payee) {
+        return payee.set()
+                && payee.since() > stored.position()
+                && findings.stream().noneMatch(finding -> finding.kind() == Reason.MULE);
+    }
+
+    /** The checks of all transfers through the position have ended, and their alerts are stored. */
+    boolean isBeingChecked(long checkedThrough) {
+        return findings.isEmpty() && stored.position() > checkedThrough;
+    }
+
+    /** Held or in review, whether or not someone has resolved it since. */
+    public boolean wasStopped() {
+        var row = stored.row();
+        return row != null && row.decision() != Decision.APPROVE;
+    }
+}

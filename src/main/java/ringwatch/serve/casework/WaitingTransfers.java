@@ -1,0 +1,110 @@
+package ringwatch.serve.casework;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import ringwatch.base.model.Alert;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.AlertSink;
+
+/**
+ * Finds, for each of some cases, its first alert whose transfer is neither released nor rejected. It remembers how far
+ * each case is resolved. That stays true, as a resolution is final, and losing it costs only time. Owned by the query loop.
+ */
+final class WaitingTransfers {
+    private static final int MAX_REMEMBERED_CASES = 100_000;
+    private static final int MAX_ALERTS_PER_QUERY = 20_000;
+    private static final int MAX_ALERTS_PER_PAGE = 500;
+
+    private final Archive archive;
+    private final LinkedHashMap<String, Long> resolvedThrough = new LinkedHashMap<>(16, 0.75f, true);
+
+    WaitingTransfers(Archive archive) {
+        this.archive = archive;
+    }
+
+    /** One query's share of the work. The next query goes on where this one gave up. */
+    final class Search {
+        private final Reads reads;
+        private final long through;
+        private int alertsLeft = MAX_ALERTS_PER_QUERY;
+        private boolean complete = true;
+
+        Search(Reads reads, long through) {
+            this.reads = reads;
+            this.through = through;
+        }
+
+        boolean isComplete() {
+            return complete;
+        }
+
+        /** Keeps the cases that have a waiting transfer, each with that transfer's alert. */
+        void sift(List<CaseQueue.Hit> cases, Consumer<List<CaseQueue.Hit>> then) {
+            step(cases, 1, new ArrayList<>(), then);
+        }
+
+        /** Pages double, since most cases show a waiting transfer at once. */
+        private void step(
+                List<CaseQueue.Hit> all, int size, List<CaseQueue.Hit> found, Consumer<List<CaseQueue.Hit>> then) {
+            var unsure = all.stream()
+                    .filter(hit -> resolvedThrough.getOrDefault(hit.caseId(), 0L) < hit.number())
+                    .toList();
+            var cases = unsure.stream().limit(alertsLeft / size).toList();
+            complete &= cases.size() == unsure.size();
+            if (cases.isEmpty()) {
+                then.accept(found);
+                return;
+            }
+            alertsLeft -= cases.size() * size;
+            reads.<CaseQueue.Hit, CaseFile.Page>askAll(
+                    cases,
+                    hit -> AlertSink.shardOf(archive.keys, hit.caseId()),
+                    hit -> new CaseFile.PageOf(
+                            hit.caseId(), resolvedThrough.getOrDefault(hit.caseId(), 0L), through, size),
+                    pages -> waitingAmong(pages, waiting -> {
+                        var further = new ArrayList<CaseQueue.Hit>();
+                        for (int i = 0; i < cases.size(); i++) {
+                            var hit = cases.get(i);
+                            var page = pages.get(i);
+                            var first = page.alerts().stream().filter(waiting).findFirst();
+                            if (first.isPresent()) {
+                                found.add(new CaseQueue.Hit(
+                                        hit.rank(), hit.caseId(), first.get().number()));
+                            } else if (page.more()) {
+                                remember(hit.caseId(), page.alerts().getLast().number());
+                                further.add(hit);
+                            } else {
+                                remember(hit.caseId(), through);
+                            }
+                        }
+                        step(further, Math.min(2 * size, MAX_ALERTS_PER_PAGE), found, then);
+                    }));
+        }
+
+        /** An id may be forgotten, and even belong to a later transfer by now, so positions decide. */
+        private void waitingAmong(List<CaseFile.Page> pages, Consumer<Predicate<Alert>> then) {
+            var ids = pages.stream()
+                    .flatMap(page -> page.alerts().stream())
+                    .map(Alert::transfer)
+                    .toList();
+            archive.askTransfers(reads, ids, files -> {
+                var positions = files.stream()
+                        .filter(file -> file.history().resolution().isEmpty())
+                        .map(file -> file.stored().position())
+                        .collect(Collectors.toSet());
+                then.accept(alert -> positions.contains(alert.position()));
+            });
+        }
+    }
+
+    private void remember(String caseId, long number) {
+        resolvedThrough.merge(caseId, number, Math::max);
+        if (resolvedThrough.size() > MAX_REMEMBERED_CASES) {
+            resolvedThrough.pollFirstEntry();
+        }
+    }
+}

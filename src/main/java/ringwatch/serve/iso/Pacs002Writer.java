@@ -1,0 +1,126 @@
+package ringwatch.serve.iso;
+
+import com.ctc.wstx.stax.WstxOutputFactory;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import javax.xml.stream.XMLOutputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamWriter;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.Times;
+
+/** Writes the status report on a pacs.008. It is valid whatever came: a reference that breaks the schema is left out. */
+public final class Pacs002Writer {
+    private static final XMLOutputFactory FACTORY = new WstxOutputFactory();
+    private static final Pattern UETR =
+            Pattern.compile("[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}");
+    private static final int MAX_REFERENCE_CHARS = 35;
+    private static final int MAX_DETAILS_CHARS = 105;
+
+    /**
+     * The report's own header, and what it answers.
+     *
+     * @param version that of the pacs.008
+     */
+    public record Report(String id, long createdMicros, int version, List<Transaction> transactions) {
+        /** The report that schemes pair with the message: SEPA's old one, that of CBPR+ and the Fed, or a newer. */
+        String ownVersion() {
+            return version <= 2 ? "03" : version < 10 ? "10" : "12";
+        }
+
+        boolean hasUetr() {
+            return version > 2;
+        }
+    }
+
+    private final XMLStreamWriter xml;
+    private final Report report;
+
+    private Pacs002Writer(XMLStreamWriter xml, Report report) {
+        this.xml = xml;
+        this.report = report;
+    }
+
+    /** Takes one status for each of the report's transactions. */
+    public static void write(Report report, List<Status> statuses, OutputStream out) {
+        try {
+            new Pacs002Writer(FACTORY.createXMLStreamWriter(out, "UTF-8"), report).document(statuses);
+        } catch (XMLStreamException e) {
+            throw new IllegalStateException("Could not write a pacs.002", e);
+        }
+    }
+
+    private void document(List<Status> statuses) throws XMLStreamException {
+        xml.writeStartDocument("UTF-8", "1.0");
+        xml.writeStartElement("Document");
+        xml.writeDefaultNamespace("urn:iso:std:iso:20022:tech:xsd:pacs.002.001." + report.ownVersion());
+        xml.writeStartElement("FIToFIPmtStsRpt");
+        headers();
+        for (int i = 0; i < statuses.size(); i++) {
+            transaction(report.transactions().get(i).parts(), statuses.get(i));
+        }
+        xml.writeEndDocument();
+        xml.close();
+    }
+
+    private void headers() throws XMLStreamException {
+        xml.writeStartElement("GrpHdr");
+        element("MsgId", report.id());
+        element("CreDtTm", Times.format(report.createdMicros()));
+        xml.writeEndElement();
+
+        var original = reference(report.transactions().getFirst().header(), Part.MESSAGE_ID);
+        xml.writeStartElement("OrgnlGrpInfAndSts");
+        element("OrgnlMsgId", Objects.requireNonNullElse(original, "NOTPROVIDED"));
+        element("OrgnlMsgNmId", (report.version() < 10 ? "pacs.008.001.0" : "pacs.008.001.") + report.version());
+        xml.writeEndElement();
+    }
+
+    private void transaction(Parts parts, Status status) throws XMLStreamException {
+        xml.writeStartElement("TxInfAndSts");
+        element("OrgnlInstrId", reference(parts, Part.INSTRUCTION_ID));
+        element("OrgnlEndToEndId", reference(parts, Part.END_TO_END_ID));
+        element("OrgnlTxId", reference(parts, Part.TRANSACTION_ID));
+        var uetr = parts.first(Part.UETR);
+        if (report.hasUetr() && uetr != null && UETR.matcher(uetr).matches()) {
+            element("OrgnlUETR", uetr);
+        }
+        element("TxSts", status.code().name());
+        xml.writeStartElement("StsRsnInf");
+        xml.writeStartElement("Rsn");
+        element("Prtry", status.reason());
+        xml.writeEndElement();
+        details(status.details());
+        xml.writeEndElement();
+        xml.writeEndElement();
+    }
+
+    private void details(String text) throws XMLStreamException {
+        for (int start = 0, end; start < text.length(); start = end) {
+            end = Math.min(start + MAX_DETAILS_CHARS, text.length());
+            if (end < text.length() && Character.isLowSurrogate(text.charAt(end))) {
+                end--;
+            }
+            element("AddtlInf", text.substring(start, end));
+        }
+    }
+
+    private void element(String name, @Nullable String text) throws XMLStreamException {
+        if (text != null) {
+            xml.writeStartElement(name);
+            xml.writeCharacters(text);
+            xml.writeEndElement();
+        }
+    }
+
+    private static @Nullable String reference(Parts parts, Part part) {
+        var text = parts.first(part);
+        boolean fits = text != null
+                && text.length() <= MAX_REFERENCE_CHARS
+                && BadInput.shown(text).equals(text);
+        return fits ? text : null;
+    }
+}

@@ -1,0 +1,101 @@
+package ringwatch.serve.iso;
+
+import static javax.xml.stream.XMLStreamConstants.DTD;
+import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
+import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
+
+import com.ctc.wstx.api.WstxInputProperties;
+import com.ctc.wstx.exc.WstxLazyException;
+import com.ctc.wstx.stax.WstxInputFactory;
+import java.io.InputStream;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamException;
+import org.codehaus.stax2.XMLStreamReader2;
+import ringwatch.base.input.BadInput;
+
+/** Reads one pacs.008 of any version, in any envelope and under any prefix, without holding more than a transaction. */
+public final class Pacs008Reader {
+    private static final String MESSAGE = "FIToFICstmrCdtTrf";
+    private static final Pattern VERSION = Pattern.compile("pacs\\.008\\.001\\.(\\d\\d)");
+    private static final int USUAL_VERSION = 8;
+    private static final int MAX_DEPTH = 64;
+    private static final int MAX_TEXT_CHARS = 1 << 20;
+    private static final XMLInputFactory FACTORY = factory();
+
+    private final XMLStreamReader2 xml;
+    private final Consumer<Transaction> each;
+    private int version;
+    private int transactions;
+
+    private Pacs008Reader(XMLStreamReader2 xml, Consumer<Transaction> each) {
+        this.xml = xml;
+        this.each = each;
+    }
+
+    /**
+     * Hands over the transactions in order. A later part of the document may still turn out bad, so act on them only
+     * after this returns.
+     *
+     * @return the version that the message's namespace names, such as 8 for pacs.008.001.08, which is also the default
+     * @throws BadInput if the document is not well formed, or does not hold exactly one message with a transaction
+     */
+    public static int read(InputStream document, Consumer<Transaction> each) {
+        try {
+            return new Pacs008Reader((XMLStreamReader2) FACTORY.createXMLStreamReader(document), each).readEnvelope();
+        } catch (XMLStreamException | WstxLazyException e) {
+            throw new BadInput("XML: " + String.valueOf(e.getMessage()).replace('\n', ' '));
+        }
+    }
+
+    private int readEnvelope() throws XMLStreamException {
+        while (xml.hasNext()) {
+            int event = xml.next();
+            if (event == DTD) {
+                throw new BadInput("XML: got a DOCTYPE, expected none");
+            } else if (event == START_ELEMENT && xml.getLocalName().equals(MESSAGE)) {
+                readMessage();
+            }
+        }
+        if (transactions == 0) {
+            throw BadInput.missing("CdtTrfTxInf", "a pacs.008: " + MESSAGE + " with one transaction or more");
+        }
+        return version;
+    }
+
+    private void readMessage() throws XMLStreamException {
+        if (transactions > 0) {
+            throw new BadInput(MESSAGE + ": came twice, expected one message at a time");
+        }
+        var named = VERSION.matcher(String.valueOf(xml.getNamespaceURI()));
+        version = named.find() ? Integer.parseInt(named.group(1)) : USUAL_VERSION;
+        var header = new Parts();
+        for (int event = xml.next(); event != END_ELEMENT; event = xml.next()) {
+            if (event != START_ELEMENT) {
+                continue;
+            }
+            switch (xml.getLocalName()) {
+                case "GrpHdr" -> header = readHeader();
+                case "CdtTrfTxInf" -> each.accept(new Transaction(header, Parts.read(xml), ++transactions));
+                default -> xml.skipElement();
+            }
+        }
+    }
+
+    private Parts readHeader() throws XMLStreamException {
+        if (transactions > 0) {
+            throw new BadInput("GrpHdr: came after a transaction, expected it first");
+        }
+        return Parts.read(xml);
+    }
+
+    private static XMLInputFactory factory() {
+        var factory = new WstxInputFactory();
+        factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+        factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
+        factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, MAX_DEPTH);
+        factory.setProperty(WstxInputProperties.P_MAX_TEXT_LENGTH, MAX_TEXT_CHARS);
+        return factory;
+    }
+}

@@ -1,0 +1,43 @@
+package ringwatch.serve.iso;
+
+import java.util.List;
+
+/**
+ * The elements that are read, by their whole path below {@code GrpHdr} or {@code CdtTrfTxInf}. An element of the same
+ * name anywhere else, such as in supplementary data, is therefore never taken for one of them.
+ */
+enum Part {
+    MESSAGE_ID("MsgId"),
+    CREATED("CreDtTm"),
+    INSTRUCTION_ID("PmtId/InstrId"),
+    END_TO_END_ID("PmtId/EndToEndId"),
+    TRANSACTION_ID("PmtId/TxId"),
+    UETR("PmtId/UETR"),
+    AMOUNT("IntrBkSttlmAmt"),
+    /** An attribute of the amount. */
+    CURRENCY,
+    ACCEPTED("AccptncDtTm"),
+    PAYER_IBAN("DbtrAcct/Id/IBAN"),
+    PAYER_OTHER("DbtrAcct/Id/Othr/Id"),
+    PAYER_BIC("DbtrAgt/FinInstnId/BICFI", "DbtrAgt/FinInstnId/BIC"),
+    PAYER_MEMBER("DbtrAgt/FinInstnId/ClrSysMmbId/MmbId"),
+    PAYER_AGENT_OTHER("DbtrAgt/FinInstnId/Othr/Id"),
+    PAYEE_IBAN("CdtrAcct/Id/IBAN"),
+    PAYEE_OTHER("CdtrAcct/Id/Othr/Id"),
+    PAYEE_BIC("CdtrAgt/FinInstnId/BICFI", "CdtrAgt/FinInstnId/BIC"),
+    PAYEE_MEMBER("CdtrAgt/FinInstnId/ClrSysMmbId/MmbId"),
+    PAYEE_AGENT_OTHER("CdtrAgt/FinInstnId/Othr/Id"),
+    PAYEE_CLEARING_SYSTEM("CdtrAgt/FinInstnId/ClrSysMmbId/ClrSysId/Cd"),
+    PAYEE_AGENT_COUNTRY("CdtrAgt/FinInstnId/PstlAdr/Ctry");
+
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    private final List<String> paths;
+
+    Part(String... paths) {
+        this.paths = List.of(paths);
+    }
+
+    List<String> paths() {
+        return paths;
+    }
+}

@@ -1,0 +1,90 @@
+package ringwatch.serve.iso;
+
+import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
+import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
+
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import javax.xml.stream.XMLStreamException;
+import org.codehaus.stax2.XMLStreamReader2;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.NonValues;
+
+/** The text of each {@link Part} that one group header or one transaction holds. */
+final class Parts {
+    private static final Step ROOT = new Step();
+
+    static {
+        for (var part : Part.values()) {
+            part.paths().forEach(path -> ROOT.add(path, part));
+        }
+    }
+
+    private final Map<Part, String> texts = new EnumMap<>(Part.class);
+    private final Set<Part> repeated = EnumSet.noneOf(Part.class);
+
+    /** Reads from the start tag that {@code xml} stands on to its end tag. */
+    static Parts read(XMLStreamReader2 xml) throws XMLStreamException {
+        var parts = new Parts();
+        parts.readBelow(ROOT, xml);
+        return parts;
+    }
+
+    /** Null if the element is absent, empty or a mark for none, such as {@code NOTPROVIDED}. Refuses one that came twice, since either might be meant. */
+    @Nullable
+    String get(Part part) {
+        if (repeated.contains(part)) {
+            throw new BadInput(String.join(" or ", part.paths()) + ": came twice, expected it once");
+        }
+        var text = first(part);
+        return text == null || NonValues.isNone(text) ? null : text;
+    }
+
+    @Nullable
+    String first(Part part) {
+        return texts.get(part);
+    }
+
+    private void readBelow(Step parent, XMLStreamReader2 xml) throws XMLStreamException {
+        for (int event = xml.next(); event != END_ELEMENT; event = xml.next()) {
+            if (event != START_ELEMENT) {
+                continue;
+            }
+            var step = parent.below.get(xml.getLocalName());
+            if (step == null) {
+                xml.skipElement();
+            } else if (step.part == null) {
+                readBelow(step, xml);
+            } else {
+                if (step.part == Part.AMOUNT) {
+                    put(Part.CURRENCY, xml.getAttributeValue(null, "Ccy"));
+                }
+                put(step.part, xml.getElementText());
+            }
+        }
+    }
+
+    private void put(Part part, @Nullable String text) {
+        if (text != null && !text.isBlank() && texts.putIfAbsent(part, text.strip()) != null) {
+            repeated.add(part);
+        }
+    }
+
+    /** One element in the tree of all paths. */
+    private static final class Step {
+        private final Map<String, Step> below = new HashMap<>();
+        private @Nullable Part part;
+
+        void add(String path, Part leaf) {
+            var step = this;
+            for (var name : path.split("/", -1)) {
+                step = step.below.computeIfAbsent(name, _ -> new Step());
+            }
+            step.part = leaf;
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package ringwatch.serve.metrics;
+
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.Arrays;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Cutoff;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.ledger.RecentPast;
+import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.cluster.mesh.Presence;
+import ringwatch.pipeline.ingest.Ingest;
+
+/** How a node and its cluster stand. Values are worked out when they are scraped, on the scraper's thread. */
+public final class Gauges {
+    private static final long ALERT_DUE_NANOS = Nanos.seconds(5);
+
+    private record Books(long index, long lastPosition, int owed, long late, Cutoff cutoff) {}
+
+    private final PrometheusRegistry registry;
+    private final Ledger ledger;
+    private final Presence presence;
+    private final int self;
+    private volatile Books books = new Books(0, 0, 0, 0, Cutoff.NONE);
+    private final RecentPast saved = new RecentPast();
+
+    public Gauges(PrometheusRegistry registry, int self, Ledger ledger, Presence presence, Supplier<Outlook> outlook) {
+        this.registry = registry;
+        this.self = self;
+        this.ledger = ledger;
+        this.presence = presence;
+        addLog();
+        addCopies();
+        add("ready", "1 if this node serves", () -> own().ready() ? 1 : 0);
+        add("owed_checks", "Saved transfers whose checks have not finished", () -> books.owed);
+        add("late_checks", "Of those, the ones saved over 5 s ago, whose alerts are overdue", () -> books.late);
+        add("disk_free_bytes", "Free on the data folder's disk", () -> own().freeDiskBytes());
+        add("memory_free_bytes", "Memory left for edges", () -> outlook.get().freeMemoryBytes());
+        add(
+                "disk_hours_left",
+                "Until this node refuses for want of disk, at the last hour's pace",
+                () -> outlook.get().hoursToFullDisk());
+        add(
+                "memory_hours_left",
+                "Until the edges outgrow memory, at the last hour's pace",
+                () -> outlook.get().hoursToFullMemory());
+    }
+
+    public void watch(Ingest ingest) {
+        add(
+                "refusing",
+                "1 if this node refuses or rations the transfers of some sender",
+                () -> ingest.isRefusing() ? 1 : 0);
+        add(
+                "transfer_queue_delay_seconds",
+                "How long a transfer that this node took now would wait in all the queues on its way",
+                () -> Unit.nanosToSeconds(ingest.queueDelayNanos()));
+    }
+
+    /** On the front loop, which owns the ledger. */
+    public void tick(long nowNanos) {
+        saved.note(nowNanos, ledger.lastPosition());
+        long late = ledger.owed().through(saved.at(nowNanos - ALERT_DUE_NANOS)).count();
+        books = new Books(
+                ledger.index(),
+                ledger.lastPosition(),
+                ledger.owed().size(),
+                late,
+                ledger.policy().cutoff());
+    }
+
+    private void addLog() {
+        add("log_leader", "1 if this node believes that it leads", () -> own().leader() == self ? 1 : 0);
+        add("log_term", "Rises with each change of leader", () -> own().term());
+        add(
+                "log_seats_ready",
+                "Of the five members of the log, those that are ready",
+                () -> presence.statuses()
+                        .filter(status -> status.seated() && status.ready())
+                        .count());
+        add("log_applied_index", "The last entry that this node has read", () -> books.index);
+        add("log_checkpoint_index", "The entry that a restart would begin after", () -> own().checkpointIndex());
+        add("saved_position", "The last event saved", () -> books.lastPosition);
+        add("announced_position", "The last event announced", () -> own().announcedThrough());
+        add("edges_forgotten_position", "The last transfer that has left the graph", () -> books.cutoff.edges());
+        add("records_forgotten_position", "The last transfer whose record is forgotten", () -> books.cutoff.records());
+    }
+
+    private void addCopies() {
+        add(
+                "writer_lag_seconds",
+                "How long this node's oldest unwritten entry has waited",
+                () -> Unit.nanosToSeconds(own().writerLagNanos()));
+        add("edges", "List entries that this node holds", () -> own().edges());
+        add("shards_held", "Shards that this node can answer for", () -> own().wholeShards().length);
+        add(
+                "shards_moving",
+                "Shards that are being copied to another node",
+                () -> ledger.placement().moving());
+        add(
+                "shards_short_of_copies",
+                "Shards with fewer than three whole copies on nodes that answer",
+                () -> wholeCopies().filter(copies -> copies < Placement.COPIES).count());
+        add(
+                "fewest_copies",
+                "Whole copies of the shard that has the fewest",
+                () -> wholeCopies().min().orElse(0));
+    }
+
+    private IntStream wholeCopies() {
+        var copies = new int[ledger.placement().copies().size()];
+        presence.statuses()
+                .flatMapToInt(status -> Arrays.stream(status.wholeShards()))
+                .forEach(shard -> copies[shard]++);
+        return Arrays.stream(copies);
+    }
+
+    private NodeStatus own() {
+        return presence.lastStatus(self).orElseThrow();
+    }
+
+    private void add(String name, String help, DoubleSupplier value) {
+        GaugeWithCallback.builder()
+                .name("ringwatch_" + name)
+                .help(help)
+                .callback(gauge -> gauge.call(value.getAsDouble()))
+                .register(registry);
+    }
+}

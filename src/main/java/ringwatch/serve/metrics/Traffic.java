@@ -1,0 +1,145 @@
+package ringwatch.serve.metrics;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.Alerted;
+import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.Rows;
+import ringwatch.pipeline.ingest.Intake;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.ingest.Receipt;
+
+/** Counts and times what passes through a node. Owned by the front loop. */
+public final class Traffic {
+    private enum Answer {
+        DECIDED,
+        UNDECIDED,
+        CONFLICT,
+        REFUSED,
+        UNKNOWN
+    }
+
+    private final Loop loop;
+    private final Stages stages;
+    private final Tally<Decision> decisions;
+    private final Tally<Reason> reasons;
+    private final Tally<Answer> answers;
+    private final Counter refusals;
+    private final Counter alerts;
+
+    public Traffic(PrometheusRegistry registry, Loop loop, Stages stages) {
+        this.loop = loop;
+        this.stages = stages;
+        decisions = new Tally<>(
+                registry, "ringwatch_decisions_total", "Rows of the whole cluster", "decision", Decision.values());
+        reasons = new Tally<>(
+                registry,
+                "ringwatch_reasons_total",
+                "Reasons in the rows of the whole cluster, timeouts among them",
+                "reason",
+                Reason.values());
+        answers = new Tally<>(
+                registry,
+                "ringwatch_answers_total",
+                "Transfers sent to this node, by what they were told",
+                "outcome",
+                Answer.values());
+        refusals = counter(registry, "ringwatch_refusals_total", "Transfers that this node refused", "cause");
+        alerts = counter(registry, "ringwatch_alerts_total", "Alerts of the whole cluster", "kind");
+    }
+
+    /** Not for a replay, which would count the past again. */
+    public void onChanges(List<Change> changes) {
+        changes.forEach(this::onChange);
+    }
+
+    private void onChange(Change change) {
+        switch (change) {
+            case Rows rows -> count(rows);
+            case Alerted alerted -> alerts.labelValues(alerted.kind().label()).inc();
+            default -> {}
+        }
+    }
+
+    /** The same way in, with its answers counted. */
+    public Intake watch(Intake intake) {
+        return new Intake() {
+            @Override
+            public @Nullable String refusal(String sender) {
+                var cause = intake.refusal(sender);
+                if (cause != null) {
+                    answers.add(Answer.REFUSED);
+                    refusals.labelValues(cause).inc();
+                }
+                return cause;
+            }
+
+            @Override
+            public CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long arrivedNanos) {
+                return intake.submit(sender, transfers, arrivedNanos)
+                        .thenApply(outcomes -> count(outcomes, arrivedNanos));
+            }
+
+            @Override
+            public CompletableFuture<Receipt> save(List<Event> events) {
+                return intake.save(events);
+            }
+
+            @Override
+            public CompletableFuture<Receipt> load(Chunk chunk, List<Event> events) {
+                return intake.load(chunk, events);
+            }
+        };
+    }
+
+    private void count(Rows rows) {
+        for (int i = 0; i < rows.size(); i++) {
+            decisions.add(Row.decisionFor(rows.reasons(i)));
+            if (!rows.reasons(i).isEmpty()) {
+                rows.reasons(i).forEach(reasons::add);
+            }
+        }
+    }
+
+    /** On any thread. A paced request waits its turn on purpose, and a refused one does no work, so neither is timed. */
+    private List<Outcome> count(List<Outcome> outcomes, long arrivedNanos) {
+        for (var outcome : outcomes) {
+            answers.add(
+                    switch (outcome) {
+                        case Outcome.Decided _ -> Answer.DECIDED;
+                        case Outcome.Undecided _ -> Answer.UNDECIDED;
+                        case Outcome.Conflict _ -> Answer.CONFLICT;
+                        case Outcome.Unknown _ -> Answer.UNKNOWN;
+                        case Outcome.Refused(String cause) -> {
+                            refusals.labelValues(cause).inc();
+                            yield Answer.REFUSED;
+                        }
+                    });
+        }
+        if (!outcomes.isEmpty()
+                && outcomes.size() <= Intake.MAX_UNPACED
+                && !(outcomes.getFirst() instanceof Outcome.Refused)) {
+            stages.onAnswered(loop.nowNanos() - arrivedNanos);
+        }
+        return outcomes;
+    }
+
+    private static Counter counter(PrometheusRegistry registry, String name, String help, String label) {
+        return Counter.builder()
+                .name(name)
+                .help(help)
+                .labelNames(label)
+                .withoutExemplars()
+                .register(registry);
+    }
+}

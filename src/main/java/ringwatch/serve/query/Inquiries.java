@@ -1,0 +1,120 @@
+package ringwatch.serve.query;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Cutoff;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.reads.Job;
+import ringwatch.cluster.reads.Mishaps;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.cluster.reads.Router;
+import ringwatch.cluster.uplink.Outbox;
+
+/**
+ * Runs queries so that none can give a stale answer: each first waits for a barrier through the log. Their number and
+ * their time are bounded. Any thread may call.
+ */
+public final class Inquiries {
+    public static final String FAILED = "The read met a fault, which is in this node's log";
+
+    private static final int MAX_OPEN = 4096;
+    private static final long BARRIER_PATIENCE_NANOS = Nanos.millis(1500);
+    private static final long PATIENCE_NANOS = Nanos.seconds(8);
+
+    /** How far the ledger had come at a query's barrier. */
+    public record Moment(
+            long lastPosition, long announcedThrough, long rows, boolean rowsAwaitNotice, long alerts, Cutoff cutoff) {}
+
+    /** A query that reads the shards. It runs on the query loop. */
+    public interface OfShards<T> {
+        void run(Moment moment, Reads reads, Consumer<Read<T>> done);
+    }
+
+    /** A query's steps on the front loop. */
+    interface Steps<T> {
+        void run(Job job, Consumer<Read<T>> done);
+    }
+
+    private final Loop front;
+    private final Ledger ledger;
+    private final Outbox outbox;
+    private final Router router;
+    private final AtomicInteger open = new AtomicInteger();
+
+    /** The router is the query loop's. */
+    public Inquiries(Loop front, Ledger ledger, Outbox outbox, Router router) {
+        this.front = front;
+        this.ledger = ledger;
+        this.outbox = outbox;
+        this.router = router;
+    }
+
+    public <T> CompletableFuture<Read<T>> ofLedger(Function<Ledger, T> query) {
+        return start((_, done) -> afterBarrier(done, () -> done.accept(new Read.Found<>(query.apply(ledger)))));
+    }
+
+    public <T> CompletableFuture<Read<T>> ofShards(OfShards<T> query) {
+        return start((job, done) -> afterBarrier(done, () -> {
+            var moment = new Moment(
+                    ledger.lastPosition(),
+                    ledger.announcedThrough(),
+                    ledger.owed().rows(),
+                    ledger.owed().hasTimeoutAbove(ledger.announcedThrough()),
+                    ledger.owed().alerts(),
+                    ledger.policy().cutoff());
+            router.run(job.asOf(ledger.index()), reads -> query.run(moment, reads, done));
+        }));
+    }
+
+    <T> CompletableFuture<Read<T>> start(Steps<T> steps) {
+        if (open.get() >= MAX_OPEN) {
+            return CompletableFuture.completedFuture(
+                    new Read.Unavailable<>("This node has too many queries under way"));
+        }
+        open.incrementAndGet();
+        var result = new CompletableFuture<Read<T>>();
+        // The timer must not keep a large answer alive once it has been given.
+        var waiting = new AtomicReference<@Nullable CompletableFuture<Read<T>>>(result);
+        Consumer<Read<T>> answer = read -> {
+            var first = waiting.getAndSet(null);
+            if (first != null) {
+                open.decrementAndGet();
+                first.complete(read);
+            }
+        };
+        var job = Job.expendable(0, Mishaps.Work.READ, () -> answer.accept(new Read.Unavailable<>(FAILED)));
+        Consumer<Read<T>> done = read -> {
+            job.callOff();
+            answer.accept(read);
+        };
+        front.execute(() -> steps.run(job, done));
+        front.after(PATIENCE_NANOS, () -> done.accept(new Read.Unavailable<>("No copy of a shard answered in time")));
+        return result;
+    }
+
+    <T> void afterBarrier(Consumer<Read<T>> done, Runnable then) {
+        Runnable cutOff = () -> done.accept(new Read.Unavailable<>("This node is behind, or cannot reach the log"));
+        if (!outbox.isInTouch()) {
+            cutOff.run();
+            return;
+        }
+        var passed = new AtomicBoolean();
+        outbox.barrier(() -> {
+            if (!passed.getAndSet(true)) {
+                then.run();
+            }
+        });
+        front.after(BARRIER_PATIENCE_NANOS, () -> {
+            if (!passed.getAndSet(true)) {
+                cutOff.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,116 @@
+package ringwatch.serve.query;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Grant;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Policy;
+import ringwatch.base.model.Row;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.pipeline.sink.StoredCase;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.pipeline.sink.TransferLookup;
+import ringwatch.store.AccountView;
+
+/** Answers the API's reads. */
+public final class Queries implements Results {
+    private final Keys keys;
+    private final Inquiries inquiries;
+    private final Feeds feeds;
+    private final TransferLookup transfers;
+    private final AccountLookup accounts;
+
+    public Queries(Keys keys, Inquiries inquiries, TransferLookup transfers, AccountLookup accounts) {
+        this.keys = keys;
+        this.inquiries = inquiries;
+        this.feeds = new Feeds(keys, inquiries);
+        this.transfers = transfers;
+        this.accounts = accounts;
+    }
+
+    /** A row never changes, so finding one needs no barrier unless it can be forgotten. Saying that there is none does. */
+    @Override
+    public CompletableFuture<Read<StoredTransfer>> transfer(Name id) {
+        return inquiries.start((job, done) -> transfers.find(id, Question.Lane.QUERY, job, first -> {
+            if (!transfers.canForget()
+                    && first.filter(stored -> stored.row() != null || stored.payment() instanceof Event.History)
+                            .isPresent()) {
+                done.accept(Read.of(first));
+            } else {
+                inquiries.afterBarrier(
+                        done, () -> transfers.find(id, Question.Lane.QUERY, job, sure -> done.accept(Read.of(sure))));
+            }
+        }));
+    }
+
+    @Override
+    public CompletableFuture<Read<Page<Row>>> decisions(long after, int limit) {
+        return feeds.decisions(after, limit);
+    }
+
+    @Override
+    public CompletableFuture<Read<Page<Alert>>> alerts(long after, int limit) {
+        return feeds.alerts(after, limit);
+    }
+
+    @Override
+    public CompletableFuture<Read<Page<StoredCase>>> cases(long after, int limit) {
+        return feeds.cases(after, limit);
+    }
+
+    @Override
+    public CompletableFuture<Read<StoredCase>> oneCase(String id, long alertsAfter) {
+        return inquiries.ofShards((moment, reads, done) -> reads.ask(
+                AlertSink.shardOf(keys, id),
+                new AlertSink.Contents(id, alertsAfter, moment.alerts(), MAX_PAGE),
+                answer -> done.accept(Read.of(Optional.ofNullable(answer.found())))));
+    }
+
+    /** Reference data is never void, so it can be read as soon as it is saved. */
+    @Override
+    public CompletableFuture<Read<AccountView>> account(Name account) {
+        return inquiries.ofShards((moment, reads, done) -> accounts.find(
+                account,
+                moment.lastPosition(),
+                reads,
+                view -> accounts.exists(
+                        view,
+                        moment.announcedThrough(),
+                        reads,
+                        exists -> done.accept(exists ? new Read.Found<>(view) : new Read.Missing<>()))));
+    }
+
+    @Override
+    public CompletableFuture<Read<Totals>> totals() {
+        return inquiries.ofLedger(ledger -> {
+            var owed = ledger.owed();
+            return new Totals(owed.liveTransfers(), owed.rows(), owed.alerts(), owed.size());
+        });
+    }
+
+    @Override
+    public CompletableFuture<Read<Long>> announcedThrough() {
+        return inquiries.ofLedger(Ledger::announcedThrough);
+    }
+
+    @Override
+    public CompletableFuture<Read<Policy>> policy() {
+        return inquiries.ofLedger(Ledger::policy);
+    }
+
+    @Override
+    public CompletableFuture<Read<List<Grant>>> grants() {
+        return inquiries.ofLedger(Ledger::grants);
+    }
+
+    @Override
+    public CompletableFuture<Read<List<Integer>>> loadedChunks(String fileDigest) {
+        return inquiries.ofLedger(ledger -> ledger.chunksOf(fileDigest));
+    }
+}

@@ -1,0 +1,58 @@
+package ringwatch.serve.query;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Grant;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Policy;
+import ringwatch.base.model.Row;
+import ringwatch.pipeline.sink.StoredCase;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.store.AccountView;
+
+/** The way out. Any thread may call. Every future completes, and normally. A feed's cursor is a number, 0 for its start. */
+public interface Results {
+    int MAX_PAGE = 10_000;
+
+    /** A page ends early once the ids and names in it take this many bytes. */
+    int FULL_PAGE_BYTES = 4 << 20;
+
+    /**
+     * Part of a feed, and the cursor to go on from.
+     *
+     * @param missed items after the given cursor are forgotten. The page is empty, and the oldest that is kept comes next
+     */
+    record Page<T>(List<T> items, long next, boolean missed) {
+        public Page(List<T> items, long next) {
+            this(items, next, false);
+        }
+    }
+
+    /** The ledger's own counts at one moment. Each live transfer has a decision or is among the owed checks. */
+    record Totals(long liveTransfers, long decisions, long alerts, long owedChecks) {}
+
+    CompletableFuture<Read<Totals>> totals();
+
+    CompletableFuture<Read<StoredTransfer>> transfer(Name id);
+
+    CompletableFuture<Read<Page<Row>>> decisions(long after, int limit);
+
+    CompletableFuture<Read<Page<Alert>>> alerts(long after, int limit);
+
+    CompletableFuture<Read<Page<StoredCase>>> cases(long after, int limit);
+
+    CompletableFuture<Read<StoredCase>> oneCase(String id, long alertsAfter);
+
+    CompletableFuture<Read<AccountView>> account(Name account);
+
+    CompletableFuture<Read<Long>> announcedThrough();
+
+    CompletableFuture<Read<Policy>> policy();
+
+    /** The tokens in force, oldest first, without the one that the cluster was created with. */
+    CompletableFuture<Read<List<Grant>>> grants();
+
+    /** The numbers of a file's chunks that are saved. */
+    CompletableFuture<Read<List<Integer>>> loadedChunks(String fileDigest);
+}

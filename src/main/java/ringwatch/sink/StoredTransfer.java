@@ -1,9 +1,0 @@
-package ringwatch.sink;
-
-import org.jspecify.annotations.Nullable;
-import ringwatch.model.Event;
-import ringwatch.model.Row;
-
-/** The first transfer saved under an id. It has no row if it is history, or not decided yet. */
-public record StoredTransfer(
-        long position, Event.Payment payment, @Nullable Row row) {}

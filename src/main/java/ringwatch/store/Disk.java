@@ -1,0 +1,53 @@
+package ringwatch.store;
+
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** A folder of files that are written once. A failed write or sync throws, and so stops the node. */
+public interface Disk {
+    /** A file being written. Until it is finished, a crash may leave any part of it. */
+    interface NewFile {
+        void append(MemorySegment bytes);
+
+        /** Forces the file and its name to disk. */
+        void finish();
+    }
+
+    NewFile create(String name);
+
+    /** Runs work that writes files. For as long as {@code hasTime} holds, it may be made to rest between blocks. */
+    default void unhurried(BooleanSupplier hasTime, Runnable work) {
+        work.run();
+    }
+
+    /**
+     * A finished file's bytes: a private copy while there is memory for it, and otherwise a mapping, which changes if the
+     * file rots. They stay readable after the file is deleted, for as long as the segment is reachable.
+     */
+    MemorySegment load(String name);
+
+    /** Applies a function that reads much to each item, perhaps on several threads at once. The results keep the order. */
+    default <T, R> List<R> readEach(List<T> items, Function<T, R> read) {
+        return items.stream().map(read).toList();
+    }
+
+    /** Part of a finished file, past every cache if the device allows it. The offset is a whole number of MiB. */
+    default MemorySegment readUncached(String name, long offset, int length) {
+        return load(name).asSlice(offset, length);
+    }
+
+    /** Replaces a small file in one durable step. */
+    void replace(String name, byte[] bytes);
+
+    Optional<byte[]> read(String name);
+
+    /** The names of all files, sorted. */
+    List<String> list();
+
+    void delete(String name);
+
+    long freeBytes();
+}

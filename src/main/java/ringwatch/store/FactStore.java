@@ -1,0 +1,36 @@
+package ringwatch.store;
+
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * The facts of a node's shards. Any thread may write. After a crash it holds all that was flushed, and any part of
+ * what was written later. The replay writes the rest again.
+ */
+public interface FactStore extends Facts {
+    /** A key and its value, in a table of a shard. */
+    record Fact(int shard, Table table, byte[] key, byte[] value) {}
+
+    /** Makes the facts readable in their order, but the ids last. The list is not kept. They are durable only after a flush. */
+    void write(List<Fact> batch);
+
+    /** Forces all that was written before the call to disk. Slow. */
+    void flush();
+
+    /** Forgets all of a shard. */
+    void drop(int shard);
+
+    /** A store without files has nothing to verify. */
+    default Scrub scrub() {
+        return OptionalLong::empty;
+    }
+
+    /** Removes the facts with these keys. A crash may bring them back, as it may those of {@link #eraseBelow}. */
+    void erase(List<Fact> gone);
+
+    /** Removes the start of a table, at a cost that does not depend on its size. */
+    void eraseBelow(int shard, Table table, byte[] end);
+
+    /** Gives back some of the disk space of erased ranges, and returns whether there was any. Slow. */
+    boolean reclaim();
+}

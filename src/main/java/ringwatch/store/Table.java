@@ -1,0 +1,33 @@
+package ringwatch.store;
+
+/** The kinds of fact. Their order is part of the stored format: add at the end. */
+public enum Table {
+    /** Keys alone, which {@link Ids} lays out, for the first transfer with each id. It is scanned whole or by one stem. */
+    IDS,
+    /** A position, to its transfer. */
+    TRANSFERS,
+    /** A position, to its decision row. */
+    ROWS,
+    /** A number in the feed of decisions, to its row. */
+    ROW_FEED,
+    /** A number in the feed of alerts, to its alert. On the case's shard. */
+    ALERTS,
+    /** A case and an alert's number, to the alert's id. */
+    CASE_ALERTS,
+    /** The number of an alert that may be its case's first, to the case. */
+    CASE_FEED,
+    /** Versions of reference data: accounts, customers, identifiers and flags. */
+    REFERENCE,
+    /** A case, transfer or account and a position, to an analyst's action on it. */
+    ACTIONS,
+    /** Lists for analysts: alerts by value, cases by their last action, and releases and rejections. */
+    WORKLISTS,
+    /** A transfer's position and the number of one of its alerts, to that alert's kind and case. */
+    TRANSFER_ALERTS,
+    /** The number of a timeout in the feed of decisions, to its position. */
+    TIMEOUTS,
+    /** A position, to its change of the high-risk countries. */
+    COUNTRIES,
+    /** An account and the position of a transfer from it to itself, which makes no edge. */
+    SELF_PAYERS
+}

@@ -1,0 +1,14 @@
+package ringwatch.store.disk;
+
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** One column family of an open store. */
+record Column(RocksDB db, ColumnFamilyHandle family, WriteOptions unlogged) {
+    void write(WriteBatch batch) throws RocksDBException {
+        db.write(unlogged, batch);
+    }
+}

@@ -1,0 +1,132 @@
+package ringwatch.store.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.rocksdb.WriteOptions;
+import ringwatch.base.model.Invariant;
+import ringwatch.store.Damaged;
+import ringwatch.store.Table;
+
+/** An open RocksDB. It is used only inside {@link #call} and {@link #step}, which guard it and translate its failures. */
+final class Database implements AutoCloseable {
+    interface Call<T extends @Nullable Object> {
+        T run() throws RocksDBException;
+    }
+
+    interface Step {
+        void run() throws RocksDBException;
+    }
+
+    final RocksDB db;
+    final WriteOptions unlogged;
+
+    private final Path folder;
+    private final RocksSettings settings;
+    private final FlushMark mark;
+    private final List<ColumnFamilyHandle> families = new ArrayList<>();
+
+    /** Every call shares it and closing takes it alone, since a call into a closed RocksDB ends the process. */
+    private final ReadWriteLock open = new ReentrantReadWriteLock();
+
+    Database(Path folder, long memoryBytes) {
+        this.folder = folder;
+        mark = new FlushMark(new FolderDisk(folder));
+        settings = new RocksSettings(memoryBytes);
+        try {
+            db = RocksDB.open(
+                    settings.database(mark.sequence() == 0), folder.toString(), settings.families(), families);
+        } catch (RocksDBException e) {
+            settings.close();
+            throw failure(e);
+        }
+        unlogged = settings.own(new WriteOptions()).setDisableWAL(true);
+        if (db.getLatestSequenceNumber() < mark.sequence()) {
+            close();
+            throw new Damaged("The facts in " + folder + " lack writes that were flushed");
+        }
+    }
+
+    ColumnFamilyHandle handle(Family family) {
+        return families.get(family.ordinal());
+    }
+
+    ColumnFamilyHandle familyOf(Table table) {
+        return handle(Family.of(table));
+    }
+
+    Column columnOf(Table table) {
+        return new Column(db, familyOf(table), unlogged);
+    }
+
+    void flush() throws RocksDBException {
+        long sequence = db.getLatestSequenceNumber();
+        try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            db.flush(options, families);
+        }
+        mark.raise(sequence);
+    }
+
+    void step(Step step) {
+        call(() -> {
+            step.run();
+            return true;
+        });
+    }
+
+    <T extends @Nullable Object> T call(Call<T> call) {
+        open.readLock().lock();
+        try {
+            Invariant.check(db.isOwningHandle(), "the facts are open");
+            return call.run();
+        } catch (RocksDBException e) {
+            throw failure(e);
+        } finally {
+            open.readLock().unlock();
+        }
+    }
+
+    void ifOpen(Runnable task) {
+        open.readLock().lock();
+        try {
+            if (db.isOwningHandle()) {
+                task.run();
+            }
+        } finally {
+            open.readLock().unlock();
+        }
+    }
+
+    /** Waits for the calls in progress. Later ones throw. */
+    @Override
+    public void close() {
+        open.writeLock().lock();
+        try {
+            families.forEach(ColumnFamilyHandle::close);
+            db.close();
+            settings.close();
+        } finally {
+            open.writeLock().unlock();
+        }
+    }
+
+    private RuntimeException failure(RocksDBException e) {
+        var cause = String.valueOf(e.getMessage());
+        boolean corrupt = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
+        // The Java binding has no code for a missing file.
+        if (corrupt || cause.contains("No such file") || cause.contains("does not exist")) {
+            return new Damaged("The facts in " + folder + " are damaged: " + cause, e);
+        }
+        return new UncheckedIOException(new IOException("Cannot use the facts in " + folder + ": " + cause, e));
+    }
+}

@@ -1,0 +1,74 @@
+package ringwatch.store.disk;
+
+import static ringwatch.store.disk.StoredKeys.firstOf;
+import static ringwatch.store.disk.StoredKeys.lastOf;
+import static ringwatch.store.disk.StoredKeys.stored;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import ringwatch.store.Table;
+
+/** Deletes ranges of keys, and remembers them until a compaction has given their disk space back. Any thread may call. */
+final class Deletions {
+    private final Database database;
+    private final Queue<Database.Step> unreclaimed = new ConcurrentLinkedQueue<>();
+    private final Set<Integer> dropped = ConcurrentHashMap.newKeySet();
+
+    Deletions(Database database) {
+        this.database = database;
+    }
+
+    void drop(int shard) throws RocksDBException {
+        try (var deletes = new WriteBatch()) {
+            for (var family : Family.values()) {
+                deletes.deleteRange(database.handle(family), firstOf(shard), lastOf(shard));
+            }
+            database.db.write(database.unlogged, deletes);
+        }
+        dropped.add(shard);
+    }
+
+    /** The shards that were dropped since the last call. */
+    List<Integer> takeDropped() {
+        var shards = List.copyOf(dropped);
+        dropped.removeAll(shards);
+        return shards;
+    }
+
+    void reclaim(int shard) throws RocksDBException {
+        for (var family : Family.values()) {
+            compact(database.handle(family), firstOf(shard), lastOf(shard));
+        }
+    }
+
+    void eraseBelow(int shard, Table table, byte[] end) throws RocksDBException {
+        var first = stored(shard, table, new byte[0]);
+        var last = stored(shard, table, end);
+        database.db.deleteRange(database.familyOf(table), database.unlogged, first, last);
+        unreclaimed.add(() -> compact(database.familyOf(table), first, last));
+    }
+
+    /** Returns whether there was an erased range left. */
+    boolean reclaimOneRange() throws RocksDBException {
+        var next = unreclaimed.poll();
+        if (next != null) {
+            next.run();
+        }
+        return next != null;
+    }
+
+    private void compact(ColumnFamilyHandle family, byte[] first, byte[] last) throws RocksDBException {
+        try (var options = new CompactRangeOptions()
+                .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)
+                .setAllowWriteStall(true)) {
+            database.db.compactRange(family, first, last, options);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package ringwatch.store.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import ringwatch.store.Table;
+
+/** Tables that are used alike share a column family, with settings to suit. */
+enum Family {
+    /** Small, random keys. Nearly every read is for one that is not there. */
+    IDS("ids-v2"),
+    /** Keys that rise within each shard and table. Most of the bytes, and seldom read. */
+    SEQUENCES("sequences-v2"),
+    /** Random keys that are read by short scans of a prefix. */
+    LOOKUPS("lookups-v1");
+
+    /** It carries the format's version: RocksDB refuses to open a store that has a family which it was not told of. */
+    private final String storedName;
+
+    Family(String storedName) {
+        this.storedName = storedName;
+    }
+
+    static Family of(Table table) {
+        return switch (table) {
+            case IDS -> IDS;
+            case TRANSFERS, ROWS, ROW_FEED, ALERTS, CASE_FEED, TRANSFER_ALERTS, TIMEOUTS, COUNTRIES -> SEQUENCES;
+            case CASE_ALERTS, REFERENCE, ACTIONS, WORKLISTS, SELF_PAYERS -> LOOKUPS;
+        };
+    }
+
+    byte[] storedName() {
+        return storedName.getBytes(UTF_8);
+    }
+}

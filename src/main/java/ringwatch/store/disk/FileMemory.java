@@ -1,0 +1,129 @@
+package ringwatch.store.disk;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.channels.FileChannel;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Holds files in memory of the process's own, up to a limit. Unlike the page cache, the kernel never drops it and reads
+ * it again from a disk that may have rotted, and it can lie in huge pages, which spare random reads their TLB misses.
+ *
+ * <p>The garbage collector frees a file's memory, since freeing it by hand would make every read count its references.
+ * A quiet old generation can put that off for hours, so this asks for a collection when enough has piled up.
+ */
+@SuppressWarnings("restricted") // Java's own allocation can neither ask for huge pages nor exceed the heap's size.
+final class FileMemory {
+    private static final MethodHandle MMAP =
+            libc("mmap", ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+    private static final MethodHandle MADVISE = libc("madvise", JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle MUNMAP = libc("munmap", JAVA_INT, ADDRESS, JAVA_LONG);
+    private static final int READ_WRITE = 0x3;
+    private static final int PRIVATE_ANONYMOUS = 0x22;
+    private static final int HUGE_PAGES = 14;
+
+    private static final int STEP_BYTES = 1 << 20;
+    private static final long MAX_GARBAGE_BYTES = 256L << 20;
+    private static final int GARBAGE_SHARE_DIVISOR = 32;
+    /** Linux allows a process about 65,000 mappings. */
+    private static final int MAX_GARBAGE_FILES = 2_000;
+    /** Lets the reads in progress end, and spaces collections out. */
+    private static final int COLLECTION_DELAY_SECONDS = 1;
+
+    private final long limitBytes;
+    private final AtomicLong heldBytes = new AtomicLong();
+    private long garbageBytes;
+    private int garbageFiles;
+    private boolean collecting;
+
+    FileMemory(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** A copy of the file, or past the limit a mapping of it. */
+    MemorySegment load(FileChannel file) throws IOException {
+        long size = file.size();
+        if (size == 0 || !reserve(size)) {
+            return file.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
+        }
+        var copy = allocate(size);
+        for (long at = 0; at < size; ) {
+            int read =
+                    file.read(copy.asSlice(at, Math.min(STEP_BYTES, size - at)).asByteBuffer(), at);
+            if (read < 0) {
+                throw new IOException("A file shrank while it was read");
+            }
+            at += read;
+            Pace.breathe();
+        }
+        return copy;
+    }
+
+    long heldBytes() {
+        return heldBytes.get();
+    }
+
+    /** A file that was loaded is out of use. */
+    synchronized void onDeleted(long fileBytes) {
+        garbageBytes += fileBytes;
+        garbageFiles++;
+        boolean isMuch = garbageBytes >= Math.min(MAX_GARBAGE_BYTES, limitBytes / GARBAGE_SHARE_DIVISOR);
+        if (!collecting && (isMuch || garbageFiles >= MAX_GARBAGE_FILES)) {
+            collecting = true;
+            CompletableFuture.delayedExecutor(COLLECTION_DELAY_SECONDS, TimeUnit.SECONDS, Thread::startVirtualThread)
+                    .execute(this::collect);
+        }
+    }
+
+    private void collect() {
+        synchronized (this) {
+            garbageBytes = 0;
+            garbageFiles = 0;
+            collecting = false;
+        }
+        System.gc();
+    }
+
+    private boolean reserve(long size) {
+        return size <= limitBytes - heldBytes.getAndUpdate(held -> size <= limitBytes - held ? held + size : held);
+    }
+
+    private MemorySegment allocate(long size) throws IOException {
+        var memory = (MemorySegment) call(MMAP, 0L, size, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
+        if (memory.address() == -1) {
+            heldBytes.addAndGet(-size);
+            throw new IOException("The kernel has no " + size + " bytes of memory to give");
+        }
+        call(MADVISE, memory, size, HUGE_PAGES);
+        var held = heldBytes;
+        return memory.reinterpret(size, Arena.ofAuto(), freed -> {
+            call(MUNMAP, freed, size);
+            held.addAndGet(-size);
+        });
+    }
+
+    private static MethodHandle libc(String name, MemoryLayout result, MemoryLayout... arguments) {
+        var linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));
+    }
+
+    private static Object call(MethodHandle function, Object... arguments) {
+        try {
+            return function.invokeWithArguments(arguments);
+        } catch (Throwable impossible) {
+            throw new LinkageError("A call of the C library failed", impossible);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package ringwatch.store.disk;
+
+import ringwatch.base.wire.Codec;
+import ringwatch.store.Disk;
+import ringwatch.store.edges.Envelope;
+
+/**
+ * Notes in a file of its own how far RocksDB has flushed. RocksDB takes a manifest that was cut short for a crash, and
+ * opens at an earlier state without a word. This is how that loss is noticed.
+ */
+final class FlushMark {
+    private static final String FILE = "flushed";
+    private static final Codec<Long> SEQUENCE = Codec.of(Long.class);
+
+    private final Disk disk;
+    private long sequence;
+
+    FlushMark(Disk disk) {
+        this.disk = disk;
+        sequence = disk.read(FILE)
+                .map(bytes -> Envelope.open(SEQUENCE, bytes, "the mark of the flushed facts"))
+                .orElse(0L);
+    }
+
+    /** RocksDB's number of the last write that is known to be on disk. */
+    synchronized long sequence() {
+        return sequence;
+    }
+
+    synchronized void raise(long flushed) {
+        if (flushed > sequence) {
+            disk.replace(FILE, Envelope.seal(SEQUENCE, flushed));
+            sequence = flushed;
+        }
+    }
+}

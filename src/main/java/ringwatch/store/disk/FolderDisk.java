@@ -1,0 +1,191 @@
+package ringwatch.store.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import ringwatch.base.files.Folders;
+import ringwatch.store.Damaged;
+import ringwatch.store.Disk;
+
+/** A real folder. Safe to share between threads. Failures are {@link UncheckedIOException}s. */
+public final class FolderDisk implements Disk {
+    /** A long file is forced as it grows, or its last sync would hold up the log's syncs on the same device. */
+    private static final int FORCE_EVERY_BYTES = 8 << 20;
+
+    private static final String DRAFT_SUFFIX = ".draft";
+
+    private interface Io<T> {
+        T run() throws IOException;
+    }
+
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    private final Path folder;
+    private final Map<String, FileChannel> unfinished = new ConcurrentHashMap<>();
+    private final Map<String, Long> loadedBytes = new ConcurrentHashMap<>();
+    private final FileMemory memory;
+
+    /** Creates the folder if need be. */
+    public FolderDisk(Path folder) {
+        this(folder, Long.MAX_VALUE);
+    }
+
+    /** The same, with a limit on the memory for the copies that it {@linkplain #load loads}. */
+    public FolderDisk(Path folder, long memoryBytes) {
+        this.memory = new FileMemory(memoryBytes);
+        this.folder = folder.toAbsolutePath();
+        step(() -> Folders.create(this.folder));
+    }
+
+    @Override
+    public NewFile create(String name) {
+        var channel = io(() -> FileChannel.open(folder.resolve(name), CREATE_NEW, WRITE));
+        unfinished.put(name, channel);
+        return new NewFile() {
+            private long unforced;
+
+            @Override
+            public void append(MemorySegment bytes) {
+                var buffer = bytes.asByteBuffer();
+                while (buffer.hasRemaining()) {
+                    unforced += io(() -> channel.write(buffer));
+                }
+                if (unforced >= FORCE_EVERY_BYTES) {
+                    unforced = 0;
+                    step(() -> channel.force(false));
+                }
+                Pace.breathe();
+            }
+
+            @Override
+            public void finish() {
+                step(() -> {
+                    channel.force(true);
+                    close(name);
+                    Folders.force(folder);
+                });
+            }
+        };
+    }
+
+    @Override
+    public void unhurried(BooleanSupplier hasTime, Runnable work) {
+        Pace.keep(hasTime, work);
+    }
+
+    @Override
+    public MemorySegment load(String name) {
+        try (var channel = FileChannel.open(folder.resolve(name), READ)) {
+            var segment = memory.load(channel);
+            loadedBytes.put(name, segment.byteSize());
+            return segment;
+        } catch (NoSuchFileException e) {
+            throw new Damaged("The file " + folder.resolve(name) + " is missing", e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public <T, R> List<R> readEach(List<T> items, Function<T, R> read) {
+        return items.parallelStream().map(read).toList();
+    }
+
+    /** The memory that loaded files take, with that of deleted ones which is not yet given back. */
+    long heldBytes() {
+        return memory.heldBytes();
+    }
+
+    @Override
+    public MemorySegment readUncached(String name, long offset, int length) {
+        return io(() -> Uncached.read(folder.resolve(name), offset, length));
+    }
+
+    @Override
+    public synchronized void replace(String name, byte[] bytes) {
+        var draft = name + DRAFT_SUFFIX;
+        delete(draft);
+        var file = create(draft);
+        file.append(MemorySegment.ofArray(bytes));
+        file.finish();
+        step(() -> {
+            Files.move(folder.resolve(draft), folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            Folders.force(folder);
+        });
+    }
+
+    @Override
+    public Optional<byte[]> read(String name) {
+        var file = folder.resolve(name);
+        return Files.notExists(file) ? Optional.empty() : Optional.of(io(() -> Files.readAllBytes(file)));
+    }
+
+    @Override
+    public List<String> list() {
+        return io(() -> {
+            try (var files = Files.list(folder)) {
+                return files.filter(Files::isRegularFile)
+                        .map(file -> folder.relativize(file).toString())
+                        .filter(name -> !name.endsWith(DRAFT_SUFFIX))
+                        .sorted()
+                        .toList();
+            }
+        });
+    }
+
+    @Override
+    public void delete(String name) {
+        step(() -> {
+            close(name);
+            Files.deleteIfExists(folder.resolve(name));
+        });
+        var bytes = loadedBytes.remove(name);
+        if (bytes != null) {
+            memory.onDeleted(bytes);
+        }
+    }
+
+    @Override
+    public long freeBytes() {
+        return io(() -> Files.getFileStore(folder).getUsableSpace());
+    }
+
+    private void close(String name) throws IOException {
+        var channel = unfinished.remove(name);
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    private void step(Step step) {
+        io(() -> {
+            step.run();
+            return true;
+        });
+    }
+
+    private <T> T io(Io<T> work) {
+        try {
+            return work.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot use the folder " + folder + ": " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package ringwatch.store.disk;
+
+import static ringwatch.store.Ids.DIGEST_BYTES;
+import static ringwatch.store.Ids.STEM_BYTES;
+import static ringwatch.store.disk.StoredKeys.HEADER_BYTES;
+
+import com.esotericsoftware.kryo.io.Input;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import ringwatch.base.model.Invariant;
+import ringwatch.base.wire.Codec;
+import ringwatch.store.FactKey;
+import ringwatch.store.FactStore.Fact;
+import ringwatch.store.Facts.Visitor;
+import ringwatch.store.Table;
+
+/**
+ * The facts of {@link Table#IDS}, each a stem and a position. RocksDB has the stem as the key and appends the positions
+ * to its value, so that finding them all is one {@code get}, which Bloom filters mostly answer.
+ */
+final class IdIndex extends Stage<IdIndex.Buffer> {
+    private static final Codec<Long> POSITION = Codec.of(Long.class);
+    private static final long NONE = 0;
+
+    /** Ids of the generation that came first, and one position for each place, which is a shard and a digest. */
+    static final class Buffer {
+        private final Long2LongOpenHashMap positions;
+        private int generation;
+
+        Buffer(int capacity) {
+            positions = new Long2LongOpenHashMap(capacity);
+        }
+
+        /** Returns whether it had room. */
+        boolean add(int ofGeneration, long place, long position) {
+            generation = positions.isEmpty() ? ofGeneration : generation;
+            if (generation != ofGeneration) {
+                return false;
+            }
+            long other = positions.putIfAbsent(place, position);
+            return other == NONE || other == position;
+        }
+
+        long get(int ofGeneration, long place) {
+            return generation == ofGeneration ? positions.get(place) : NONE;
+        }
+    }
+
+    private final Column column;
+
+    /** Guarded by the stage's lock. */
+    private final @Nullable SeenIds seen;
+
+    IdIndex(Column column, @Nullable SeenIds seen, int limit, Executor background) {
+        super(limit, background);
+        this.column = column;
+        this.seen = seen;
+    }
+
+    void add(Fact fact) throws RocksDBException {
+        Invariant.check(fact.key().length == STEM_BYTES + Long.BYTES, "an id's fact is a stem and a position");
+        int generation = ByteBuffer.wrap(fact.key()).getInt();
+        long place = placeOf(fact.shard(), fact.key());
+        long position = FactKey.number(fact.key());
+        synchronized (this) {
+            if (seen != null) {
+                seen.add(place);
+            }
+            if (fill(1).add(generation, place, position)) {
+                return;
+            }
+        }
+        column.db().merge(column.family(), column.unlogged(), storedKey(generation, place), POSITION.encode(position));
+    }
+
+    /** Visits the facts of one stem, staged or stored. */
+    void find(int shard, byte[] stem, Visitor visitor) throws RocksDBException {
+        int generation = ByteBuffer.wrap(stem).getInt();
+        long place = placeOf(shard, stem);
+        var positions = new LongArraySet();
+        // In the order that a fact moves, so that none is missed.
+        synchronized (this) {
+            if (seen != null && !seen.mayHave(place)) {
+                return;
+            }
+            addStaged(filling(), generation, place, positions);
+            addStaged(draining(), generation, place, positions);
+        }
+        var stored = column.db().get(column.family(), storedKey(generation, place));
+        if (stored != null || !positions.isEmpty()) {
+            visit(stem, stored == null ? FactKey.NONE : stored, positions, visitor);
+        }
+    }
+
+    /** Turns a visitor of facts into one of RocksDB's keys, less their header, and values. */
+    static Visitor unpacking(Visitor visitor) {
+        return (stem, stored) -> visit(stem, stored, new LongArraySet(), visitor);
+    }
+
+    @Override
+    Buffer newBuffer() {
+        return new Buffer(limit + limit / 4);
+    }
+
+    @Override
+    void store(Buffer buffer) throws RocksDBException {
+        var places = new long[buffer.positions.size()];
+        var positions = new long[places.length];
+        int count = 0;
+        for (var entries = buffer.positions.long2LongEntrySet().fastIterator(); entries.hasNext(); count++) {
+            var entry = entries.next();
+            places[count] = entry.getLongKey();
+            positions[count] = entry.getLongValue();
+        }
+        LongArrays.radixSort(places, positions);
+        var out = new SliceWriter(column);
+        for (int i = 0; i < count; i++) {
+            out.merge(storedKey(buffer.generation, places[i]), POSITION.encode(positions[i]));
+        }
+        out.flush();
+    }
+
+    /** A replay appends a position a second time. */
+    private static boolean visit(byte[] stem, byte[] stored, LongSet positions, Visitor visitor) {
+        for (var in = new Input(stored); !in.end(); ) {
+            positions.add((long) POSITION.read(in));
+        }
+        return Arrays.stream(positions.toLongArray())
+                .sorted()
+                .allMatch(position -> visitor.visit(FactKey.of(stem, position), FactKey.NONE));
+    }
+
+    private static void addStaged(@Nullable Buffer buffer, int generation, long place, LongSet positions) {
+        long position = buffer == null ? NONE : buffer.get(generation, place);
+        if (position != NONE) {
+            positions.add(position);
+        }
+    }
+
+    private static long placeOf(int shard, byte[] key) {
+        long place = shard;
+        for (int i = Integer.BYTES; i < STEM_BYTES; i++) {
+            place = place << Byte.SIZE | Byte.toUnsignedInt(key[i]);
+        }
+        return place;
+    }
+
+    private static byte[] storedKey(int generation, long place) {
+        var key = ByteBuffer.allocate(HEADER_BYTES + STEM_BYTES)
+                .put((byte) (place >>> (DIGEST_BYTES * Byte.SIZE)))
+                .put((byte) Table.IDS.ordinal())
+                .putInt(generation);
+        for (int i = DIGEST_BYTES - 1; i >= 0; i--) {
+            key.put((byte) (place >>> (i * Byte.SIZE)));
+        }
+        return key.array();
+    }
+}

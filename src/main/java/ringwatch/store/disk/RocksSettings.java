@@ -1,0 +1,173 @@
+package ringwatch.store.disk;
+
+import static ringwatch.store.disk.StoredKeys.HEADER_BYTES;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Priority;
+import org.rocksdb.RocksDB;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
+import org.rocksdb.StringAppendOperator;
+import org.rocksdb.WriteBufferManager;
+
+/** How RocksDB is tuned for facts. It owns the native objects that say so. */
+final class RocksSettings implements AutoCloseable {
+    /** The filters of {@link Family#LOOKUPS} serve prefixes of this length or more. That of an account just has it. */
+    static final int FILTERED_PREFIX_BYTES = HEADER_BYTES + 10;
+
+    private static final long MIB = 1 << 20;
+    private static final int FILTER_BITS_PER_KEY = 10;
+
+    /** Each new id is put to about a dozen filters, and the writer waits for the disk whenever one of them errs. */
+    private static final int FILTER_BITS_PER_ID = 14;
+
+    /** A random key is rewritten about half this many times at each level. */
+    private static final int RANDOM_KEYS_FANOUT = 5;
+
+    /** Each merge of level 0 rewrites all the next level, and a checkpoint's flush is small beside that. */
+    private static final int FILES_TO_MERGE = 16;
+
+    /**
+     * The filters of {@link Family#SEQUENCES} know only which stretches of 65,536 numbers a file has. That takes next to no
+     * memory, and lets a read pass over the files of level 0, each of which spans all shards.
+     */
+    private static final int STRETCH_PREFIX_BYTES = HEADER_BYTES + 6;
+
+    /** Files that never overlap need no level between the first and the last, and each move costs milliseconds. */
+    private static final int SEQUENCES_FANOUT = 1000;
+
+    private static final double MEMTABLE_FILTER_SHARE = 0.02;
+
+    private final List<AbstractNativeReference> owned = new ArrayList<>();
+    private final long memoryBytes;
+    private final Cache cache;
+
+    RocksSettings(long memoryBytes) {
+        RocksLibrary.load();
+        // Compactions take whole cores for seconds, and can wait where checks cannot.
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+        this.memoryBytes = memoryBytes;
+        cache = own(new LRUCache(memoryBytes));
+    }
+
+    <T extends AbstractNativeReference> T own(T object) {
+        owned.add(object);
+        return object;
+    }
+
+    DBOptions database(boolean mayCreate) {
+        return own(new DBOptions())
+                .setCreateIfMissing(mayCreate)
+                .setCreateMissingColumnFamilies(mayCreate)
+                // The replicated log is the write-ahead log. Flushing all families as one keeps a drop whole.
+                .setAtomicFlush(true)
+                .setAvoidFlushDuringShutdown(true)
+                .setWriteBufferManager(own(new WriteBufferManager(memoryBytes / 2, cache)))
+                .setMaxBackgroundJobs(3)
+                .setBytesPerSync(MIB)
+                .setAllowFAllocate(false)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(4 * MIB)
+                .setKeepLogFileNum(3);
+    }
+
+    /** One for each {@link Family} in order, and then the default one, which RocksDB insists on. */
+    List<ColumnFamilyDescriptor> families() {
+        var families = new ArrayList<ColumnFamilyDescriptor>();
+        for (var family : Family.values()) {
+            var options = switch (family) {
+                case IDS -> ids();
+                case SEQUENCES -> sequences();
+                case LOOKUPS -> lookups();
+            };
+            families.add(new ColumnFamilyDescriptor(family.storedName(), options));
+        }
+        families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, own(new ColumnFamilyOptions())));
+        return families;
+    }
+
+    @Override
+    public void close() {
+        owned.reversed().forEach(AbstractNativeReference::close);
+    }
+
+    private ColumnFamilyOptions ids() {
+        return common(new ColumnFamilyOptions())
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setMergeOperator(own(new StringAppendOperator("")))
+                .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
+                .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
+                .setMemtableWholeKeyFiltering(true)
+                .setTableFormatConfig(blocks(4 << 10, 64).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_ID))));
+    }
+
+    /** Files are cut between tables and shards, so that they never overlap and sink through the levels unread. */
+    private ColumnFamilyOptions sequences() {
+        return common(forRisingKeys())
+                .setCompressionType(CompressionType.ZSTD_COMPRESSION)
+                // Level 0 is soon rewritten.
+                .setCompressionPerLevel(List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
+                .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(HEADER_BYTES)))
+                // Each file grows in the first level. With less room they would leave it by the thousand, and tiny.
+                .setMaxBytesForLevelBase(256 * MIB)
+                .setMaxBytesForLevelMultiplier(SEQUENCES_FANOUT)
+                // RocksDB's estimate of its debt takes every move for a rewrite of the last level.
+                .setSoftPendingCompactionBytesLimit(0)
+                .setHardPendingCompactionBytesLimit(0)
+                .useCappedPrefixExtractor(STRETCH_PREFIX_BYTES)
+                .setTableFormatConfig(blocks(16 << 10, 64)
+                        .setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY)))
+                        .setWholeKeyFiltering(false));
+    }
+
+    /** The memtable remembers where each shard's table ends, and seeks a key's place from there. Java has no setter for it. */
+    private static ColumnFamilyOptions forRisingKeys() {
+        var named = new Properties();
+        named.setProperty("memtable_insert_with_hint_prefix_extractor", "rocksdb.FixedPrefix." + HEADER_BYTES);
+        return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(named));
+    }
+
+    private ColumnFamilyOptions lookups() {
+        return common(new ColumnFamilyOptions())
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
+                .useCappedPrefixExtractor(FILTERED_PREFIX_BYTES)
+                .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
+                .setTableFormatConfig(blocks(4 << 10, 16)
+                        .setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY)))
+                        .setWholeKeyFiltering(false));
+    }
+
+    /** Writes slow down only when compaction is far behind. */
+    private ColumnFamilyOptions common(ColumnFamilyOptions options) {
+        return own(options)
+                .setWriteBufferSize(memoryBytes / 4)
+                .setMaxWriteBufferNumber(6)
+                .setLevel0FileNumCompactionTrigger(FILES_TO_MERGE)
+                .setLevel0SlowdownWritesTrigger(40)
+                .setLevel0StopWritesTrigger(80)
+                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
+    }
+
+    /** Filters and indexes stay outside the cache, where a burst of reads cannot push them out. */
+    private BlockBasedTableConfig blocks(int blockBytes, int restartKeys) {
+        return new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(blockBytes)
+                .setBlockRestartInterval(restartKeys);
+    }
+}

@@ -1,0 +1,41 @@
+package ringwatch.store.disk;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * A Bloom filter of all ids in a store, with each one's bits in one word. It turns a new id away with one fetch from
+ * memory, where RocksDB needs one or two for each level. It is not saved, so only a store that began empty has one: that
+ * is when the large import comes. Past its capacity it lets more and more through, and stays right.
+ */
+final class SeenIds {
+    private static final int BITS_PER_ID = 5;
+    private static final int BIT_NUMBER_BITS = 6;
+
+    private final long[] words;
+
+    SeenIds(long bytes) {
+        words = new long[Math.toIntExact(bytes / Long.BYTES)];
+    }
+
+    void add(long place) {
+        long hash = HashCommon.murmurHash3(place);
+        words[wordOf(hash)] |= bitsOf(hash);
+    }
+
+    boolean mayHave(long place) {
+        long hash = HashCommon.murmurHash3(place);
+        return (~words[wordOf(hash)] & bitsOf(hash)) == 0;
+    }
+
+    private int wordOf(long hash) {
+        return (int) Math.unsignedMultiplyHigh(hash, words.length);
+    }
+
+    private static long bitsOf(long hash) {
+        long bits = 0;
+        for (int i = 0; i < BITS_PER_ID; i++) {
+            bits |= 1L << (hash >>> (i * BIT_NUMBER_BITS));
+        }
+        return bits;
+    }
+}

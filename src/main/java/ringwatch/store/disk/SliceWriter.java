@@ -1,0 +1,67 @@
+package ringwatch.store.disk;
+
+import com.esotericsoftware.kryo.io.Output;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Writes many keys to one column family, a slice at a time. It lays each slice out as RocksDB's {@code write_batch.cc}
+ * describes, since handing over one key through JNI costs as much as inserting it. For one thread.
+ */
+final class SliceWriter {
+    /** Others' writes wait for one slice at most. */
+    private static final int SLICE_KEYS = 256;
+
+    /** A sequence number, which RocksDB fills in, and the count of keys. */
+    private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
+    private static final int PUT = 0x5;
+    private static final int MERGE = 0x6;
+
+    private final Column column;
+    private final int familyId;
+    private final Output out = new Output(16 << 10, -1);
+    private int keys;
+
+    SliceWriter(Column column) {
+        this.column = column;
+        familyId = column.family().getID();
+        out.setPosition(HEADER_BYTES);
+    }
+
+    void put(byte[] key, byte[] value) throws RocksDBException {
+        add(PUT, key, value);
+    }
+
+    void merge(byte[] key, byte[] value) throws RocksDBException {
+        add(MERGE, key, value);
+    }
+
+    /** Writes what has been added. */
+    void flush() throws RocksDBException {
+        if (keys > 0) {
+            int end = out.position();
+            out.setPosition(Long.BYTES);
+            out.writeInt(keys);
+            out.setPosition(end);
+            try (var slice = new WriteBatch(out.toBytes())) {
+                column.write(slice);
+            }
+            out.setPosition(HEADER_BYTES);
+            keys = 0;
+        }
+    }
+
+    /** Kryo's integers are little-endian and its varints are LEB128, as RocksDB's are. */
+    private void add(int kind, byte[] key, byte[] value) throws RocksDBException {
+        out.writeByte(kind);
+        out.writeVarInt(familyId, true);
+        out.writeVarInt(key.length, true);
+        out.writeBytes(key);
+        out.writeVarInt(value.length, true);
+        out.writeBytes(value);
+        if (++keys == SLICE_KEYS) {
+            flush();
+        }
+    }
+}

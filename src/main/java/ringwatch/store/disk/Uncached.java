@@ -1,0 +1,61 @@
+package ringwatch.store.disk;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import ringwatch.store.Damaged;
+
+/** Reads that go to the device, and push nothing out of the page cache. */
+final class Uncached {
+    /** A multiple of any file system's block. */
+    private static final int ALIGNMENT = 64 << 10;
+
+    private static final OpenOption DIRECT = direct();
+
+    private Uncached() {}
+
+    /** Some file systems have no direct reads. Those mostly live in memory. */
+    static boolean works(Path file) {
+        try (var _ = FileChannel.open(file, StandardOpenOption.READ, DIRECT)) {
+            return Files.getFileStore(file).getBlockSize() <= ALIGNMENT;
+        } catch (IOException | UnsupportedOperationException _) {
+            return false;
+        }
+    }
+
+    static MemorySegment read(Path file, long offset, int length) throws IOException {
+        OpenOption[] options = works(file) ? new OpenOption[] {DIRECT} : new OpenOption[0];
+        try (var arena = Arena.ofConfined();
+                var channel = FileChannel.open(file, options)) {
+            var bytes = arena.allocate((long) Math.ceilDiv(length, ALIGNMENT) * ALIGNMENT, ALIGNMENT);
+            var buffer = bytes.asByteBuffer();
+            while (buffer.position() < length) {
+                if (channel.read(buffer, offset + buffer.position()) < 0) {
+                    throw new Damaged("The file " + file + " is cut short");
+                }
+            }
+            return MemorySegment.ofArray(bytes.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE));
+        } catch (NoSuchFileException e) {
+            throw new Damaged("The file " + file + " is missing", e);
+        }
+    }
+
+    /** The JDK exports the option, but naming its class draws a compiler warning that nothing suppresses. */
+    private static OpenOption direct() {
+        try {
+            return (OpenOption) Objects.requireNonNull(Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("This Java has no direct reads", e);
+        }
+    }
+}

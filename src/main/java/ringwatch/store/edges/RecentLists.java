@@ -1,0 +1,180 @@
+package ringwatch.store.edges;
+
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import ringwatch.store.Direction;
+
+/**
+ * One shard's lists among some {@link Arrivals}. A short list is only a chain of links. A longer one also has {@link
+ * Block}s for all but its newest few edges. One thread adds while any read.
+ */
+final class RecentLists implements Source {
+    private static final int CHAIN_EDGES = 16;
+
+    /** An edge among the arrivals, and its usual share of the heads and the blocks. */
+    private static final int BYTES_PER_EDGE = 72;
+
+    private record ListKey(long account, Direction direction) {}
+
+    private final int shard;
+    private final Arrivals arrivals;
+    private final Heads heads = new Heads();
+    private final Map<ListKey, Block> blocks = new ConcurrentHashMap<>();
+    private final Bounds.Builder bounds = new Bounds.Builder();
+    private final AtomicLong edges = new AtomicLong();
+
+    RecentLists(int shard, Arrivals arrivals) {
+        this.shard = shard;
+        this.arrivals = arrivals;
+    }
+
+    void add(long account, Direction direction, long other, long amount, long time, long ref) {
+        int edge = arrivals.append(shard, heads.get(account, direction), other, amount, time, ref);
+        bounds.include(amount, time, ref);
+        heads.set(account, direction, edge);
+        edges.setRelease(edges.getPlain() + 1);
+        if (arrivals.length(edge) % CHAIN_EDGES == 0) {
+            blocks.compute(new ListKey(account, direction), (_, older) -> {
+                var top = Block.stack(arrivals, edge, older);
+                return top == null ? null : top.settled();
+            });
+        }
+    }
+
+    /** Once nothing more is added: the lists of the edges above a position. */
+    RecentLists above(long position) {
+        var kept = new RecentLists(shard, arrivals.above(position));
+        if (arrivals.hasAbove(position)) {
+            for (long account : heads.accounts(0, kept.arrivals.floor())) {
+                kept.takeOver(this, account, Direction.OUT);
+                kept.takeOver(this, account, Direction.IN);
+            }
+        }
+        return kept;
+    }
+
+    boolean isAmong(Arrivals some) {
+        return arrivals == some;
+    }
+
+    long bytes() {
+        return edges.get() * BYTES_PER_EDGE;
+    }
+
+    /** Gives a word from where the account's heads are, for a {@link Prefetch}. */
+    long peekHeads(long account) {
+        return heads.peek(account);
+    }
+
+    /** The length of a list, with the edges that have since been sealed. It is kept with the newest edge. */
+    int length(long account, Direction direction) {
+        return lengthAt(heads.get(account, direction));
+    }
+
+    @Override
+    public void find(long account, Direction direction, Parts parts) {
+        int newest = heads.get(account, direction);
+        partsOf(account, direction, newest, lengthAt(newest), parts);
+    }
+
+    @Override
+    public Accounts accountsFrom(long account) {
+        return new Ascending(heads.accounts(account, arrivals.floor()));
+    }
+
+    @Override
+    public Bounds bounds() {
+        return bounds.build();
+    }
+
+    private int lengthAt(int newest) {
+        return newest == Arrivals.NONE ? 0 : arrivals.length(newest);
+    }
+
+    /** The blocks may be newer than the head or lag behind it. Either way the chain gives just what they lack. */
+    private void partsOf(long account, Direction direction, int newest, int length, Parts parts) {
+        var indexed = length < CHAIN_EDGES ? null : blocks.get(new ListKey(account, direction));
+        for (var block = Block.stack(arrivals, newest, indexed); block != null; block = block.older()) {
+            parts.accept(block, 0, block.size());
+        }
+    }
+
+    private void takeOver(RecentLists whole, long account, Direction direction) {
+        int newest = whole.heads.get(account, direction);
+        if (newest < arrivals.floor()) {
+            return;
+        }
+        heads.set(account, direction, newest);
+        var key = new ListKey(account, direction);
+        var indexed = whole.blocks.get(key);
+        if (indexed != null) {
+            blocks.compute(key, (_, _) -> indexed.within(arrivals));
+        }
+        for (int edge = newest; edge >= arrivals.floor(); edge = arrivals.previous(edge)) {
+            bounds.include(arrivals.amount(edge), arrivals.time(edge), arrivals.ref(edge) & Shard.MAX_REF);
+            edges.incrementAndGet();
+        }
+    }
+
+    /**
+     * Takes accounts from a heap rather than a sort, since a page needs only the first few. It looks up a batch at a
+     * time, so that the cache misses overlap.
+     */
+    private final class Ascending implements Accounts {
+        private static final int BATCH = 32;
+
+        private final LongHeapPriorityQueue queue;
+        private final long[] batch = new long[BATCH];
+        private final int[] newest = new int[2 * BATCH];
+        private final int[] lengths = new int[2 * BATCH];
+        private int size;
+        private int current;
+
+        Ascending(long[] accounts) {
+            // With the top bit flipped, the order with sign is that of the keys without.
+            Arrays.setAll(accounts, i -> accounts[i] ^ Long.MIN_VALUE);
+            queue = new LongHeapPriorityQueue(accounts);
+            refill();
+        }
+
+        @Override
+        public boolean exhausted() {
+            return size == 0;
+        }
+
+        @Override
+        public long account() {
+            return batch[current];
+        }
+
+        @Override
+        public void parts(Direction direction, Parts parts) {
+            int list = 2 * current + direction.ordinal();
+            partsOf(account(), direction, newest[list], lengths[list], parts);
+        }
+
+        @Override
+        public void advance() {
+            if (++current == size) {
+                refill();
+            }
+        }
+
+        private void refill() {
+            current = 0;
+            size = Math.min(BATCH, queue.size());
+            for (int i = 0; i < size; i++) {
+                batch[i] = queue.dequeueLong() ^ Long.MIN_VALUE;
+            }
+            for (int list = 0; list < 2 * size; list++) {
+                newest[list] = heads.get(batch[list / 2], list % 2 == 0 ? Direction.OUT : Direction.IN);
+            }
+            for (int list = 0; list < 2 * size; list++) {
+                lengths[list] = lengthAt(newest[list]);
+            }
+        }
+    }
+}

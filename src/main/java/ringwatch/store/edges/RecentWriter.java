@@ -1,0 +1,93 @@
+package ringwatch.store.edges;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Invariant;
+import ringwatch.base.model.Transfer;
+import ringwatch.store.Direction;
+import ringwatch.store.Ref;
+
+/** The writer's work: it indexes each edge as it comes, so that announcing and freezing have next to nothing to do. */
+final class RecentWriter {
+    private final Shards shards;
+    private final @Nullable RecentLists[] growingLists;
+
+    /** For each shard, the last position that was added before it was dropped. */
+    private final long[] droppedThrough;
+
+    /** Earlier arrivals, some of which may still turn void. */
+    private final List<Arrivals> undecided = new ArrayList<>();
+
+    private Arrivals growing = new Arrivals();
+    private long added;
+    private volatile long announced;
+
+    RecentWriter(Shards shards, long announced) {
+        this.shards = shards;
+        this.announced = announced;
+        growingLists = new RecentLists[shards.all().size()];
+        droppedThrough = new long[growingLists.length];
+    }
+
+    /** For any thread. */
+    long announced() {
+        return announced;
+    }
+
+    void add(int shard, long account, Direction direction, long other, long amount, long time, long ref) {
+        long position = Ref.position(ref);
+        Invariant.check(position >= added && position > announced, "edges come in order, unannounced", position);
+        Invariant.check(amount > 0 && amount <= Transfer.MAX_AMOUNT_MINOR, "an amount is in range", position);
+        Invariant.check(time >= 0 && time <= Transfer.MAX_TIME_MICROS, "a time is in range", position);
+        Invariant.check(ref > 0 && ref <= Shard.MAX_REF, "a position is in range", position);
+        added = position;
+        listsOf(shard).add(account, direction, other, amount, time, ref);
+        shards.countUnsealed(shard, 1);
+    }
+
+    void announce(long through, long[] voids) {
+        for (long position : voids) {
+            if (position > announced) {
+                makeVoid(growing, position);
+                undecided.forEach(arrivals -> makeVoid(arrivals, position));
+            }
+        }
+        announced = Math.max(announced, through);
+        undecided.removeIf(arrivals -> !arrivals.hasAbove(through));
+    }
+
+    void drop(int shard) {
+        growingLists[shard] = null;
+        droppedThrough[shard] = added;
+        shards.drop(shard);
+    }
+
+    /** Stops adding to the arrivals that hold an announced edge. Gives those that it adds to from now on. */
+    Arrivals freeze() {
+        if (growing.hasAtOrBelow(announced)) {
+            if (growing.hasAbove(announced)) {
+                undecided.add(growing.above(announced));
+            }
+            growing = new Arrivals();
+            Arrays.fill(growingLists, null);
+        }
+        return growing;
+    }
+
+    private void makeVoid(Arrivals arrivals, long position) {
+        arrivals.makeVoid(position, shard -> shards.countUnsealed(shard, position > droppedThrough[shard] ? -1 : 0));
+    }
+
+    private RecentLists listsOf(int shard) {
+        var lists = growingLists[shard];
+        if (lists != null) {
+            return lists;
+        }
+        var fresh = new RecentLists(shard, growing);
+        growingLists[shard] = fresh;
+        shards.update(shard, state -> state.withNewest(fresh));
+        return fresh;
+    }
+}

@@ -1,0 +1,219 @@
+package ringwatch.store.edges;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import ringwatch.base.wire.Codec;
+import ringwatch.store.Damaged;
+import ringwatch.store.Direction;
+
+/**
+ * Reads one immutable file of edges, sorted by account, direction and {@link SortKey}. In order it holds: the entries,
+ * the {@link Directory}, the {@link ListFilter}, the zones' first keys, their amounts, the {@link Footer} in its envelope, and that one's length.
+ */
+final class Run extends SortedEdges implements Source {
+    /**
+     * @param room the bounds that the entries were laid out for
+     * @param bounds those that they turned out to have
+     * @param checksums of the blocks before the footer
+     */
+    record Footer(
+            int edges,
+            Bounds room,
+            Bounds bounds,
+            Directory.Shape directory,
+            ListFilter filter,
+            long firstKeysOffset,
+            long zonesOffset,
+            int[] checksums) {
+        static final Codec<Footer> CODEC = Codec.of(Footer.class);
+    }
+
+    private final String name;
+    private final Footer footer;
+    private final CheckedBytes bytes;
+    private final Bounds bounds;
+    private final EntryLayout layout;
+    private final Directory directory;
+    private final ListFilter filter;
+    private final long firstKeysOffset;
+
+    private Run(String name, Footer footer, CheckedBytes bytes) {
+        this.name = name;
+        this.footer = footer;
+        this.bytes = bytes;
+        bounds = footer.bounds();
+        layout = new EntryLayout(footer.room());
+        directory = new Directory(bytes, footer.directory());
+        filter = footer.filter();
+        firstKeysOffset = footer.firstKeysOffset();
+    }
+
+    static Run open(String name, MemorySegment file) {
+        long end = file.byteSize() - Long.BYTES;
+        long length = end < 0 ? -1 : file.get(CheckedBytes.WORD, end);
+        if (length < 0 || length > Math.min(end, Integer.MAX_VALUE)) {
+            throw new Damaged("No footer in " + name);
+        }
+        var sealed = file.asSlice(end - length, length).toArray(ValueLayout.JAVA_BYTE);
+        var footer = Envelope.open(Footer.CODEC, sealed, name);
+        if (end - length != footer.zonesOffset() + zoneOffset(Math.ceilDiv(footer.edges(), ZONE_EDGES))) {
+            throw new Damaged("Wrong length of " + name);
+        }
+        return new Run(name, footer, new CheckedBytes(name, file.asSlice(0, end - length), footer.checksums()));
+    }
+
+    String name() {
+        return name;
+    }
+
+    int size() {
+        return footer.edges();
+    }
+
+    long byteSize() {
+        return bytes.size();
+    }
+
+    void verify(long offset, int length, MemorySegment copy) {
+        bytes.verify(offset, length, copy);
+    }
+
+    Bounds room() {
+        return footer.room();
+    }
+
+    /** Tells this run from a sound one with other content. */
+    int fingerprint() {
+        return Arrays.hashCode(Footer.CODEC.encode(footer));
+    }
+
+    boolean mayHold(long account, Direction direction) {
+        return filter.mayHold(bytes, account, direction);
+    }
+
+    long homeOffset(long account) {
+        return directory.homeOffset(account);
+    }
+
+    long entryOffset(int index) {
+        return layout.offset(index);
+    }
+
+    long firstKeyOffset(int zone) {
+        return firstKeysOffset + (long) zone * Long.BYTES;
+    }
+
+    byte peek(long offset) {
+        return bytes.peek(offset);
+    }
+
+    @Override
+    public void find(long account, Direction direction, Parts parts) {
+        int slot = directory.seek(account);
+        if (slot < directory.slots() && directory.key(slot) == account) {
+            partAt(slot, direction, parts);
+        }
+    }
+
+    @Override
+    public Accounts accountsFrom(long account) {
+        return new Slots(account);
+    }
+
+    @Override
+    public Bounds bounds() {
+        return bounds;
+    }
+
+    @Override
+    long other(int index) {
+        return layout.other(bytes, index);
+    }
+
+    @Override
+    long amount(int index) {
+        return layout.amount(bytes, index);
+    }
+
+    @Override
+    long time(int index) {
+        return layout.time(bytes, index);
+    }
+
+    @Override
+    long ref(int index) {
+        return layout.ref(bytes, index);
+    }
+
+    @Override
+    long sortKey(int index) {
+        return SortKey.ofEdge(amount(index), time(index));
+    }
+
+    @Override
+    long firstKeyOf(int zone) {
+        return bytes.word(firstKeyOffset(zone));
+    }
+
+    @Override
+    long minTime() {
+        return bounds.minTime();
+    }
+
+    @Override
+    long maxTime() {
+        return bounds.maxTime();
+    }
+
+    @Override
+    boolean zoneOverlaps(int index, long minAmount, long maxAmount) {
+        long zone = footer.zonesOffset() + zoneOffset(index / ZONE_EDGES);
+        return bytes.word(zone) <= maxAmount && bytes.word(zone + Long.BYTES) >= minAmount;
+    }
+
+    private static long zoneOffset(int zone) {
+        return 2L * Long.BYTES * zone;
+    }
+
+    private void partAt(int slot, Direction direction, Parts parts) {
+        int from = directory.start(slot, direction);
+        int to = directory.end(slot, direction);
+        if (from < to) {
+            parts.accept(this, from, to);
+        }
+    }
+
+    private final class Slots implements Accounts {
+        private int slot;
+        private long account;
+
+        Slots(long from) {
+            slot = directory.seek(from);
+            account = directory.key(slot);
+        }
+
+        @Override
+        public boolean exhausted() {
+            return slot == directory.slots();
+        }
+
+        @Override
+        public long account() {
+            return account;
+        }
+
+        @Override
+        public void parts(Direction direction, Parts parts) {
+            partAt(slot, direction, parts);
+        }
+
+        @Override
+        public void advance() {
+            long previous = account;
+            while (account == previous && !exhausted()) {
+                account = directory.key(++slot);
+            }
+        }
+    }
+}

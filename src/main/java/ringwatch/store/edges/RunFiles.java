@@ -1,0 +1,84 @@
+package ringwatch.store.edges;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import ringwatch.store.Damaged;
+import ringwatch.store.Disk;
+
+/** Names, writes and deletes the files of runs. Owned by the slow thread. */
+final class RunFiles {
+    private static final String SUFFIX = ".run";
+
+    /** A run being written. */
+    final class Draft {
+        private final String name;
+        private final Disk.NewFile file;
+        private final RunWriter writer;
+
+        private Draft(int shard, Bounds room) {
+            name = "edges-" + shard + "-" + nextNumber++ + SUFFIX;
+            file = disk.create(name);
+            writer = new RunWriter(file::append, room);
+            present.add(name);
+        }
+
+        String name() {
+            return name;
+        }
+
+        void append(Merge merge) {
+            writer.copy(merge, Integer.MAX_VALUE);
+        }
+
+        Run finish() {
+            writer.finish();
+            file.finish();
+            return Run.open(name, disk.load(name));
+        }
+    }
+
+    private final Disk disk;
+    private final NavigableSet<String> present = new TreeSet<>();
+    private long nextNumber;
+
+    RunFiles(Disk disk, long nextNumber) {
+        this.disk = disk;
+        this.nextNumber = nextNumber;
+        disk.list().stream().filter(name -> name.endsWith(SUFFIX)).forEach(present::add);
+    }
+
+    long nextNumber() {
+        return nextNumber;
+    }
+
+    /** From any thread. */
+    Run open(Manifest.Entry entry) {
+        var run = Run.open(entry.file(), disk.load(entry.file()));
+        if (run.fingerprint() != entry.fingerprint()) {
+            throw new Damaged(entry.file() + " is not the run that the manifest names");
+        }
+        return run;
+    }
+
+    Draft draft(int shard, Bounds room) {
+        return new Draft(shard, room);
+    }
+
+    /** Writes the sources' edges between two refs as one run, or as none if there are none. */
+    List<Run> write(int shard, List<? extends Source> sources, long minRef, long maxRef) {
+        var merge = new Merge(sources, Merge.Place.FIRST, minRef, maxRef);
+        if (merge.exhausted()) {
+            return List.of();
+        }
+        var draft = draft(shard, Source.boundsOf(sources));
+        draft.append(merge);
+        return List.of(draft.finish());
+    }
+
+    void keepOnly(Set<String> needed) {
+        present.stream().filter(name -> !needed.contains(name)).forEach(disk::delete);
+        present.retainAll(needed);
+    }
+}

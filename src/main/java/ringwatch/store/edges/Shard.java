@@ -1,0 +1,73 @@
+package ringwatch.store.edges;
+
+import java.util.List;
+import java.util.stream.Stream;
+import ringwatch.store.Direction;
+import ringwatch.store.Edges.Band;
+import ringwatch.store.Ref;
+
+/**
+ * Where a shard's edges are at one moment. A reader takes it once, and so sees no edge twice and misses none.
+ *
+ * @param epoch how often the shard was dropped. Slow work that began in an earlier epoch is thrown away
+ * @param runs oldest first
+ * @param recent oldest first
+ */
+record Shard(int epoch, Run[] runs, RecentLists[] recent) {
+    static final Shard EMPTY = new Shard(0, new Run[0], new RecentLists[0]);
+    static final long MAX_REF = (1L << EntryLayout.MAX_REF_BITS) - 1;
+
+    /** The highest ref that a position can have. */
+    static long lastRefOf(long position) {
+        return Ref.of(position + 1, 0) - 1;
+    }
+
+    /** Gives the parts of a band's list that may reach into its time. Those that are likely to hold its near end come first. */
+    void find(Band band, long maxRef, Source.Parts parts) {
+        int sources = runs.length + recent.length;
+        for (int step = 0; step < sources; step++) {
+            int i = band.direction() == Direction.OUT ? step : sources - 1 - step;
+            Source source = i < runs.length ? runs[i] : recent[i - runs.length];
+            // No filter is asked, since a prefetch has loaded the directories.
+            if (source.bounds().reaches(band) && source.bounds().minRef() <= maxRef) {
+                source.find(band.account(), band.direction(), parts);
+            }
+        }
+    }
+
+    /** Gives the parts of a whole list, but for runs wholly above a ref. */
+    void find(long account, Direction direction, long maxRef, Source.Parts parts) {
+        for (int i = 0; i < runs.length; i++) {
+            // The oldest run has most lists, so its filter would only add a cache miss.
+            if (runs[i].bounds().minRef() <= maxRef && (i == 0 || runs[i].mayHold(account, direction))) {
+                runs[i].find(account, direction, parts);
+            }
+        }
+        for (var lists : recent) {
+            lists.find(account, direction, parts);
+        }
+    }
+
+    List<Source> sources() {
+        return Stream.<Source>concat(Stream.of(runs), Stream.of(recent)).toList();
+    }
+
+    Shard dropped() {
+        return new Shard(epoch + 1, EMPTY.runs, EMPTY.recent);
+    }
+
+    Shard withRuns(List<Run> replacement) {
+        return new Shard(epoch, replacement.toArray(Run[]::new), recent);
+    }
+
+    /** Puts some recent lists in the place of the oldest few. */
+    Shard withOldestRecent(int replaced, List<RecentLists> replacement) {
+        var kept = Stream.of(recent).skip(replaced);
+        return new Shard(epoch, runs, Stream.concat(replacement.stream(), kept).toArray(RecentLists[]::new));
+    }
+
+    Shard withNewest(RecentLists lists) {
+        return new Shard(
+                epoch, runs, Stream.concat(Stream.of(recent), Stream.of(lists)).toArray(RecentLists[]::new));
+    }
+}

@@ -1,0 +1,37 @@
+package ringwatch.store.edges;
+
+/** The order within a list, as one number: amount bucket, then time. Equal keys are ordered by position. */
+final class SortKey {
+    /** Enough for microseconds until the year 2255. */
+    private static final int TIME_BITS = 53;
+
+    static final long MAX_TIME = (1L << TIME_BITS) - 1;
+
+    /** Eight buckets for each doubling, so that the amounts that can follow a leg span three or four. */
+    private static final int STEP_BITS = 3;
+
+    private SortKey() {}
+
+    /** Never falls as the amount rises, and stays below 512. */
+    static int bucket(long amount) {
+        int shift = Math.max(0, Long.SIZE - 1 - STEP_BITS - Long.numberOfLeadingZeros(amount));
+        return (shift << STEP_BITS) + (int) (amount >>> shift);
+    }
+
+    /** One past {@link #MAX_TIME} gives the first key of the next bucket. */
+    static long of(int bucket, long time) {
+        return ((long) bucket << TIME_BITS) + time;
+    }
+
+    static long ofEdge(long amount, long time) {
+        return of(bucket(amount), time);
+    }
+
+    static int bucketOf(long key) {
+        return (int) (key >>> TIME_BITS);
+    }
+
+    static long timeOf(long key) {
+        return key & MAX_TIME;
+    }
+}

@@ -1,0 +1,74 @@
+package ringwatch.store.edges;
+
+/** Numbered edges that never change. Those of one list stand together, in the order of their {@link SortKey}. */
+abstract sealed class SortedEdges permits Run, Block {
+    /** Each group of this many edges has its lowest and highest amount noted, so that a slice can step over it. */
+    static final int ZONE_EDGES = 64;
+
+    /** Up to this size, reading a whole part is cheaper than searching it. */
+    static final int SHORT_EDGES = 12;
+
+    /** A search in a zone first looks at the last of each so many edges. */
+    static final int SAMPLED = 8;
+
+    abstract long other(int index);
+
+    abstract long amount(int index);
+
+    abstract long time(int index);
+
+    /** That of a void edge lies above every position. */
+    abstract long ref(int index);
+
+    abstract long sortKey(int index);
+
+    /** The sort key of a zone's first edge. A run keeps these together, so that a long search touches few pages. */
+    abstract long firstKeyOf(int zone);
+
+    abstract long minTime();
+
+    abstract long maxTime();
+
+    /** False only if no edge in the zone of this one has an amount in the range. */
+    abstract boolean zoneOverlaps(int index, long minAmount, long maxAmount);
+
+    /** The first index in part of one list whose sort key is at least {@code key}, or else {@code to}. */
+    final int seek(int from, int to, long key) {
+        int zoneStart = zoneStart(from, to, key);
+        int zoneEnd = zoneEnd(zoneStart, to);
+        int samplesBelow = countBelow(firstSample(zoneStart), zoneEnd, SAMPLED, key);
+        int start = Math.max(zoneStart, (zoneStart / SAMPLED + samplesBelow) * SAMPLED);
+        return start + countBelow(start, Math.min(zoneEnd, firstSample(start)), 1, key);
+    }
+
+    /** The start of the last zone in the part whose first key is below this one, or else the part's own start. */
+    final int zoneStart(int from, int to, long key) {
+        int below = from / ZONE_EDGES;
+        for (int atOrAbove = Math.ceilDiv(to, ZONE_EDGES); atOrAbove - below > 1; ) {
+            int zone = (below + atOrAbove) >>> 1;
+            if (firstKeyOf(zone) < key) {
+                below = zone;
+            } else {
+                atOrAbove = zone;
+            }
+        }
+        return Math.max(from, below * ZONE_EDGES);
+    }
+
+    /** No branch depends on an edge, so the cache misses overlap, which those of a binary search cannot. */
+    private int countBelow(int from, int to, int step, long key) {
+        int count = 0;
+        for (int index = from; index < to; index += step) {
+            count += (int) ((sortKey(index) - key) >>> (Long.SIZE - 1));
+        }
+        return count;
+    }
+
+    static int zoneEnd(int index, int to) {
+        return Math.min(to, (index | (ZONE_EDGES - 1)) + 1);
+    }
+
+    static int firstSample(int from) {
+        return from | (SAMPLED - 1);
+    }
+}

@@ -1,0 +1,34 @@
+package ringwatch.store.edges;
+
+import java.util.List;
+import ringwatch.store.Direction;
+
+/** Holds some of a shard's edges: a run, or lists in memory. */
+sealed interface Source permits Run, RecentLists {
+    /** Gets one sorted part of a list: the edges numbered {@code from} up to but not including {@code to}. */
+    interface Parts {
+        void accept(SortedEdges edges, int from, int to);
+    }
+
+    /** Steps through the accounts of a source by rising key, compared without sign. */
+    interface Accounts {
+        boolean exhausted();
+
+        long account();
+
+        void parts(Direction direction, Parts parts);
+
+        void advance();
+    }
+
+    /** Gives the parts of one list. None is empty. */
+    void find(long account, Direction direction, Parts parts);
+
+    Accounts accountsFrom(long account);
+
+    Bounds bounds();
+
+    static Bounds boundsOf(List<? extends Source> sources) {
+        return sources.stream().map(Source::bounds).reduce(Bounds.EMPTY, Bounds::union);
+    }
+}

@@ -1,0 +1,22 @@
+package ringwatch.store.reference;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+
+/** An account over a {@link Span}: the rows that were in force, newest first, and its flags at the span's end. */
+public record AccountState(List<Event.Account> rows, FlagState mule, FlagState exempt) {
+    /** The customer at the span's end. */
+    public @Nullable Name customer() {
+        return rows.isEmpty() ? null : rows.getFirst().customer();
+    }
+
+    public List<Name> customers() {
+        return rows.stream()
+                .map(Event.Account::customer)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}

@@ -1,0 +1,68 @@
+package ringwatch.tools.audit;
+
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.stream.Stream;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+
+/** Takes every alert of the feed, and holds them against the rows and against the transfers that they cite. */
+final class AlertAudit {
+    private final Object2IntMap<Name> alerted = new Object2IntOpenHashMap<>();
+    private final Faults unmatched = new Faults();
+    private final Sample<ShownAlert> sample;
+    private long alerts;
+    private long announcedThrough;
+
+    AlertAudit(int sampleSize) {
+        sample = new Sample<>(sampleSize);
+    }
+
+    void onAlert(ShownAlert alert) {
+        int earlier = alerted.getInt(alert.transfer());
+        unmatched.unless(!Reasons.has(earlier, alert.kind()), () -> "alert " + alert.id() + " was raised twice");
+        alerted.put(alert.transfer(), earlier | Reasons.bit(alert.kind()));
+        announcedThrough = Math.max(announcedThrough, alert.announcedThrough());
+        sample.offer(alert);
+        alerts++;
+    }
+
+    /** The highest that any alert names. */
+    long announcedThrough() {
+        return announcedThrough;
+    }
+
+    Stream<Finding> findings(Records records, RowAudit rows, Totals totals, Forgotten forgotten) {
+        matchRows(rows, totals.settled(), forgotten.any());
+        var unsound = new Faults();
+        var evidence = EvidenceCheck.ofAnyAlert(records);
+        Records.checkEach(sample.items(), alert -> evidence.fault(alert).ifPresent(unsound::add));
+        return Stream.of(
+                new Finding("Each reason has exactly one alert", alerts + " alerts", unmatched),
+                new Finding(
+                        "Evidence proves its alert, and was announced before it",
+                        (sample.items().size() - evidence.unchecked()) + " of " + alerts + " alerts",
+                        unsound));
+    }
+
+    /** While checks are under way, an alert may be ahead of its row, and a row that timed out ahead of its alerts. */
+    private void matchRows(RowAudit rows, boolean settled, boolean rowsAreLeftOut) {
+        for (var row : rows.reasons.object2IntEntrySet()) {
+            int raised = alerted.getInt(row.getKey());
+            int missing = Reasons.missingAlerts(row.getIntValue(), raised);
+            int surplus = Reasons.surplusAlerts(row.getIntValue(), raised);
+            boolean mayFollow = !settled && Reasons.has(row.getIntValue(), Reason.TIMEOUT);
+            unmatched.unless(
+                    missing == 0 || mayFollow,
+                    () -> "transfer " + row.getKey() + " has no alert for " + Reasons.list(missing));
+            unmatched.unless(
+                    surplus == 0,
+                    () -> "transfer " + row.getKey() + " has an alert but no reason for " + Reasons.list(surplus));
+        }
+        for (var transfer : alerted.keySet()) {
+            unmatched.unless(
+                    !settled || rowsAreLeftOut || rows.reasons.containsKey(transfer),
+                    () -> "transfer " + transfer + " has an alert but no row");
+        }
+    }
+}

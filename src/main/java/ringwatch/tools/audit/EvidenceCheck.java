@@ -1,0 +1,122 @@
+package ringwatch.tools.audit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import ringwatch.base.input.OldNames;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Saved;
+
+/** Looks up the transfers that an alert cites, and has the oracle judge whether they prove it. */
+public final class EvidenceCheck {
+    private static final String CUSTOMER_LINK = "customer:";
+    private static final String SOME_COUNTRY = "XX";
+
+    private final Records records;
+    private final Rules rules;
+    private final boolean forgets;
+    private final AtomicInteger unchecked = new AtomicInteger();
+    private final Function<ShownAlert, List<Event>> referenceData;
+
+    private EvidenceCheck(Records records, Rules rules, Function<ShownAlert, List<Event>> referenceData) {
+        this.records = records;
+        this.rules = rules;
+        this.forgets = Forgotten.now(records).any();
+        this.referenceData = referenceData;
+    }
+
+    /** For alerts raised since the reference data and the rules last changed: these are looked up too. */
+    public static EvidenceCheck ofRecentAlerts(Records records, Rules rules, List<Event> highRiskCountries) {
+        return new EvidenceCheck(
+                records,
+                rules,
+                alert -> Stream.concat(
+                                highRiskCountries.stream(),
+                                alert.accounts().stream().flatMap(account -> records.account(account).stream()))
+                        .toList());
+    }
+
+    /**
+     * For alerts of any age. The API shows only the present flags, links and rules, so the alert is believed about
+     * those, and held to the default rules, which allow the most.
+     */
+    static EvidenceCheck ofAnyAlert(Records records) {
+        return new EvidenceCheck(records, Rules.DEFAULT, EvidenceCheck::claimedBy);
+    }
+
+    public Optional<String> fault(ShownAlert alert) {
+        return cause(respelt(alert)).map(cause -> "alert " + alert.id() + ": " + cause);
+    }
+
+    /** How many alerts could not be judged, because they cite a transfer that may have outlived the retention. */
+    public int unchecked() {
+        return unchecked.get();
+    }
+
+    /** An alert of release 0.1.0 keeps its accounts' names, while its transfers have today's. */
+    private static ShownAlert respelt(ShownAlert alert) {
+        return new ShownAlert(
+                alert.id(),
+                alert.kind(),
+                alert.transfer(),
+                alert.transfers(),
+                alert.accounts().stream().map(OldNames::account).toList(),
+                alert.links(),
+                alert.caseId(),
+                alert.announcedThrough());
+    }
+
+    private Optional<String> cause(ShownAlert alert) {
+        var saved = new ArrayList<Saved>();
+        long position = 0;
+        long highestCited = 0;
+        for (var id : Stream.concat(Stream.of(alert.transfer()), alert.transfers().stream())
+                .distinct()
+                .toList()) {
+            var found = records.transfer(id).orElse(null);
+            if (forgets && (found == null || found.position() > alert.announcedThrough())) {
+                unchecked.incrementAndGet();
+                return Optional.empty();
+            }
+            if (found == null) {
+                return Optional.of("transfer " + id + " is not saved");
+            }
+            if (found.position() > alert.announcedThrough()) {
+                return Optional.of("transfer " + id + " lies above announced_through");
+            }
+            if (saved.stream().anyMatch(other -> other.position() == found.position())) {
+                return Optional.of("transfer " + id + " shares its position with another");
+            }
+            saved.add(found);
+            position = id.equals(alert.transfer()) ? found.position() : position;
+            highestCited = Math.max(highestCited, alert.transfers().contains(id) ? found.position() : 0);
+        }
+        return new Excerpt(rules, referenceData.apply(alert), saved).fault(position, alert, highestCited);
+    }
+
+    private static List<Event> claimedBy(ShownAlert alert) {
+        if (alert.kind() == Reason.RING || alert.accounts().isEmpty()) {
+            return List.of();
+        }
+        var last = alert.accounts().getLast();
+        if (alert.kind() == Reason.HIGH_RISK_FLOW) {
+            return List.of(new Event.HighRisk(SOME_COUNTRY, false), new Event.Account(last, null, null, SOME_COUNTRY));
+        }
+        var customer = Name.of(alert.links().stream()
+                .filter(link -> link.startsWith(CUSTOMER_LINK))
+                .map(link -> link.substring(CUSTOMER_LINK.length()))
+                .findFirst()
+                .orElse("someone"));
+        var events = new ArrayList<Event>(List.of(new Event.Flagged(last, Flag.MULE, false)));
+        alert.accounts().forEach(account -> events.add(new Event.Account(account, customer, null, null)));
+        alert.links().forEach(link -> events.add(new Event.Identifier(customer, Name.of(link), false)));
+        return events;
+    }
+}

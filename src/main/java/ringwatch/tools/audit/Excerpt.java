@@ -1,0 +1,41 @@
+package ringwatch.tools.audit;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Saved;
+import ringwatch.tools.oracle.Oracle;
+
+/** An oracle that knows only a few of a cluster's events: some background, and after it some saved transfers. */
+public final class Excerpt {
+    private final Oracle oracle = new Oracle();
+
+    /** The background takes the first positions, so the transfers move up by this much. */
+    private final long shift;
+
+    public Excerpt(Rules rules, Collection<? extends Event> background, Collection<Saved> transfers) {
+        var events = new ArrayList<Event>(background);
+        events.add(new Event.RulesChanged(rules, List.of(Rules.Field.values())));
+        shift = events.size();
+        for (int i = 0; i < events.size(); i++) {
+            oracle.add(new Saved(i + 1L, events.get(i)));
+        }
+        transfers.stream()
+                .distinct()
+                .sorted(Comparator.comparingLong(Saved::position))
+                .forEach(saved -> oracle.add(new Saved(saved.position() + shift, saved.event())));
+    }
+
+    public List<Reason> reasons(long position) {
+        return oracle.reasons(position + shift);
+    }
+
+    Optional<String> fault(long position, ShownAlert alert, long highestCited) {
+        return oracle.fault(position + shift, alert.evidence(highestCited == 0 ? 0 : highestCited + shift));
+    }
+}

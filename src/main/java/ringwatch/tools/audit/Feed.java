@@ -1,0 +1,54 @@
+package ringwatch.tools.audit;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.client.RingwatchClient;
+import ringwatch.serve.query.Results;
+import tools.jackson.databind.JsonNode;
+
+/** Reads one feed onwards. Owned by one thread. */
+public final class Feed {
+    public static final int PAGE = Results.MAX_PAGE;
+
+    private final RingwatchClient client;
+    private final String name;
+    private @Nullable String cursor;
+
+    /** Starts at the first item of {@code decisions}, {@code alerts} or {@code cases}. */
+    public Feed(RingwatchClient client, String name) {
+        this.client = client;
+        this.name = name;
+    }
+
+    /** Leaves out the first items without reading them: a cursor is the number of items before it. */
+    public Feed skip(long items) {
+        cursor = Long.toString(items);
+        return this;
+    }
+
+    /** The next items, or none if there is none newer yet. */
+    public List<JsonNode> next() {
+        return next(PAGE);
+    }
+
+    /** Reads until there is none newer, or the limit is reached, and says how many that were. */
+    public long read(long limit, Consumer<JsonNode> reader) {
+        long count = 0;
+        while (count < limit) {
+            var items = next((int) Math.min(PAGE, limit - count));
+            if (items.isEmpty()) {
+                break;
+            }
+            items.forEach(reader);
+            count += items.size();
+        }
+        return count;
+    }
+
+    private List<JsonNode> next(int limit) {
+        var page = client.page(name, cursor, limit).join().orThrow().json();
+        cursor = page.required("next").asString();
+        return page.required("items").valueStream().toList();
+    }
+}

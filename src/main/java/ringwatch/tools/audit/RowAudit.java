@@ -1,0 +1,69 @@
+package ringwatch.tools.audit;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import tools.jackson.databind.JsonNode;
+
+/** Takes every row of the feed of decisions, and remembers each transfer's reasons. */
+final class RowAudit {
+    private static final List<String> FIELDS = List.of("position", "decision", "reasons", "decided_at");
+
+    /** About 80 bytes for each row: the one part of an audit that grows with the cluster's age. */
+    final Object2IntMap<Name> reasons = new Object2IntOpenHashMap<>();
+
+    private final LongSet positions = new LongOpenHashSet();
+    private final Faults repeated = new Faults();
+    private final Faults malformed = new Faults();
+    private final Sample<JsonNode> sample;
+    private long rows;
+
+    RowAudit(int sampleSize) {
+        sample = new Sample<>(sampleSize);
+    }
+
+    void onRow(JsonNode row) {
+        var id = Name.of(row.required("id").asString());
+        long position = row.required("position").asLong();
+        repeated.unless(!reasons.containsKey(id), () -> "transfer " + id + " has two rows");
+        repeated.unless(positions.add(position), () -> "position " + position + " has two rows");
+        int bits = Reasons.of(row);
+        malformed.unless(
+                isWellFormed(row, new Row(id, position, Reasons.list(bits), 0, 0)),
+                () -> "the row " + row + " contradicts itself");
+        reasons.put(id, bits);
+        sample.offer(row);
+        rows++;
+    }
+
+    Stream<Finding> findings(Records records) {
+        var differing = new Faults();
+        Records.checkEach(sample.items(), row -> {
+            var found = records.lookUp(Name.of(row.required("id").asString()));
+            differing.unless(
+                    found.isPresent()
+                            && FIELDS.stream()
+                                    .allMatch(field ->
+                                            row.path(field).equals(found.get().path(field))),
+                    () -> "the feed has " + row + ", but a lookup gives "
+                            + found.map(JsonNode::toString).orElse("nothing"));
+        });
+        return Stream.of(
+                new Finding("Each id and each position has one row", rows + " rows", repeated),
+                new Finding("Each decision follows from its reasons", rows + " rows", malformed),
+                new Finding("Rows agree with lookups", sample.items().size() + " of " + rows + " rows", differing));
+    }
+
+    private static boolean isWellFormed(JsonNode json, Row row) {
+        var listed = json.required("reasons").valueStream().map(ShownAlert::reason);
+        return listed.toList().equals(row.reasons())
+                && json.required("decision").asString().equals(row.decision().label())
+                && !row.reasons().containsAll(List.of(Reason.MULE, Reason.NEAR_MULE));
+    }
+}

@@ -1,0 +1,97 @@
+package ringwatch.tools.bench;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import org.HdrHistogram.Histogram;
+import ringwatch.base.model.Reason;
+import ringwatch.client.CallFailed;
+import ringwatch.tools.audit.Faults;
+import ringwatch.tools.audit.Feed;
+import ringwatch.tools.audit.Records;
+import ringwatch.tools.audit.Sample;
+import ringwatch.tools.audit.ShownAlert;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Follows the feed of alerts during a run, on a thread of its own. An alert's delay runs from when its transfer was due
+ * to be sent until it was read here, which is a little more than the promise counts.
+ */
+final class AlertFollower {
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final int SAMPLE_OF_EACH_KIND = 250;
+
+    private final Feed feed;
+    private final Answers answers;
+    private final long startNanos;
+    private final Faults wrong;
+    private final Histogram delayMillis = new Histogram(3);
+    private final Map<Reason, Sample<ShownAlert>> samples = new EnumMap<>(Reason.class);
+    private long read;
+    private volatile long readThrough = Long.MAX_VALUE;
+
+    AlertFollower(Records records, Answers answers, long alertsBefore, long startNanos, Faults wrong) {
+        this.feed = new Feed(records.client(), "alerts").skip(alertsBefore);
+        this.read = alertsBefore;
+        this.answers = answers;
+        this.startNanos = startNanos;
+        this.wrong = wrong;
+    }
+
+    /** Returns once it has been told where to stop, and has read that far or to the feed's end. */
+    void run() {
+        boolean ended = false;
+        while (!ended) {
+            long through = readThrough;
+            var items = nextPage(through != Long.MAX_VALUE);
+            long nowNanos = System.nanoTime();
+            items.forEach(item -> onAlert(ShownAlert.of(item), nowNanos));
+            read += items.size();
+            ended = through != Long.MAX_VALUE && (read >= through || items.isEmpty());
+            if (!ended && items.size() < Feed.PAGE) {
+                LockSupport.parkNanos(POLL.toNanos());
+            }
+        }
+    }
+
+    /** A feed that cannot be read during the run shows as late alerts. Only at the end is it a failure. */
+    private List<JsonNode> nextPage(boolean mustAnswer) {
+        try {
+            return feed.next();
+        } catch (CallFailed | CompletionException unread) {
+            if (mustAnswer) {
+                throw unread;
+            }
+            return List.of();
+        }
+    }
+
+    void stopAfter(long alerts) {
+        readThrough = alerts;
+    }
+
+    Histogram delayMillis() {
+        return delayMillis;
+    }
+
+    List<ShownAlert> sample() {
+        var sample = new ArrayList<ShownAlert>();
+        samples.values().forEach(kind -> sample.addAll(kind.items()));
+        return sample;
+    }
+
+    private void onAlert(ShownAlert alert, long nowNanos) {
+        var index = answers.meridian.liveIndexOf(Banks.idAsSent(alert.transfer()));
+        int turn = index.isPresent() ? answers.schedule.turn(index.getAsLong()) : -1;
+        if (turn >= 0) {
+            wrong.unless(answers.onAlert(turn, alert.kind()), () -> "alert " + alert.id() + " was raised twice");
+            delayMillis.recordValue(Math.max(0, nowNanos - startNanos - answers.schedule.dueNanos(turn)) / 1_000_000);
+            samples.computeIfAbsent(alert.kind(), _ -> new Sample<>(SAMPLE_OF_EACH_KIND))
+                    .offer(alert);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package ringwatch.tools.bench;
+
+import java.util.stream.IntStream;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Saved;
+import ringwatch.tools.audit.Reasons;
+import ringwatch.tools.generate.Meridian;
+
+/**
+ * What came back for each turn of a run, in ten bytes. A cell has one writer, and is read once the run has ended.
+ */
+final class Answers {
+    final Meridian meridian;
+    final Schedule schedule;
+
+    private final long[] positions;
+    private final byte[] reasons;
+    private final byte[] alerted;
+
+    Answers(Meridian meridian, Schedule schedule) {
+        this.meridian = meridian;
+        this.schedule = schedule;
+        positions = new long[schedule.turns()];
+        reasons = new byte[schedule.turns()];
+        alerted = new byte[schedule.turns()];
+    }
+
+    void onRow(int turn, long position, int rowReasons) {
+        positions[turn] = position;
+        reasons[turn] = (byte) rowReasons;
+    }
+
+    /** Says whether this was the first alert of its kind for the transfer. */
+    boolean onAlert(int turn, Reason kind) {
+        boolean first = !Reasons.has(alerted[turn], kind);
+        alerted[turn] = (byte) (alerted[turn] | Reasons.bit(kind));
+        return first;
+    }
+
+    /** The turns that got a row, without the resends. */
+    IntStream decided() {
+        return IntStream.range(0, positions.length).filter(turn -> isDecided(turn) && firstSending(turn) == turn);
+    }
+
+    boolean isDecided(int turn) {
+        return turn >= 0 && positions[turn] != 0;
+    }
+
+    int firstSending(int turn) {
+        long index = schedule.liveIndex(turn);
+        return turn - (int) (index - meridian.firstSending(index));
+    }
+
+    long position(int turn) {
+        return positions[turn];
+    }
+
+    int reasons(int turn) {
+        return reasons[turn];
+    }
+
+    int alerted(int turn) {
+        return alerted[turn];
+    }
+
+    Saved saved(int turn) {
+        return new Saved(positions[turn], new Event.Live(meridian.live(schedule.liveIndex(turn))));
+    }
+
+    String describe(int turn) {
+        return "transfer " + meridian.live(schedule.liveIndex(turn)).id() + " at position " + positions[turn];
+    }
+}

@@ -1,0 +1,67 @@
+package ringwatch.tools.bench;
+
+import org.HdrHistogram.Histogram;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Reason;
+import ringwatch.tools.audit.Reasons;
+
+/** What happened in a stretch of a run. Whoever shares one between threads holds its lock. */
+public final class Figures {
+    private static final int DIGITS = 3;
+
+    private final Histogram latencyMicros = new Histogram(DIGITS);
+    private final long[] decisions = new long[Decision.values().length];
+    private long timeouts;
+    private long undecided;
+    private long refusals;
+    private long retries;
+
+    void onRow(long latencyNanos, Decision decision, int reasons) {
+        latencyMicros.recordValue(latencyNanos / 1_000);
+        decisions[decision.ordinal()]++;
+        timeouts += Reasons.has(reasons, Reason.TIMEOUT) ? 1 : 0;
+    }
+
+    void onUndecided(int transfers) {
+        undecided += transfers;
+    }
+
+    void onRequest(int itsRefusals, int itsRetries) {
+        refusals += itsRefusals;
+        retries += itsRetries;
+    }
+
+    public long decided() {
+        return latencyMicros.getTotalCount();
+    }
+
+    public long count(Decision decision) {
+        return decisions[decision.ordinal()];
+    }
+
+    public double latencyMillis(double percentile) {
+        return latencyMicros.getValueAtPercentile(percentile) / 1e3;
+    }
+
+    public long timeouts() {
+        return timeouts;
+    }
+
+    /** Of the decided transfers. */
+    public double percent(long count) {
+        return 100.0 * count / Math.max(1, decided());
+    }
+
+    /** Transfers that were sent, and for which no row came back. */
+    long undecided() {
+        return undecided;
+    }
+
+    long refusals() {
+        return refusals;
+    }
+
+    long retries() {
+        return retries;
+    }
+}

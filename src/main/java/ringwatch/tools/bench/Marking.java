@@ -1,0 +1,85 @@
+package ringwatch.tools.bench;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import ringwatch.base.model.Rules;
+import ringwatch.tools.audit.Faults;
+import ringwatch.tools.audit.Reasons;
+import ringwatch.tools.generate.Leg;
+import ringwatch.tools.generate.Meridian;
+import ringwatch.tools.generate.Plant;
+
+/** Marks every answer of a finished run: against its alerts, against its resend, and against what was planted. */
+record Marking(Answers answers, Rules rules, boolean forgetsEdges, Faults wrong) {
+    void checkAlertsMatchRows() {
+        answers.decided().forEach(turn -> {
+            int missing = Reasons.missingAlerts(answers.reasons(turn), answers.alerted(turn));
+            int surplus = Reasons.surplusAlerts(answers.reasons(turn), answers.alerted(turn));
+            wrong.unless(missing == 0, () -> answers.describe(turn) + " has no alert for " + Reasons.list(missing));
+            wrong.unless(
+                    surplus == 0,
+                    () -> answers.describe(turn) + " has an alert but no reason for " + Reasons.list(surplus));
+        });
+    }
+
+    void checkResends() {
+        for (int turn = Meridian.BLOCK - 1; turn < answers.schedule.turns(); turn += Meridian.BLOCK) {
+            int first = answers.firstSending(turn);
+            if (answers.isDecided(turn) && answers.isDecided(first)) {
+                wrong.unless(
+                        answers.position(turn) == answers.position(first)
+                                && answers.reasons(turn) == answers.reasons(first),
+                        () -> answers.describe(first) + " got another row when it was sent again");
+            }
+        }
+    }
+
+    /** Goes by alerts, which are owed even where the row says {@code timeout}. */
+    Map<Plant.Kind, Score> scorePlants() {
+        var scores = new EnumMap<Plant.Kind, Score>(Plant.Kind.class);
+        for (int turn = 0; turn < answers.schedule.turns(); turn += Meridian.BLOCK) {
+            for (var plant : answers.meridian.plants(answers.schedule.liveIndex(turn) / Meridian.BLOCK)) {
+                var demands = isWhole(plant) && isWithinRules(plant)
+                        ? plant.demands(index -> answers.position(answers.schedule.turn(index)))
+                        : List.<Plant.Demand>of();
+                if (!demands.isEmpty()) {
+                    boolean right = demands.stream().allMatch(demand -> isMet(demand, plant));
+                    scores.merge(plant.kind(), new Score(1, right ? 1 : 0), Score::plus);
+                }
+            }
+        }
+        return scores;
+    }
+
+    private boolean isMet(Plant.Demand demand, Plant plant) {
+        int turn = answers.schedule.turn(demand.liveIndex());
+        boolean met = Reasons.has(answers.alerted(turn), demand.reason()) == demand.holds();
+        wrong.unless(
+                met,
+                () -> answers.describe(turn) + (demand.holds() ? " must" : " must not") + " give "
+                        + demand.reason().label() + " (" + plant.shape() + ")");
+        return met;
+    }
+
+    private boolean isWhole(Plant plant) {
+        return plant.liveIndexes().stream().allMatch(index -> answers.isDecided(answers.schedule.turn(index)));
+    }
+
+    /** Stricter rules than the default let some plants pass. */
+    private boolean isWithinRules(Plant plant) {
+        var legs = plant.liveIndexes().stream().map(answers.meridian::liveLeg).toList();
+        LongSummaryStatistics times = legs.stream().mapToLong(Leg::timeMicros).summaryStatistics();
+        long spanMicros = times.getMax() - times.getMin();
+        return switch (plant.kind()) {
+            case RING ->
+                spanMicros <= rules.ringWindowMicros()
+                        && !(rules.ringSkipsExempt() && legs.stream().anyMatch(leg -> leg.payer() < Meridian.HUBS));
+            case CHAIN -> spanMicros <= rules.flowWindowMicros() && rules.flowMinLegs() == Rules.DEFAULT.flowMinLegs();
+            // The steps to a mule may be transfers of the history.
+            case NEAR_MULE -> !forgetsEdges;
+            case NEAR_MISS, MULE -> true;
+        };
+    }
+}

@@ -1,0 +1,187 @@
+package ringwatch.tools.bench;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Decision;
+import ringwatch.client.Call;
+import ringwatch.client.Reply;
+import ringwatch.tools.audit.Faults;
+import ringwatch.tools.audit.Reasons;
+import ringwatch.tools.audit.Records;
+import ringwatch.tools.generate.Rows;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Sends each request when it is due, without waiting for earlier answers. Latency counts from that moment, so a stall
+ * anywhere, in this client too, shows in the figures.
+ */
+final class Sender {
+    /** With this much traffic unanswered, the run is lost, and going on would only fill the client's memory. */
+    private static final Duration GIVE_UP_BEHIND = Duration.ofSeconds(5);
+
+    private static final Duration LAST_ANSWER_PATIENCE = Duration.ofMinutes(2);
+    private static final long LEAST_SLEEP_NANOS = 500_000;
+
+    private final Records records;
+    private final Banks banks;
+    private final Answers answers;
+    private final Schedule schedule;
+    private final long startNanos;
+    private final Faults errors;
+
+    // Guarded by this.
+    private final Figures measured = new Figures();
+    private Figures thisSecond = new Figures();
+    private volatile int answered;
+
+    private volatile int sent;
+
+    Sender(Records records, Banks banks, Answers answers, long startNanos, Faults errors) {
+        this.banks = banks;
+        this.records = records;
+        this.answers = answers;
+        this.schedule = answers.schedule;
+        this.startNanos = startNanos;
+        this.errors = errors;
+    }
+
+    /** Returns when every request that was sent has ended, and says whether all were sent. */
+    boolean run() {
+        int turns = schedule.turns();
+        double mostWaiting = schedule.ownRate() * GIVE_UP_BEHIND.toSeconds() + schedule.lines();
+        int turn = 0;
+        while (turn < turns && turn - answered <= mostWaiting) {
+            var bodies = bodies(turn);
+            awaitTurn(turn);
+            sent = turn + bodies.size();
+            send(turn, bodies);
+            turn += bodies.size();
+        }
+        awaitAnswers();
+        return turn == turns;
+    }
+
+    private void awaitAnswers() {
+        long sinceNanos = System.nanoTime();
+        while (waiting() > 0 && System.nanoTime() - sinceNanos < LAST_ANSWER_PATIENCE.toNanos()) {
+            LockSupport.parkNanos(LEAST_SLEEP_NANOS);
+        }
+        errors.unless(waiting() == 0, () -> waiting() + " transfers were never answered");
+    }
+
+    /** Sleeps long enough for a few requests to fall due and share the cost of waking. The wait counts as latency. */
+    private void awaitTurn(int turn) {
+        long dueNanos = startNanos + schedule.dueNanos(turn);
+        long nowNanos = System.nanoTime();
+        if (dueNanos > nowNanos) {
+            parkUntil(Math.max(dueNanos, nowNanos + LEAST_SLEEP_NANOS));
+        }
+    }
+
+    int sent() {
+        return sent;
+    }
+
+    int waiting() {
+        return Math.max(0, sent - answered);
+    }
+
+    /** Everything after the warm-up. */
+    synchronized Figures measured() {
+        return measured;
+    }
+
+    synchronized Figures takeSecond() {
+        var taken = thisSecond;
+        thisSecond = new Figures();
+        return taken;
+    }
+
+    static void parkUntil(long nanos) {
+        for (long left = nanos - System.nanoTime(); left > 0; left = nanos - System.nanoTime()) {
+            LockSupport.parkNanos(left);
+        }
+    }
+
+    private List<byte[]> bodies(int firstTurn) {
+        var bodies = new ArrayList<byte[]>(schedule.lines());
+        for (int line = 0; line < schedule.lines(); line++) {
+            bodies.add(Rows.json(answers.meridian.live(schedule.liveIndex(firstTurn + line)), records.currency()));
+        }
+        return bodies;
+    }
+
+    private void send(int firstTurn, List<byte[]> bodies) {
+        var client = records.client();
+        var answer = bodies.size() == 1
+                ? client.call(banks.sign(
+                        Call.transfers(Call.JSON, bodies.getFirst()), answers.meridian, schedule.liveIndex(firstTurn)))
+                : client.submitLines(bodies);
+        CompletableFuture<?> _ = answer.thenAccept(reply -> onReply(firstTurn, reply))
+                .exceptionally(failure -> onFailure(firstTurn, failure));
+    }
+
+    /** A row, or null where the cluster gave none. */
+    private record Line(long position, @Nullable Decision decision, int reasons) {}
+
+    private void onReply(int firstTurn, Reply reply) {
+        long latencyNanos = System.nanoTime() - startNanos - schedule.dueNanos(firstTurn);
+        var bodies =
+                schedule.lines() == 1 ? List.of(reply.json()) : reply.orThrow().lines();
+        var lines = new ArrayList<Line>(bodies.size());
+        for (var body : bodies) {
+            lines.add(line(
+                    body,
+                    schedule.lines() == 1 ? reply.status() : body.path("status").asInt(0)));
+        }
+        record(firstTurn, latencyNanos, reply, lines);
+    }
+
+    private Line line(JsonNode body, int status) {
+        if (status != 200) {
+            errors.add("status " + status + ": " + body);
+            return new Line(0, null, 0);
+        }
+        return new Line(
+                body.required("position").asLong(),
+                Decision.valueOf(body.required("decision").asString().toUpperCase(Locale.ROOT)),
+                Reasons.of(body));
+    }
+
+    private synchronized void record(int firstTurn, long latencyNanos, Reply reply, List<Line> lines) {
+        for (var figures : figuresOf(firstTurn)) {
+            figures.onRequest(reply.refusals(), reply.retries());
+            for (var line : lines) {
+                if (line.decision == null) {
+                    figures.onUndecided(1);
+                } else {
+                    figures.onRow(latencyNanos, line.decision, line.reasons);
+                }
+            }
+        }
+        for (int i = 0; i < lines.size(); i++) {
+            answers.onRow(firstTurn + i, lines.get(i).position, lines.get(i).reasons);
+        }
+        onEnded();
+    }
+
+    private synchronized @Nullable Void onFailure(int firstTurn, Throwable failure) {
+        errors.add(String.valueOf(failure.getMessage()));
+        figuresOf(firstTurn).forEach(figures -> figures.onUndecided(schedule.lines()));
+        onEnded();
+        return null;
+    }
+
+    private synchronized void onEnded() {
+        answered += schedule.lines();
+    }
+
+    private List<Figures> figuresOf(int turn) {
+        return turn < schedule.firstMeasuredTurn() ? List.of(thisSecond) : List.of(thisSecond, measured);
+    }
+}

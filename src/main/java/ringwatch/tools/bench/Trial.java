@@ -1,0 +1,121 @@
+package ringwatch.tools.bench;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import ringwatch.base.model.Rules;
+import ringwatch.client.CallFailed;
+import ringwatch.tools.audit.EvidenceCheck;
+import ringwatch.tools.audit.Faults;
+import ringwatch.tools.audit.Records;
+import ringwatch.tools.audit.ShownAlert;
+import ringwatch.tools.generate.Meridian;
+import ringwatch.tools.generate.Part;
+
+/** One run at one rate: sends, watches the alerts and the backlog, and then checks the answers. */
+public final class Trial {
+    /** Long past the 5 s in which alerts are due, so that a late one is told apart from a lost one. */
+    private static final Duration SETTLE_PATIENCE = Duration.ofSeconds(60);
+
+    private static final long NANOS_PER_SECOND = 1_000_000_000;
+    private static final Executor OWN_THREAD =
+            task -> Thread.ofPlatform().name("bench").daemon().start(task);
+
+    private final Records records;
+    private final Banks banks;
+    private final Answers answers;
+    private final Faults wrong = new Faults();
+    private final Faults errors = new Faults();
+    private volatile long owedChecks;
+
+    public Trial(Records records, Meridian meridian, Schedule schedule) {
+        this(records, Banks.none(records.client()), meridian, schedule);
+    }
+
+    Trial(Records records, Banks banks, Meridian meridian, Schedule schedule) {
+        this.records = records;
+        this.banks = banks;
+        this.answers = new Answers(meridian, schedule);
+    }
+
+    /**
+     * Returns when all is sent and checked.
+     *
+     * @param delay until the first request is due
+     * @param approvals how many to check with an independent search
+     */
+    public Report run(Duration delay, int approvals, Consumer<Second> progress) {
+        long calledNanos = System.nanoTime();
+        var rules = records.rules();
+        long alertsBefore = records.totals().alerts();
+        long startNanos = Math.max(System.nanoTime(), calledNanos + delay.toNanos());
+        var sender = new Sender(records, banks, answers, startNanos, errors);
+        var follower = new AlertFollower(records, answers, alertsBefore, startNanos, wrong);
+        var sending = CompletableFuture.supplyAsync(sender::run, OWN_THREAD);
+        var following = CompletableFuture.runAsync(follower::run, OWN_THREAD);
+        var seconds = watch(sender, sending, startNanos, progress);
+        long owedAtEnd = 0;
+        var checks = new Report.Checks(Map.of(), 0, Approvals.Checked.NONE, wrong);
+        try {
+            var totals = records.settledTotals(SETTLE_PATIENCE);
+            owedAtEnd = totals.owedChecks();
+            follower.stopAfter(totals.alerts());
+            following.join();
+            checks = check(rules, follower.sample(), approvals);
+        } catch (CallFailed | CompletionException unread) {
+            follower.stopAfter(0);
+            errors.add("the answers could not be checked: " + unread.getMessage());
+        }
+        return new Report(
+                answers.schedule,
+                sending.join(),
+                sender.measured(),
+                seconds,
+                follower.delayMillis(),
+                owedAtEnd,
+                checks,
+                errors);
+    }
+
+    private Report.Checks check(Rules rules, List<ShownAlert> sample, int approvals) {
+        // The search that checks approvals has the whole history.
+        boolean forgetsEdges = records.forgetsEdges();
+        var marking = new Marking(answers, rules, forgetsEdges, wrong);
+        marking.checkAlertsMatchRows();
+        marking.checkResends();
+        var countries = answers.meridian.events(Part.HIGH_RISK).toList();
+        var evidence = EvidenceCheck.ofRecentAlerts(records, rules, countries);
+        Records.checkEach(sample, alert -> evidence.fault(alert).ifPresent(wrong::add));
+        return new Report.Checks(
+                marking.scorePlants(),
+                sample.size() - evidence.unchecked(),
+                new Approvals(answers, forgetsEdges ? 0 : approvals).check(rules, wrong),
+                wrong);
+    }
+
+    private List<Second> watch(
+            Sender sender, CompletableFuture<Boolean> sending, long startNanos, Consumer<Second> progress) {
+        var seconds = new ArrayList<Second>();
+        var asking = CompletableFuture.<Void>completedFuture(null);
+        long sentBefore = 0;
+        for (int number = 1; !sending.isDone(); number++) {
+            Sender.parkUntil(startNanos + number * NANOS_PER_SECOND);
+            boolean warmUp = number <= answers.schedule.warmUp().toSeconds();
+            long sent = sender.sent();
+            seconds.add(
+                    new Second(number, warmUp, sent - sentBefore, sender.takeSecond(), sender.waiting(), owedChecks));
+            progress.accept(seconds.getLast());
+            sentBefore = sent;
+            if (asking.isDone()) {
+                asking = CompletableFuture.runAsync(
+                        () -> owedChecks = records.totals().owedChecks(), OWN_THREAD);
+            }
+        }
+        return seconds;
+    }
+}

@@ -1,0 +1,115 @@
+package ringwatch.tools.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Currency;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+import ringwatch.base.config.Blueprint;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.ClusterFolder;
+import ringwatch.serve.backup.Backup;
+import ringwatch.serve.backup.Restore;
+import ringwatch.tools.command.Failure;
+
+/** The options that {@code up} and {@code init} share. All are fixed once the cluster exists. */
+final class CreationOptions {
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            description = "Node I has the ten ports from P+10*I. Default: " + Blueprint.DEFAULT_BASE_PORT + ".")
+    private @Nullable Integer basePort;
+
+    @Option(
+            names = "--currency",
+            paramLabel = "C",
+            converter = CurrencyCode.class,
+            description = "The settlement currency. Default: EUR.")
+    private @Nullable Currency currency;
+
+    @Option(
+            names = "--zone",
+            paramLabel = "ZONE",
+            description = "For times written without one, such as Europe/Berlin. Default: UTC.")
+    private @Nullable ZoneId zone;
+
+    @Option(
+            names = "--rebuild-after",
+            paramLabel = "DURATION",
+            description = "How long a node may stay away before its copies are rebuilt elsewhere. Default: PT10M.")
+    private @Nullable Duration rebuildAfter;
+
+    @Option(
+            names = "--restore",
+            paramLabel = "BACKUP",
+            description = "Start from a backup, whose currency and zone are kept.")
+    private @Nullable Path restore;
+
+    ClusterConfig create(ClusterFolder folder, Blueprint blueprint)
+            throws IOException, InterruptedException, ExecutionException {
+        return restore == null ? folder.create(blueprint) : Restore.into(folder, blueprint, Backup.open(restore));
+    }
+
+    Blueprint blueprint(List<String> hosts, boolean tls, boolean logOnlySeats) throws IOException {
+        if (restore != null) {
+            var snapshot = Backup.open(restore).snapshot();
+            currency = kept("--currency", currency, Currency.getInstance(snapshot.currency()));
+            zone = kept("--zone", zone == null ? null : zone.normalized(), ZoneId.of(snapshot.zone()));
+        }
+        return new Blueprint(
+                hosts,
+                requireNonNullElse(basePort, Blueprint.DEFAULT_BASE_PORT),
+                tls,
+                logOnlySeats,
+                requireNonNullElse(currency, Blueprint.DEFAULT_CURRENCY),
+                requireNonNullElse(zone, ZoneOffset.UTC).normalized(),
+                requireNonNullElse(rebuildAfter, Blueprint.DEFAULT_REBUILD_AFTER));
+    }
+
+    /** An option that differs from an existing cluster's is refused, not ignored. */
+    void requireSameAs(ClusterConfig config) throws IOException {
+        if (restore != null && !Backup.open(restore).id().equals(config.restoredFrom())) {
+            throw new Failure("A backup is restored only into a new cluster. Choose a new folder");
+        }
+        requireSame("--base-port", basePort, config.members().getFirst().port());
+        requireSame("--currency", currency, config.currency());
+        requireSame("--zone", zone == null ? null : zone.normalized(), config.zone());
+        requireSame("--rebuild-after", rebuildAfter, config.rebuildAfter());
+    }
+
+    static void requireSame(String option, @Nullable Object given, Object actual) {
+        if (given != null && !given.equals(actual)) {
+            throw new Failure("This cluster was created with " + option + " " + actual + ", not " + given
+                    + ". Leave the option out, or choose a new folder");
+        }
+    }
+
+    private static <T> T kept(String option, @Nullable T given, T inBackup) {
+        if (given != null && !given.equals(inBackup)) {
+            throw new Failure(
+                    "The backup has " + option + " " + inBackup + ", not " + given + ". Leave the option out");
+        }
+        return inBackup;
+    }
+
+    static final class CurrencyCode implements ITypeConverter<Currency> {
+        @Override
+        public Currency convert(String code) {
+            try {
+                return Currency.getInstance(code.toUpperCase(Locale.ROOT));
+            } catch (IllegalArgumentException _) {
+                throw new TypeConversionException("'" + code + "' is not an ISO 4217 code, such as EUR");
+            }
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package ringwatch.tools.cli;
+
+import java.util.Currency;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import picocli.CommandLine.Option;
+import ringwatch.tools.dataset.ReadOptions;
+
+/** How {@code import} and {@code submit} read CSV files. */
+final class FileOptions {
+    @Option(
+            names = "--column",
+            paramLabel = "COLUMN=SOURCE",
+            description = "Take a column from another header (payer=fromId), a place (payer=#3), the line's number"
+                    + " (id=#line), a text (flag='mule'), or several of these (time=Date+Time). May be repeated.")
+    private Map<String, String> columns = new LinkedHashMap<>();
+
+    @Option(
+            names = "--decimal-mark",
+            paramLabel = "point|comma",
+            description = "How to read 1.234 and 1,234 where the file does not show it.")
+    private Optional<ReadOptions.DecimalMark> decimalMark = Optional.empty();
+
+    @Option(
+            names = "--date-order",
+            paramLabel = "dmy|mdy",
+            description = "How to read 01/02/2026 where the file does not show it.")
+    private Optional<ReadOptions.DateOrder> dateOrder = Optional.empty();
+
+    @Option(names = "--time-unit", paramLabel = "s|ms|us|ns", description = "How to read times that count from 1970.")
+    private Optional<ReadOptions.EpochUnit> timeUnit = Optional.empty();
+
+    @Option(
+            names = "--round-amounts",
+            description = "Round amounts to the currency's decimals, in place of refusing them.")
+    private boolean roundAmounts;
+
+    @Option(
+            names = "--exact-exponents",
+            description = "Take amounts such as 1.5e+07, which a spreadsheet may have rounded.")
+    private boolean exactExponents;
+
+    ReadOptions options(Currency currency) {
+        var roundTo = roundAmounts ? OptionalInt.of(currency.getDefaultFractionDigits()) : OptionalInt.empty();
+        return new ReadOptions(columns, decimalMark, dateOrder, timeUnit, roundTo, exactExponents);
+    }
+}

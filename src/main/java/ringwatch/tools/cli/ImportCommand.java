@@ -1,0 +1,36 @@
+package ringwatch.tools.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import ringwatch.base.input.EventParser;
+import ringwatch.tools.command.DirOption;
+import ringwatch.tools.command.Printing;
+import ringwatch.tools.dataset.Importer;
+
+@Command(name = "import", description = "Loads reference data and history. Run again, it loads only what is missing.")
+final class ImportCommand extends Printing implements Callable<Integer> {
+    @Mixin
+    private DirOption dir = new DirOption();
+
+    @Mixin
+    private FileOptions files = new FileOptions();
+
+    @Parameters(paramLabel = "DATASET", description = "A folder of CSV files, plain or .gz.")
+    private Path dataSet = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+        var config = dir.folder().config();
+        var parser = new EventParser(config.currency(), config.zone());
+        try (var client = dir.connect()) {
+            return new Importer(client, parser, new ImportProgress(out(), err()))
+                            .load(dataSet, files.options(config.currency()))
+                    ? 0
+                    : 1;
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package ringwatch.tools.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import ringwatch.base.config.ClusterFolder;
+import ringwatch.tools.command.Failure;
+import ringwatch.tools.command.NodeClaim;
+import ringwatch.tools.command.NodeReport;
+import ringwatch.tools.command.Survey;
+
+/** Starts and stops the nodes of a cluster as processes of this machine. */
+public final class LocalNodes {
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration ANSWER_PATIENCE = Duration.ofSeconds(3);
+    private static final Duration REMIND_EVERY = Duration.ofSeconds(15);
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(15);
+    private static final Duration REAP_PATIENCE = Duration.ofSeconds(2);
+    private static final int LOG_TAIL_BYTES = 64 << 10;
+    private static final int LOG_TAIL_LINES = 20;
+
+    private final ClusterFolder folder;
+    private final PrintWriter progress;
+
+    public LocalNodes(ClusterFolder folder, PrintWriter progress) {
+        this.folder = folder;
+        this.progress = progress;
+    }
+
+    /** Starts each node that is not running, and returns when all are ready. */
+    public void up(Duration patience) throws IOException, InterruptedException {
+        try (var lock = FileChannel.open(folder.dir().resolve("up.lock"), CREATE, WRITE);
+                var _ = lock.lock()) {
+            var started = new ArrayList<Started>();
+            for (var claim : claims()) {
+                if (claim.process().isEmpty()) {
+                    started.add(start(claim));
+                }
+            }
+            awaitReady(started, patience);
+        }
+    }
+
+    /** Stops every node that runs on this machine, and tells how many there were. Killing one loses nothing. */
+    public int down() throws InterruptedException {
+        return stop(claims());
+    }
+
+    int stop(List<NodeClaim> nodes) throws InterruptedException {
+        var running = running(nodes);
+        running.forEach(ProcessHandle::destroy);
+        if (!await(() -> running(nodes).isEmpty(), STOP_PATIENCE)) {
+            running(nodes).forEach(ProcessHandle::destroyForcibly);
+            if (!await(() -> running(nodes).isEmpty(), STOP_PATIENCE)) {
+                throw new Failure("These processes do not end, even when killed: " + running(nodes));
+            }
+        }
+        // An ended process keeps its pid until its parent collects it, which some never do.
+        var _ = await(() -> running.stream().noneMatch(ProcessHandle::isAlive), REAP_PATIENCE);
+        return running.size();
+    }
+
+    /** Takes what the node prints when {@code up} starts it. */
+    public Path logFile(int node) {
+        return folder.dir().resolve("logs/node-" + node + ".log");
+    }
+
+    private record Started(NodeClaim claim, Process process, long logStart) {
+        boolean booting() {
+            return process.isAlive() && claim.process().isEmpty();
+        }
+
+        /** Giving way to another process that runs the same node is no death. */
+        boolean died() {
+            return !process.isAlive() && claim.process().isEmpty();
+        }
+    }
+
+    private Started start(NodeClaim claim) throws IOException {
+        var log = logFile(claim.id()).toFile();
+        Files.createDirectories(folder.dir().resolve("logs"));
+        long logStart = log.length();
+        // In a session of its own, so that it outlives the terminal.
+        var command = new ArrayList<>(List.of("setsid"));
+        command.addAll(NodeJvm.command(folder, claim.id()));
+        var process = new ProcessBuilder(command)
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(Redirect.appendTo(log))
+                .redirectErrorStream(true)
+                .start();
+        return new Started(claim, process, logStart);
+    }
+
+    private void awaitReady(List<Started> started, Duration patience) throws IOException, InterruptedException {
+        var survey = new Survey(folder);
+        long startNanos = System.nanoTime();
+        for (var remindAt = REMIND_EVERY; ; Thread.sleep(POLL)) {
+            for (var node : started) {
+                if (node.died()) {
+                    // So that a `down` right after this finds them all.
+                    var _ = await(() -> started.stream().noneMatch(Started::booting), STOP_PATIENCE);
+                    throw died(node);
+                }
+            }
+            var waiting = problems(survey.take(ANSWER_PATIENCE));
+            if (waiting.isEmpty()) {
+                return;
+            }
+            var waited = Duration.ofNanos(System.nanoTime() - startNanos);
+            if (waited.compareTo(patience) > 0) {
+                throw new Failure(
+                        "Not ready after " + patience.toSeconds() + " s. The nodes keep running, with logs in "
+                                + folder.dir().resolve("logs") + waiting);
+            }
+            if (waited.compareTo(remindAt) > 0) {
+                progress.println("Still waiting for" + waiting);
+                remindAt = remindAt.plus(REMIND_EVERY);
+            }
+        }
+    }
+
+    /** A line for each problem, with the nodes that have it. */
+    private static String problems(List<NodeReport> nodes) {
+        var byProblem = new TreeMap<String, List<Integer>>();
+        nodes.stream()
+                .filter(node -> !node.ready())
+                .forEach(node -> byProblem
+                        .computeIfAbsent(String.valueOf(node.problem()), _ -> new ArrayList<>())
+                        .add(node.id()));
+        return byProblem.entrySet().stream()
+                .map(problem -> "\n  nodes " + problem.getValue() + ": " + problem.getKey())
+                .collect(Collectors.joining());
+    }
+
+    /** Leaves out the frames of stack traces, which would crowd out the cause. */
+    private Failure died(Started node) throws IOException {
+        var log = logFile(node.claim().id());
+        try (var in = Files.newInputStream(log)) {
+            in.skipNBytes(Math.max(node.logStart(), Files.size(log) - LOG_TAIL_BYTES));
+            var lines = new String(in.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.startsWith("\tat "))
+                    .toList();
+            var last = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
+            return new Failure("Node %d ended with status %d. The end of %s:%n%s"
+                    .formatted(node.claim().id(), node.process().exitValue(), log, String.join("\n", last)));
+        }
+    }
+
+    private List<NodeClaim> claims() {
+        return folder.members().stream()
+                .map(member -> new NodeClaim(folder, member.id()))
+                .toList();
+    }
+
+    private static List<ProcessHandle> running(List<NodeClaim> nodes) {
+        return nodes.stream().flatMap(claim -> claim.process().stream()).toList();
+    }
+
+    static boolean await(BooleanSupplier condition, Duration patience) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > patience.toNanos()) {
+                return false;
+            }
+            Thread.sleep(POLL);
+        }
+        return true;
+    }
+}

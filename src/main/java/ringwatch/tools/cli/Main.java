@@ -1,0 +1,88 @@
+package ringwatch.tools.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ScopeType;
+import ringwatch.base.input.BadInput;
+import ringwatch.client.CallFailed;
+import ringwatch.tools.audit.AuditCommand;
+import ringwatch.tools.backtest.BacktestCommand;
+import ringwatch.tools.bench.BenchCommand;
+import ringwatch.tools.command.Failure;
+import ringwatch.tools.demo.DemoCommand;
+import ringwatch.tools.export.ExportCommand;
+import ringwatch.tools.generate.GenerateCommand;
+
+/** The {@code ringwatch} command. Exit status 0 is success, 1 a failure and 2 a mistake in the arguments. */
+@Command(
+        name = "ringwatch",
+        description = "A streaming fraud checker for a clearing hub.",
+        mixinStandardHelpOptions = true,
+        version = "Ringwatch ${ringwatch.version:-(development)}",
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            DemoCommand.class,
+            UpCommand.class,
+            DownCommand.class,
+            InitCommand.class,
+            NodeCommand.class,
+            StatusCommand.class,
+            ImportCommand.class,
+            SubmitCommand.class,
+            TokenCommand.class,
+            NodesCommand.class,
+            BackupCommand.class,
+            RetentionCommand.class,
+            GenerateCommand.class,
+            BenchCommand.class,
+            AuditCommand.class,
+            ExportCommand.class,
+            BacktestCommand.class,
+            HelpCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] args) {
+        var version = Main.class.getPackage().getImplementationVersion();
+        if (version != null) {
+            System.setProperty("ringwatch.version", version);
+        }
+        System.exit(commandLine().execute(args));
+    }
+
+    /** The whole command line, for callers that run a command in their own process. */
+    public static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+                .setExecutionExceptionHandler((failure, command, _) -> {
+                    report(failure, command.getErr());
+                    return 1;
+                });
+    }
+
+    /** What a user can put right gets one line. Anything else is a bug, and gets its stack. */
+    private static void report(Throwable failure, PrintWriter err) {
+        var cause = failure.getCause();
+        switch (failure) {
+            case CompletionException _, ExecutionException _, UncheckedIOException _
+            when cause != null -> report(cause, err);
+            case NoSuchFileException e -> err.println("ringwatch: " + e.getFile() + " does not exist");
+            case AccessDeniedException e -> err.println("ringwatch: no permission for " + e.getFile());
+            case Failure _, BadInput _, CallFailed _, IllegalArgumentException _, IOException _ ->
+                err.println("ringwatch: " + failure.getMessage());
+            default -> failure.printStackTrace(err);
+        }
+    }
+}

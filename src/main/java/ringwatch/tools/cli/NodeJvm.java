@@ -1,0 +1,137 @@
+package ringwatch.tools.cli;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import picocli.CommandLine;
+import ringwatch.base.config.ClusterFolder;
+
+/** The one place for a node's JVM flags. They depend on how many nodes share its machine. */
+public final class NodeJvm {
+    private static final long MIN_HEAP_MIB = 256;
+    private static final long MAX_HEAP_MIB = 8192;
+    /** The graph lies off the heap, in mapped files, and needs most of the memory. */
+    private static final int HEAP_SHARE_DIVISOR = 4;
+
+    /** Little on the heap lives long, so without a floor G1 may shrink it and then pause more often. */
+    private static final int LEAST_HEAP_DIVISOR = 4;
+
+    /**
+     * A node that has its machine to itself takes its whole heap at the start. Growing later would wait for the kernel to
+     * clear huge pages out of a full page cache.
+     */
+    private static final String TOUCHED_HEAP = "-XX:+AlwaysPreTouch";
+
+    /**
+     * A sudden load makes much code hot at once, and compiling it takes a core from the transfers that wait. Java warns
+     * that it may need root, which is only for raising a priority.
+     */
+    private static final List<String> MEEK_COMPILERS =
+            List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=10");
+
+    /** With fewer, meek compilers might never get their turn. */
+    private static final int CORES_TO_SPARE = 4;
+
+    /** Nodes that share a machine and have fewer each would lose it to their optimising compilers for the first minutes. */
+    private static final int CORES_TO_OPTIMISE = 2;
+
+    private NodeJvm() {}
+
+    /** Prints the flags for the launcher, given the arguments of {@code node}. */
+    public static void main(String[] args) {
+        try {
+            var node = CommandLine.populateCommand(new NodeCommand(), args);
+            flags(node.dir.folder(), node.id).forEach(System.out::println);
+        } catch (RuntimeException _) {
+            // The command itself runs next, and reports the same mistake properly.
+        }
+    }
+
+    /** Runs the node on this process's own Java and classes. */
+    static List<String> command(ClusterFolder folder, int id) {
+        var command = java(flags(folder, id));
+        command.addAll(List.of("node", "--dir", folder.dir().toString(), "--id", Integer.toString(id)));
+        return command;
+    }
+
+    /** The start of a command line that runs {@link Main}. The launcher and the jar's manifest give the same access. */
+    static List<String> java(List<String> flags) {
+        var command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                // This optimisation can turn a live object into null: see journal/a-compiler-bug.md.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-ReduceAllocationMerges",
+                "--enable-native-access=ALL-UNNAMED",
+                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow"));
+        command.addAll(flags);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+        return command;
+    }
+
+    private static List<String> flags(ClusterFolder folder, int id) {
+        var machine = machine(folder.member(id).host());
+        long sharing = folder.members().stream()
+                .filter(member -> machine(member.host()).equals(machine))
+                .count();
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        var flags = flags((int) sharing, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
+        var extra = Objects.requireNonNullElse(System.getenv("RINGWATCH_NODE_OPTS"), "");
+        Pattern.compile("\\s+").splitAsStream(extra).filter(s -> !s.isEmpty()).forEach(flags::add);
+        return flags;
+    }
+
+    static List<String> flags(int sharing, int cores, long memoryMib) {
+        long heapMib = Math.clamp(memoryMib / sharing / HEAP_SHARE_DIVISOR, MIN_HEAP_MIB, MAX_HEAP_MIB);
+        var flags = new ArrayList<>(List.of(
+                "-Dringwatch.log.level=INFO",
+                "-Dringwatch.memory.bytes=" + ((memoryMib / sharing) << 20),
+                "-Xmx" + heapMib + "m",
+                "-XX:+UseTransparentHugePages",
+                "-XX:ActiveProcessorCount=" + Math.ceilDiv(cores, sharing),
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+UseCompactObjectHeaders",
+                // Otherwise a busy disk can stall a garbage collection that writes the JVM's counters to a file.
+                "-XX:+PerfDisableSharedMem",
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=20",
+                // Old regions are emptied a few at a time, since moving many small objects at once paused for 80 ms.
+                "-XX:G1MixedGCCountTarget=64",
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:G1MixedGCLiveThresholdPercent=60",
+                // G1 keeps room for the largest young generation, and would otherwise mark the old one again and again.
+                "-XX:G1MaxNewSizePercent=25",
+                // Looking for dead code is nine tenths of the pause that ends a marking. A node has little, so it
+                // stays.
+                "-XX:-ClassUnloadingWithConcurrentMark",
+                "-XX:ReservedCodeCacheSize=512m",
+                // Deleted edge files are unmapped by asking for a collection, which must not stop the node.
+                "-XX:+ExplicitGCInvokesConcurrent"));
+        flags.addAll(firstHeap(100.0 * heapMib / (sharing == 1 ? 1 : LEAST_HEAP_DIVISOR) / memoryMib));
+        if (sharing == 1) {
+            flags.add(TOUCHED_HEAP);
+        }
+        if (cores / sharing >= CORES_TO_SPARE) {
+            flags.addAll(MEEK_COMPILERS);
+        }
+        if (sharing > 1 && cores / sharing < CORES_TO_OPTIMISE) {
+            flags.add("-Dringwatch.crowded=true");
+            flags.add("-XX:TieredStopAtLevel=1");
+        }
+        return flags;
+    }
+
+    /** Unlike -Xms, this gives way to an operator's smaller -Xmx. */
+    private static List<String> firstHeap(double percentOfMemory) {
+        return List.of(
+                "-XX:InitialRAMPercentage=" + Math.ceil(100 * percentOfMemory) / 100, "-XX:MaxHeapFreeRatio=100");
+    }
+
+    private static String machine(String host) {
+        return host.startsWith("127.") ? "localhost" : host;
+    }
+}

@@ -1,0 +1,175 @@
+package ringwatch.tools.cli;
+
+import java.io.IOException;
+import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import ringwatch.base.config.Blueprint;
+import ringwatch.client.Call;
+import ringwatch.client.ClientSettings;
+import ringwatch.client.RingwatchClient;
+import ringwatch.tools.command.DirOption;
+import ringwatch.tools.command.Failure;
+import ringwatch.tools.command.NodeReport;
+import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.Survey;
+
+@Command(name = "nodes", description = "Lists, adds and removes nodes, and declares one lost.")
+final class NodesCommand extends Printing {
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final Duration RETRY_FOR = Duration.ofSeconds(10);
+    private static final Duration START_PATIENCE = Duration.ofMinutes(10);
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    @Command(name = "list", description = "Lists the members as the log has them, and notes them in DIR.")
+    void list(@Mixin DirOption dir) throws IOException, InterruptedException {
+        try (var roster = new Roster(dir, err())) {
+            var answer = roster.refresh();
+            for (var node : answer.required("items")) {
+                out().printf(
+                                Locale.ROOT,
+                                "%4d  %s:%d  %d shards%s%s%n",
+                                node.path("id").asInt(),
+                                node.path("host").asString(),
+                                node.path("port").asInt(),
+                                node.path("shards").asInt(),
+                                node.path("seated").asBoolean() ? ", a seat in the log" : "",
+                                node.path("leaving").asBoolean() ? ", leaving" : "");
+            }
+            out().println("Shards moving: " + answer.path("moving"));
+        }
+    }
+
+    @Command(name = "add", description = "Adds nodes. Once they run, their share of the shards moves to them.")
+    void add(
+            @Mixin DirOption dir,
+            @Option(
+                            names = "--count",
+                            paramLabel = "N",
+                            description = "For a cluster from `up`: how many to start here. Default: 1.")
+                    @Nullable
+                    Integer count,
+            @Option(
+                            names = "--hosts",
+                            split = ",",
+                            paramLabel = "HOST",
+                            description = "For a cluster from `init`: one for each.")
+                    @Nullable
+                    List<String> hosts)
+            throws IOException, InterruptedException, GeneralSecurityException {
+        var folder = dir.folder();
+        boolean isLocal = folder.authority().isEmpty();
+        if (isLocal ? hosts != null : hosts == null || count != null) {
+            throw new Failure(
+                    isLocal
+                            ? "This cluster has no TLS and stays on loopback. Use --count"
+                            : "Name each new node's machine with --hosts, and leave --count out");
+        }
+        int wanted = hosts == null ? Objects.requireNonNullElse(count, 1) : hosts.size();
+        int room = Blueprint.MAX_NODES - folder.members().size();
+        if (wanted < 1 || wanted > room) {
+            throw new Failure("This cluster can take 1 to " + room + " more nodes, not " + wanted);
+        }
+        try (var roster = new Roster(dir, err())) {
+            for (int i = 0; i < wanted; i++) {
+                var member = roster.add(
+                        hosts == null ? Blueprint.LOOPBACK : hosts.get(i).strip());
+                out().println("Added node " + member.id() + " at " + folder.url(member));
+            }
+        }
+        if (isLocal) {
+            new LocalNodes(folder, err()).up(START_PATIENCE);
+        } else {
+            out().println("Copy " + folder.dir()
+                    + " to each new host, without founding/ and data/, and start its node with `node --id`.");
+        }
+        out().println("Shards move once all nodes are ready. `status` shows the progress.");
+    }
+
+    @Command(
+            name = "remove",
+            description =
+                    "Moves the shards and seats off nodes, and returns when they have left. If interrupted, the cluster goes on.")
+    void remove(
+            @Mixin DirOption dir,
+            @Parameters(paramLabel = "I", arity = "1..*", description = "A node's number.") List<Integer> ids)
+            throws IOException, InterruptedException {
+        try (var roster = new Roster(dir, err())) {
+            roster.requireRemovable(ids);
+            for (int id : ids) {
+                roster.remove(id);
+                err().println("Node " + id + " is leaving");
+            }
+            for (var shown = "";
+                    dir.folder().members().stream().anyMatch(member -> ids.contains(member.id()));
+                    Thread.sleep(POLL)) {
+                int left = roster.refresh()
+                        .required("items")
+                        .valueStream()
+                        .filter(node -> ids.contains(node.path("id").asInt()))
+                        .mapToInt(node -> node.path("shards").asInt())
+                        .sum();
+                var progress = progress(ids, left, new Survey(dir.folder()).take(PATIENCE));
+                if (!progress.equals(shown)) {
+                    err().println(progress);
+                    shown = progress;
+                }
+            }
+        }
+        out().println("Nodes " + ids
+                + " have left. Any on this machine are stopped. Their data folders can be deleted.");
+    }
+
+    /** What a removal is waiting for. A node that stays and is not ready may hold it up, so each such node is named. */
+    static String progress(List<Integer> leaving, int copiesLeft, List<NodeReport> nodes) {
+        var step = copiesLeft > 0
+                ? copiesLeft + " copies are still to move"
+                : "Waiting until five other nodes are ready in the log's seats";
+        return nodes.stream()
+                .filter(node -> !node.ready() && !leaving.contains(node.id()))
+                .map(node -> ". Node " + node.id()
+                        + (node.pid() == null ? " is down: start it, or remove it too" : " is not ready"))
+                .collect(Collectors.joining("", step, ""));
+    }
+
+    @Command(
+            name = "lost",
+            description =
+                    "Declares a node's disk gone for good, so that nothing waits for it. Works while the log is down.")
+    void lost(@Mixin DirOption dir, @Parameters(paramLabel = "I", description = "The node's number.") int id) {
+        var folder = dir.folder();
+        var nodes = new Survey(folder).take(PATIENCE);
+        var lost = nodes.stream()
+                .filter(node -> node.id() == id)
+                .findAny()
+                .orElseThrow(() -> new Failure("There is no node " + id));
+        if (lost.pid() != null) {
+            throw new Failure(
+                    "Node " + id + " is still running. Only a node that is gone for good can be declared lost");
+        }
+        var running = nodes.stream().filter(node -> node.pid() != null).toList();
+        if (running.isEmpty()) {
+            throw new Failure("No node answers. Start those that are left first, since each must be told");
+        }
+        for (var node : running) {
+            var settings = ClientSettings.of(folder)
+                    .withNodes(List.of(URI.create(node.url())))
+                    .withRetryFor(RETRY_FOR);
+            try (var client = new RingwatchClient(settings)) {
+                client.call(Call.put("/v1/nodes/" + id + "/lost", Call.JSON, new byte[0]))
+                        .join()
+                        .orThrow();
+            }
+        }
+        out().println("Nodes " + running.stream().map(NodeReport::id).toList() + " no longer wait for node " + id);
+    }
+}

@@ -1,0 +1,67 @@
+package ringwatch.tools.cli;
+
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import ringwatch.tools.command.DirOption;
+import ringwatch.tools.command.Printing;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+        name = "retention",
+        description = "Shows how long edges and records are kept, or changes it. What is forgotten never returns.")
+final class RetentionCommand extends Printing implements Runnable {
+    private static final String PATH = "/v1/retention";
+    private static final String FOREVER = "forever";
+
+    @Mixin
+    private DirOption dir = new DirOption();
+
+    @Option(
+            names = "--edges",
+            paramLabel = "TIME",
+            description = "How long a transfer stays in the graph: forever, or an ISO 8601 duration such as P30D.")
+    private @Nullable String edges;
+
+    @Option(
+            names = "--records",
+            paramLabel = "TIME",
+            description = "How long its id, row and alerts are kept. It also limits --edges.")
+    private @Nullable String records;
+
+    @Option(names = "--confirm", description = "Needed for a change that forgets something at once.")
+    private boolean confirm;
+
+    @Override
+    public void run() {
+        var change = JsonMapper.shared().createObjectNode();
+        put(change, "edges", edges);
+        put(change, "records", records);
+        try (var client = dir.connect()) {
+            var reply = change.isEmpty()
+                    ? client.get(PATH)
+                    : client.post(PATH, change.put("confirm", confirm).toString());
+            var shown = reply.join().orThrow().json();
+            print(shown, "edges");
+            print(shown, "records");
+        }
+    }
+
+    private static void put(ObjectNode change, String field, @Nullable String time) {
+        if (time != null) {
+            change.put(field, time.equals(FOREVER) ? null : time);
+        }
+    }
+
+    private void print(JsonNode shown, String what) {
+        long through = shown.required(what + "_forgotten_through").asLong();
+        out().printf(
+                        "%-8s %s; %s%n",
+                        what + ":",
+                        shown.required(what).stringValue(FOREVER),
+                        through == 0 ? "none forgotten" : "forgotten through position " + through);
+    }
+}

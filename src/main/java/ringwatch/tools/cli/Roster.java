@@ -1,0 +1,104 @@
+package ringwatch.tools.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.stream.IntStream;
+import ringwatch.base.config.Blueprint;
+import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.model.Member;
+import ringwatch.client.Call;
+import ringwatch.client.RingwatchClient;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.placement.Resize;
+import ringwatch.tools.command.DirOption;
+import ringwatch.tools.command.Failure;
+import ringwatch.tools.command.NodeClaim;
+import tools.jackson.databind.JsonNode;
+
+/** Asks the cluster who its members are, changes them, and keeps the cluster's folder in step. */
+final class Roster implements AutoCloseable {
+    private final ClusterFolder folder;
+    private final LocalNodes local;
+    private final RingwatchClient client;
+
+    Roster(DirOption dir, PrintWriter progress) {
+        folder = dir.folder();
+        local = new LocalNodes(folder, progress);
+        client = dir.connect();
+    }
+
+    /** Gives the answer of {@code /v1/nodes}. */
+    JsonNode refresh() throws IOException, InterruptedException {
+        return adopt(Call.get("/v1/nodes"));
+    }
+
+    Member add(String host) throws IOException, InterruptedException, GeneralSecurityException {
+        int id = refresh().required("next_id").asInt();
+        int port = folder.config().members().getFirst().port() + Blueprint.PORTS_PER_NODE * id;
+        var member = new Member(id, host, port, true);
+        if (folder.authority().isPresent()) {
+            folder.issueCertificate(member);
+        } else {
+            UpCommand.requireFreePorts(member);
+        }
+        adopt(Call.put("/v1/nodes/" + id + "?host=" + Call.encode(host) + "&port=" + port, Call.JSON, new byte[0]));
+        return member;
+    }
+
+    /** The cluster takes one node at a time and never takes it back, so a list is tried out as a whole first. */
+    void requireRemovable(List<Integer> ids) throws IOException, InterruptedException {
+        var answer = refresh();
+        var staying = answer.required("items")
+                .valueStream()
+                .filter(item -> !item.path("leaving").asBoolean())
+                .map(item -> item.required("id").asInt())
+                .toList();
+        var retired = IntStream.range(0, answer.required("next_id").asInt())
+                .boxed()
+                .filter(id -> !staying.contains(id))
+                .toList();
+        var placement = new Placement(0, folder.members(), List.of(), List.of(), retired);
+        for (int id : ids) {
+            var removal = new Resize.Remove(id);
+            if (!removal.isMetBy(placement)) {
+                removal.objection(placement).ifPresent(objection -> {
+                    throw new Failure(objection + ". Nothing was changed");
+                });
+                placement = removal.applyTo(placement);
+            }
+        }
+    }
+
+    void remove(int id) throws IOException, InterruptedException {
+        adopt(Call.delete("/v1/nodes/" + id));
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    /** A node that has left is stopped first, since {@code down} will no longer know of it. */
+    private JsonNode adopt(Call call) throws IOException, InterruptedException {
+        var answer = client.call(call).join().orThrow().json();
+        var members = answer.required("items")
+                .valueStream()
+                .map(item -> new Member(
+                        item.required("id").asInt(),
+                        item.required("host").asString(),
+                        item.required("port").asInt(),
+                        item.required("holds_graph").asBoolean()))
+                .toList();
+        var known = folder.members();
+        if (!members.equals(known)) {
+            local.stop(known.stream()
+                    .filter(member -> !members.contains(member))
+                    .map(member -> new NodeClaim(folder, member.id()))
+                    .toList());
+            folder.setMembers(members);
+        }
+        return answer;
+    }
+}

@@ -1,0 +1,46 @@
+package ringwatch.tools.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import ringwatch.client.RingwatchClient;
+import ringwatch.tools.command.DirOption;
+import ringwatch.tools.command.Printing;
+import ringwatch.tools.dataset.Submitter;
+
+@Command(name = "submit", description = "Submits a file of transfers in order, and prints one JSON line for each.")
+final class SubmitCommand extends Printing implements Callable<Integer>, Submitter.Listener {
+    @Mixin
+    private DirOption dir = new DirOption();
+
+    @Mixin
+    private FileOptions files = new FileOptions();
+
+    @Parameters(paramLabel = "FILE", description = "CSV, NDJSON or pacs.008; plain or .gz.")
+    private Path file = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+        try (var client = RingwatchClient.staying(dir.clientSettings())) {
+            return new Submitter(client, file, this)
+                            .submit(files.options(dir.folder().config().currency()))
+                    ? 0
+                    : 1;
+        }
+    }
+
+    @Override
+    public void answers(List<String> lines) {
+        lines.forEach(line -> out().append(line).append('\n'));
+        out().flush();
+    }
+
+    @Override
+    public void problem(String message) {
+        err().println(message);
+    }
+}

@@ -1,0 +1,76 @@
+package ringwatch.tools.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import ringwatch.base.model.Grant;
+import ringwatch.client.Call;
+import ringwatch.client.Reply;
+import ringwatch.client.RingwatchClient;
+import ringwatch.tools.command.DirOption;
+import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.Survey;
+import tools.jackson.databind.json.JsonMapper;
+
+@Command(name = "token", description = "Creates, lists and revokes tokens, and replaces the admin token.")
+final class TokenCommand extends Printing {
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    @Command(name = "create", description = "Prints a new token. It cannot be shown again.")
+    void create(
+            @Mixin DirOption dir,
+            @Option(names = "--role", required = true, paramLabel = "ROLE", description = "bank, analyst or admin.")
+                    Grant.Role role,
+            @Option(names = "--name", required = true, paramLabel = "NAME", description = "Whose token it is.")
+                    String name) {
+        var body = JsonMapper.shared()
+                .writeValueAsString(Map.of("name", name, "role", role.name().toLowerCase(Locale.ROOT)));
+        out().println(call(dir, client -> client.post("/v1/tokens", body))
+                .json()
+                .required("token")
+                .asString());
+    }
+
+    @Command(name = "list", description = "Lists the id, role and name of each token.")
+    void list(@Mixin DirOption dir) {
+        for (var token : call(dir, client -> client.get("/v1/tokens")).json().required("items")) {
+            out().printf(
+                            "%s  %-7s  %s%n",
+                            token.required("id").asString(),
+                            token.required("role").asString(),
+                            token.required("name").asString());
+        }
+    }
+
+    @Command(name = "revoke", description = "Revokes a token on all nodes.")
+    void revoke(
+            @Mixin DirOption dir, @Parameters(paramLabel = "ID", description = "As `token list` shows.") String id) {
+        call(dir, client -> client.call(Call.delete("/v1/tokens/" + Call.encode(id))));
+        out().println("Revoked " + id);
+    }
+
+    @Command(name = "rotate", description = "Replaces DIR/admin.token. The old one stops working.")
+    void rotate(@Mixin DirOption dir) throws IOException, InterruptedException {
+        var folder = dir.folder();
+        folder.replaceAdminToken();
+        out().println("The new admin token is in " + folder.tokenFile());
+        var survey = new Survey(folder);
+        if (!LocalNodes.await(() -> survey.unanswering(PATIENCE).isEmpty(), PATIENCE)) {
+            err().println("Nodes " + survey.unanswering(PATIENCE) + " have not taken it yet. A node on another machine"
+                    + " honours the old token until you copy cluster.json there. `status` shows which have taken it");
+        }
+    }
+
+    private static Reply call(DirOption dir, Function<RingwatchClient, CompletableFuture<Reply>> call) {
+        try (var client = dir.connect()) {
+            return call.apply(client).join().orThrow();
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package ringwatch.tools.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import ringwatch.base.config.Blueprint;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.model.Member;
+import ringwatch.tools.command.DirOption;
+import ringwatch.tools.command.Failure;
+import ringwatch.tools.command.Printing;
+
+@Command(
+        name = "up",
+        description =
+                "Creates a cluster on this machine if it is new, starts its nodes, and waits until all are ready.")
+final class UpCommand extends Printing implements Callable<Integer> {
+    @Mixin
+    private DirOption dir = new DirOption();
+
+    @Option(names = "--nodes", paramLabel = "N", description = "5 or more. Default: 5.")
+    private @Nullable Integer nodes;
+
+    @Mixin
+    private CreationOptions creation = new CreationOptions();
+
+    @Option(names = "--wait", paramLabel = "SECONDS", description = "How long to wait for the nodes. Default: 600.")
+    private int waitSeconds = 600;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        var folder = dir.folder();
+        if (folder.exists()) {
+            if (nodes != null && nodes != folder.members().size()) {
+                throw new Failure("This cluster has --nodes " + folder.members().size() + ", not " + nodes
+                        + ". Leave the option out, or use `nodes add` or `nodes remove`");
+            }
+            creation.requireSameAs(folder.config());
+            for (var member : folder.members()) {
+                requireLocal(member);
+            }
+        } else {
+            var hosts = Blueprint.loopbackHosts(requireNonNullElse(nodes, ClusterConfig.LOG_SEATS));
+            var blueprint = creation.blueprint(hosts, false, false);
+            // Before the ports are fixed for good.
+            blueprint.members().forEach(UpCommand::requireFreePorts);
+            creation.create(folder, blueprint);
+        }
+        new LocalNodes(folder, err()).up(Duration.ofSeconds(waitSeconds));
+        out().printf(
+                        "%d nodes are ready, the first at %s. The admin token is in %s%n",
+                        folder.urls().size(), folder.urls().getFirst(), folder.tokenFile());
+        return 0;
+    }
+
+    private static void requireLocal(Member member) throws IOException {
+        var address = InetAddress.getAllByName(member.host())[0];
+        if (!address.isLoopbackAddress() && NetworkInterface.getByInetAddress(address) == null) {
+            throw new Failure("Node " + member.id() + " belongs on " + member.host()
+                    + ", not on this machine. Start each node on its own machine with `node`");
+        }
+    }
+
+    static void requireFreePorts(Member member) {
+        for (int port = member.port(); port <= member.logPort(); port++) {
+            try {
+                new ServerSocket(port, 1, InetAddress.ofLiteral(member.host())).close();
+            } catch (IOException e) {
+                throw new Failure("Node " + member.id() + " cannot have port " + port + ": " + e.getMessage()
+                        + ". Choose other ports with --base-port");
+            }
+        }
+    }
+}

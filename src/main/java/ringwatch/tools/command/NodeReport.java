@@ -1,0 +1,37 @@
+package ringwatch.tools.command;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node, as {@code status} shows it.
+ *
+ * @param pid null if it is not running
+ * @param log {@code leader}, {@code follower}, or null if it has no seat in the log or does not answer
+ * @param edges 0 if it does not answer
+ * @param shards those that it holds whole, and {@code fetching} those that it was given and still lacks
+ * @param diskHoursLeft at the last hour's pace; null if the disk is not filling or the node does not answer
+ * @param problem why it is not ready, or null
+ */
+public record NodeReport(
+        int id,
+        String url,
+        @Nullable Long pid,
+        String data,
+        boolean ready,
+        @Nullable String log,
+        long edges,
+        int shards,
+        int fetching,
+        boolean leaving,
+        @JsonProperty("disk_hours_left") @Nullable Double diskHoursLeft,
+        @JsonProperty("memory_hours_left") @Nullable Double memoryHoursLeft,
+        @JsonProperty("hard_checks") List<HardChecks> hardChecks,
+        @Nullable String problem) {
+    /** The unfinished hard checks of one sender. */
+    public record HardChecks(
+            String sender,
+            int count,
+            @JsonProperty("over_quota") boolean overQuota) {}
+}

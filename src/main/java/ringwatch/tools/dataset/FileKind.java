@@ -1,0 +1,35 @@
+package ringwatch.tools.dataset;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** The files of a data set, in the order they are loaded: history comes last, so that a backtest of it sees the flags. */
+enum FileKind {
+    ACCOUNTS(List.of("account"), List.of("customer", "bank", "country", "remove")),
+    IDENTIFIERS(List.of("customer", "kind", "value"), List.of("remove")),
+    HIGH_RISK(List.of("country"), List.of("remove")),
+    FLAGS(List.of("subject", "flag"), List.of("remove")),
+    HISTORY(List.of("id", "payer", "payee", "amount", "time"), List.of("currency", "payee_country")),
+    LIVE(List.of("id", "payer", "payee", "amount"), List.of("time", "currency", "payee_country"));
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    private final List<String> required, columns;
+
+    FileKind(List<String> required, List<String> optional) {
+        this.required = required;
+        this.columns = Stream.concat(required.stream(), optional.stream()).toList();
+    }
+
+    List<String> required() {
+        return required;
+    }
+
+    /** The required ones first. */
+    List<String> columns() {
+        return columns;
+    }
+
+    String fileName() {
+        return name().toLowerCase(Locale.ROOT) + ".csv";
+    }
+}

@@ -1,0 +1,63 @@
+package ringwatch.tools.dataset;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/**
+ * What a user can say about their files where the files do not.
+ *
+ * @param columns what stands for a column, as {@link Source} reads it, by the column's own name
+ * @param timeUnit of times that are numbers since 1970
+ * @param roundTo how many decimals of an amount to keep
+ * @param exactExponents an amount such as {@code 1.5e+07} has all its digits
+ */
+public record ReadOptions(
+        Map<String, String> columns,
+        Optional<DecimalMark> decimalMark,
+        Optional<DateOrder> dateOrder,
+        Optional<EpochUnit> timeUnit,
+        OptionalInt roundTo,
+        boolean exactExponents) {
+    public static final ReadOptions NONE = new ReadOptions(Map.of(), Optional.empty(), Optional.empty());
+
+    /** For files whose times are dates, and whose amounts are exact. */
+    public ReadOptions(Map<String, String> columns, Optional<DecimalMark> decimalMark, Optional<DateOrder> dateOrder) {
+        this(columns, decimalMark, dateOrder, Optional.empty(), OptionalInt.empty(), false);
+    }
+
+    /** Empty if nothing is said about amounts and times. */
+    String aboutValues() {
+        return new ReadOptions(Map.of(), decimalMark, dateOrder, timeUnit, roundTo, exactExponents).equals(NONE)
+                ? ""
+                : " " + decimalMark.isPresent() + dateOrder.isPresent()
+                        + timeUnit.map(Enum::name).orElse("") + roundTo.orElse(-1) + exactExponents;
+    }
+
+    /** What stands between an amount's whole units and its fraction. */
+    public enum DecimalMark {
+        POINT,
+        COMMA
+    }
+
+    /** Whether the day or the month comes first in a date such as 01/02/2026. */
+    public enum DateOrder {
+        DMY,
+        MDY
+    }
+
+    /** What a time counts, if it is a number. */
+    public enum EpochUnit {
+        S(6),
+        MS(3),
+        US(0),
+        NS(-3);
+
+        /** A unit is ten to this power microseconds. */
+        final int power;
+
+        EpochUnit(int power) {
+            this.power = power;
+        }
+    }
+}

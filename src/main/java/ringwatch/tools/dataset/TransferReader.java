@@ -1,0 +1,158 @@
+package ringwatch.tools.dataset;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.EventParser;
+import ringwatch.base.input.Fields;
+import ringwatch.base.input.Names;
+import ringwatch.serve.iso.Pacs008Reader;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Reads a file of live transfers as JSON: CSV, NDJSON or pacs.008, told apart by its name or first character. */
+final class TransferReader {
+    private static final int MAX_LINE_BYTES = 1 << 20;
+    private static final int SNIFF_BYTES = 1024;
+    private static final String JSON_LINES_NAME = "(?is).*\\.(ndjson|jsonl)(\\.gz)?";
+    private static final List<String> FIELDS = Stream.concat(
+                    FileKind.LIVE.columns().stream(), Stream.of(EventParser.TIME_OFFSET, EventParser.RESEND_TIME))
+            .toList();
+    private static final byte[] UTF8_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+    /** A transfer to send, or else the answer that it gets without being sent. */
+    record Entry(String place, byte[] json, @Nullable String answer) {}
+
+    private final DataFile file;
+    private final Consumer<Entry> each;
+    private final Consumer<String> notes;
+
+    TransferReader(DataFile file, Consumer<Entry> each, Consumer<String> notes) {
+        this.file = file;
+        this.each = each;
+        this.notes = notes;
+    }
+
+    /** Throws {@link BadInput} where the file cannot be read on. */
+    void read(ReadOptions options) {
+        try {
+            switch (file.path().toString().matches(JSON_LINES_NAME) ? '{' : firstCharacter()) {
+                case '<' -> readMessage();
+                case '{' -> readJsonLines();
+                default -> readTable(options);
+            }
+        } catch (IOException e) {
+            throw file.unreadable(e);
+        }
+    }
+
+    /** Passes over byte order marks, and the zero bytes of UTF-16. */
+    private int firstCharacter() throws IOException {
+        try (var in = file.open()) {
+            for (byte b : in.readNBytes(SNIFF_BYTES)) {
+                if (b > ' ') {
+                    return b;
+                }
+            }
+            return 0;
+        }
+    }
+
+    private void readTable(ReadOptions options) throws IOException {
+        var table = new Table(file, FileKind.LIVE, options);
+        Table.requireMapped(options.columns(), List.of(table));
+        table.ignoredColumnsNote().ifPresent(notes);
+        try (var rows = table.rows()) {
+            for (var row = rows.next(); row != null; row = rows.next()) {
+                each.accept(entry(file.at(row.line()), row));
+            }
+        }
+    }
+
+    private static Entry entry(String place, Fields row) {
+        var json = JsonMapper.shared().createObjectNode();
+        try {
+            for (var column : FIELDS) {
+                var text = row.get(column);
+                if (text != null && !text.isEmpty()) {
+                    json.put(column, text);
+                }
+            }
+        } catch (BadInput e) {
+            return invalid(place, json.path("id").asString(""), String.valueOf(e.getMessage()));
+        }
+        return entry(place, JsonMapper.shared().writeValueAsBytes(json));
+    }
+
+    private static Entry entry(String place, byte[] json) {
+        return json.length > MAX_LINE_BYTES
+                ? invalid(place, "", "the transfer is past the limit of " + MAX_LINE_BYTES + " bytes")
+                : new Entry(place, json, null);
+    }
+
+    private void readJsonLines() throws IOException {
+        try (var in = new BufferedInputStream(file.open())) {
+            in.mark(UTF8_MARK.length);
+            if (!Arrays.equals(in.readNBytes(UTF8_MARK.length), UTF8_MARK)) {
+                in.reset();
+            }
+            var line = new ByteArrayOutputStream();
+            boolean more = true;
+            for (long number = 1; more; number++) {
+                more = readLine(in, line);
+                if (line.size() > MAX_LINE_BYTES
+                        || !line.toString(StandardCharsets.ISO_8859_1).isBlank()) {
+                    each.accept(entry(file.at(number), line.toByteArray()));
+                }
+            }
+        }
+    }
+
+    /** Keeps the bytes as they are, for the server to judge, but no more than shows that a line is too long. */
+    private static boolean readLine(InputStream in, ByteArrayOutputStream line) throws IOException {
+        line.reset();
+        int b = in.read();
+        for (; b >= 0 && b != '\n'; b = in.read()) {
+            if (line.size() <= MAX_LINE_BYTES) {
+                line.write(b);
+            }
+        }
+        return b >= 0;
+    }
+
+    /** A message is read to its end first, because one that is not well formed is refused whole. */
+    private void readMessage() throws IOException {
+        try (var in = file.open()) {
+            Pacs008Reader.read(in, _ -> {});
+        } catch (BadInput e) {
+            throw new BadInput(file.path() + ": " + e.getMessage());
+        }
+        var numbers = new AtomicLong();
+        try (var in = file.open()) {
+            Pacs008Reader.read(
+                    in,
+                    fields -> each.accept(
+                            entry(file.path() + ": transaction " + numbers.incrementAndGet() + ": ", fields)));
+        }
+    }
+
+    private static Entry invalid(String place, String id, String detail) {
+        var answer = JsonMapper.shared().createObjectNode();
+        if (!id.isEmpty() && id.length() <= 2 * Names.MAX_ID_CHARS) {
+            answer.put("id", id);
+        }
+        answer.put("type", "about:blank")
+                .put("title", "Bad Request")
+                .put("status", 400)
+                .put("detail", detail);
+        return new Entry(place, new byte[0], answer.toString());
+    }
+}

@@ -1,0 +1,90 @@
+package ringwatch.tools.demo;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import ringwatch.base.input.Amounts;
+import ringwatch.base.input.Times;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Transfer;
+import ringwatch.tools.audit.Feed;
+import ringwatch.tools.audit.Records;
+import ringwatch.tools.audit.ShownAlert;
+import ringwatch.tools.generate.Meridian;
+import tools.jackson.databind.JsonNode;
+
+/** Prints examples of what a cluster has recorded, all read back from it. */
+record Showcase(Records records, Meridian meridian, PrintWriter out) {
+    private static final int ITEMS_TO_CHOOSE_FROM = 50_000;
+    private static final int MOST_DECISIONS = 6;
+    private static final int TIME_TO_THE_MILLISECOND = "2026-10-01T00:00:00.000".length();
+
+    /** The first row with each set of reasons. */
+    void decisions() {
+        var seen = new HashSet<JsonNode>();
+        new Feed(records.client(), "decisions").read(ITEMS_TO_CHOOSE_FROM, row -> {
+            var reasons = row.required("reasons");
+            if (seen.size() < MOST_DECISIONS && reasons.size() <= 1 && seen.add(reasons)) {
+                out.printf(
+                        "  %s  %-7s  %s%n",
+                        describe(transfer(Name.of(row.required("id").asString()))),
+                        row.required("decision").asString(),
+                        reasons.valueStream().map(JsonNode::asString).collect(Collectors.joining()));
+            }
+        });
+    }
+
+    /** The ring with the most live legs, which is a planted one. Most others arise by accident, through hubs. */
+    void ring() {
+        var rings = new ArrayList<ShownAlert>();
+        new Feed(records.client(), "alerts").read(ITEMS_TO_CHOOSE_FROM, item -> rings.add(ShownAlert.of(item)));
+        rings.stream()
+                .filter(alert -> alert.kind() == Reason.RING
+                        && alert.transfers().getLast().equals(alert.transfer()))
+                .max(Comparator.comparingLong(this::liveLegs))
+                .ifPresentOrElse(this::print, () -> out.println("  There is none."));
+    }
+
+    private void print(ShownAlert ring) {
+        List<Transfer> legs = ring.transfers().stream().map(this::transfer).toList();
+        for (var leg : legs) {
+            out.printf(
+                    "  %s  %s%s%n",
+                    Times.format(leg.timeMicros())
+                            .substring(0, TIME_TO_THE_MILLISECOND)
+                            .replace('T', ' '),
+                    describe(leg),
+                    leg.id().equals(ring.transfer()) ? "  <- closed it" : "");
+        }
+        out.printf(
+                Locale.ROOT,
+                "  After %d legs, %d%% of the money is back where it began.%n",
+                legs.size(),
+                100 * legs.getLast().amountMinor() / legs.getFirst().amountMinor());
+    }
+
+    private long liveLegs(ShownAlert ring) {
+        return ring.transfers().stream()
+                .filter(id -> meridian.liveIndexOf(id).isPresent())
+                .count();
+    }
+
+    private Transfer transfer(Name id) {
+        return ((Event.Payment) records.transfer(id).orElseThrow().event()).transfer();
+    }
+
+    private String describe(Transfer transfer) {
+        return "%-24s -> %-24s %9s %s"
+                .formatted(
+                        transfer.payer(),
+                        transfer.payee(),
+                        Amounts.format(transfer.amountMinor(), records.currency()),
+                        records.currency());
+    }
+}

@@ -1,0 +1,91 @@
+package ringwatch.tools.export;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import ringwatch.tools.command.Failure;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * How far a target has come in each feed. A feed of which it holds nothing has no mark.
+ *
+ * @param format 2 for tables with transfers and resolutions, to which an exporter of format 1 must not write
+ * @param backfillThrough the cursor of decisions through which rows were written without their transfers
+ */
+record Bookmark(
+        int format,
+        Map<String, Mark> feeds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String backfillThrough) {
+    private static final int FIRST_FORMAT = 1;
+    private static final int FORMAT = 2;
+    static final Bookmark START = new Bookmark(FIRST_FORMAT, Map.of(), null);
+
+    /**
+     * @param next the cursor to go on from
+     * @param written how many items the target has been given in all
+     * @param pageAfter with {@code pageItems}, says where to find the last of them again, since a cursor cannot step back
+     * @param last that item's fingerprint
+     */
+    record Mark(String next, long written, @Nullable String pageAfter, int pageItems, String last) {}
+
+    static Bookmark parse(String json) {
+        try {
+            var tree = JsonMapper.shared().readTree(json);
+            int format = tree.path("format").asInt(0);
+            if (format == FIRST_FORMAT || format == FORMAT) {
+                return JsonMapper.shared().treeToValue(tree, Bookmark.class);
+            }
+        } catch (JacksonException _) {
+            // Refused below, like any other text that this version did not write.
+        }
+        throw new Failure("The target's bookmark is damaged, or is of a format above " + FORMAT + ": " + json);
+    }
+
+    String json() {
+        return JsonMapper.shared().writeValueAsString(this);
+    }
+
+    boolean isOfFirstFormat() {
+        return format == FIRST_FORMAT;
+    }
+
+    Bookmark upgraded() {
+        return new Bookmark(FORMAT, feeds, cursor(Feed.DECISIONS));
+    }
+
+    boolean needsBackfill() {
+        return backfillThrough != null
+                && Long.parseLong(Objects.requireNonNullElse(cursor(Feed.BACKFILL), "0"))
+                        < Long.parseLong(backfillThrough);
+    }
+
+    Optional<Mark> mark(Feed feed) {
+        return Optional.ofNullable(feeds.get(feed.label()));
+    }
+
+    @Nullable
+    String cursor(Feed feed) {
+        return mark(feed).map(Mark::next).orElse(null);
+    }
+
+    long written(Feed feed) {
+        return mark(feed).map(Mark::written).orElse(0L);
+    }
+
+    /** None of the pages is empty. */
+    Bookmark after(List<Page> pages) {
+        var marks = new TreeMap<>(feeds);
+        for (var page : pages) {
+            var feed = page.feed();
+            int items = page.items().size();
+            var last = feed.fingerprint(page.items().getLast());
+            marks.put(feed.label(), new Mark(page.next(), written(feed) + items, page.after(), items, last));
+        }
+        return new Bookmark(format, marks, backfillThrough);
+    }
+}

@@ -1,0 +1,65 @@
+package ringwatch.tools.export;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Properties;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ringwatch export}. Secrets come only from files. */
+@Command(name = "export", description = "Copies decisions, alerts and cases to PostgreSQL or Kafka, each exactly once.")
+public final class ExportCommand {
+    @Command(name = "postgres", description = "Follows the results into four tables.")
+    void postgres(
+            @Mixin ExportOptions options,
+            @Option(
+                            names = "--url",
+                            required = true,
+                            paramLabel = "URL",
+                            description = "jdbc:postgresql://HOST:PORT/DATABASE?user=NAME")
+                    String url,
+            @Option(names = "--password-file", paramLabel = "FILE", description = "Default: look in ~/.pgpass.")
+                    Optional<Path> passwordFile,
+            @Option(
+                            names = "--schema",
+                            defaultValue = "ringwatch",
+                            paramLabel = "NAME",
+                            description = "Where the tables go. Default: ${DEFAULT-VALUE}.")
+                    String schema)
+            throws IOException, InterruptedException {
+        var password = passwordFile.isPresent() ? ExportOptions.secret(passwordFile.get()) : null;
+        options.exportTo(new PostgresTarget(url, Optional.ofNullable(password), schema));
+    }
+
+    @Command(name = "kafka", description = "Follows the results into three topics.")
+    void kafka(
+            @Mixin ExportOptions options,
+            @Option(names = "--brokers", required = true, paramLabel = "HOST:PORT,...", description = "Any of them.")
+                    String brokers,
+            @Option(names = "--properties", paramLabel = "FILE", description = "Client settings, such as TLS and SASL.")
+                    Optional<Path> propertiesFile,
+            @Option(
+                            names = "--prefix",
+                            defaultValue = "ringwatch",
+                            paramLabel = "NAME",
+                            description = "The start of the topics' names. Default: ${DEFAULT-VALUE}.")
+                    String prefix,
+            @Option(
+                            names = "--copies",
+                            paramLabel = "N",
+                            description =
+                                    "Of each new topic. Default: 3, or fewer if Kafka is set up with fewer brokers.")
+                    Optional<Integer> copies)
+            throws IOException, InterruptedException {
+        var properties = new Properties();
+        if (propertiesFile.isPresent()) {
+            try (var reader = Files.newBufferedReader(propertiesFile.get())) {
+                properties.load(reader);
+            }
+        }
+        options.exportTo(new KafkaTarget(brokers, properties, prefix, copies));
+    }
+}

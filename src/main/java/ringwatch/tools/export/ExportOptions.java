@@ -1,0 +1,70 @@
+package ringwatch.tools.export;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import ringwatch.base.config.ClusterFolder;
+import ringwatch.client.ClientSettings;
+import ringwatch.client.RingwatchClient;
+
+/** What the exports have in common: the cluster to follow, and for how long. */
+final class ExportOptions {
+    /** Enough to try the other nodes. After a longer outage the exporter confirms that it is still the same cluster. */
+    private static final Duration RETRY_FOR = Duration.ofSeconds(3);
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec spec = CommandSpec.create();
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "The cluster's folder.")
+    private @Nullable Path dir;
+
+    @Option(names = "--nodes", split = ",", paramLabel = "URL", description = "Nodes to read from, in place of --dir.")
+    private List<URI> nodes = List.of();
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            description = "Holds an analyst's token. Default: the admin token in DIR.")
+    private @Nullable Path tokenFile;
+
+    @Option(names = "--ca", paramLabel = "FILE", description = "The PEM certificate to trust for https --nodes.")
+    private @Nullable Path authority;
+
+    @Option(names = "--once", description = "Stop when all that existed at the start is written.")
+    private boolean once;
+
+    void exportTo(Target target) throws IOException, InterruptedException {
+        try (var client = new RingwatchClient(settings().withRetryFor(RETRY_FOR))) {
+            new Exporter(new Source(client), target, spec.commandLine().getErr()).run(once);
+        }
+    }
+
+    /** A file's first line. */
+    static String secret(Path file) throws IOException {
+        return Files.readString(file).lines().findFirst().orElse("");
+    }
+
+    private ClientSettings settings() throws IOException {
+        if (dir != null && nodes.isEmpty()) {
+            var folder = new ClusterFolder(dir);
+            var token = tokenFile == null ? folder.adminToken() : secret(tokenFile);
+            return new ClientSettings(folder.urls(), token.strip(), folder.authority());
+        }
+        if (dir != null || nodes.isEmpty() || tokenFile == null) {
+            throw new ParameterException(spec.commandLine(), "Give either --dir, or --nodes and --token-file");
+        }
+        if (!nodes.stream().allMatch(node -> node.toString().matches("https?://[^/@]+:\\d+/?"))) {
+            throw new ParameterException(spec.commandLine(), "--nodes: expected URLs such as https://HOST:PORT");
+        }
+        return new ClientSettings(nodes, secret(tokenFile).strip(), Optional.ofNullable(authority));
+    }
+}

@@ -1,0 +1,51 @@
+package ringwatch.tools.export;
+
+import tools.jackson.databind.JsonNode;
+
+/** What is exported. Each feed has a table or a topic named by its label. */
+enum Feed {
+    DECISIONS("decisions", "decisions", "decided_at", 10_000),
+    /** The same items and cursors, with each transfer's payer, payee and amount. */
+    DECIDED_TRANSFERS("decisions", "decided-transfers", "decided_at", 10_000),
+    /** Once more from the start, for the rows that a table got before it had columns for the transfers. */
+    BACKFILL("backfill", "decided-transfers", "decided_at", 10_000),
+    ALERTS("alerts", "alerts", "made_at", 2_500),
+    CASES("cases", "cases", "opened_at", 1_500),
+    RESOLUTIONS("resolutions", "resolutions", "at", 2_500);
+
+    private final String label;
+    private final String path;
+    private final String timeField;
+    private final int pageSize;
+
+    Feed(String label, String path, String timeField, int pageSize) {
+        this.label = label;
+        this.path = path;
+        this.timeField = timeField;
+        this.pageSize = pageSize;
+    }
+
+    String label() {
+        return label;
+    }
+
+    /** Under {@code /v1/}. */
+    String path() {
+        return path;
+    }
+
+    /** They are read in step, so their sizes follow the mix of a day with many alerts. */
+    int pageSize() {
+        return pageSize;
+    }
+
+    boolean countsAlerts() {
+        return this == ALERTS || this == CASES;
+    }
+
+    /** Tells an item from any of another cluster, which would have to record the same id in the same microsecond. */
+    String fingerprint(JsonNode item) {
+        return item.required("id").asString() + " at "
+                + item.required(timeField).asString();
+    }
+}

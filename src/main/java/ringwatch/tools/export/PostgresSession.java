@@ -1,0 +1,196 @@
+package ringwatch.tools.export;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.tools.command.Failure;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The tables. A page goes to the server as one JSON parameter, so users' text never becomes part of a statement. */
+final class PostgresSession implements Target.Session {
+    /** No IF NOT EXISTS: tables of these names without a bookmark are someone else's. Under a retention, ids can come again. */
+    private static final String TABLES = """
+            CREATE TABLE decisions (
+                id text COLLATE "C", position bigint NOT NULL, decision text NOT NULL,
+                reasons text[] NOT NULL, decided_at timestamptz NOT NULL, rules_version bigint NOT NULL,
+                PRIMARY KEY (id, position));
+            CREATE TABLE alerts (
+                id text COLLATE "C", kind text NOT NULL, transfer text COLLATE "C" NOT NULL,
+                transfers text[] NOT NULL, accounts text[] NOT NULL, links text[], case_id text COLLATE "C" NOT NULL,
+                announced_through bigint NOT NULL, made_at timestamptz NOT NULL, PRIMARY KEY (id, made_at));
+            CREATE INDEX ON alerts (case_id);
+            CREATE TABLE cases (
+                id text COLLATE "C" PRIMARY KEY, kind text NOT NULL, accounts text[] NOT NULL,
+                opened_at timestamptz NOT NULL);
+            CREATE TABLE bookmark (one boolean PRIMARY KEY DEFAULT true CHECK (one), value text NOT NULL)""";
+
+    /** From the first format, with which new tables begin too. No row is rewritten here, so the lock is brief. */
+    private static final String UPGRADE = """
+            ALTER TABLE decisions ADD payer text COLLATE "C", ADD payee text COLLATE "C", ADD amount numeric,
+                ADD currency text, ADD time timestamptz;
+            CREATE TABLE resolutions (
+                id text COLLATE "C", position bigint, action text NOT NULL, resolved_by text NOT NULL, why text NOT NULL,
+                resolved_at timestamptz NOT NULL, PRIMARY KEY (id, position))""";
+
+    private static final String INSERT_DECISIONS = """
+            INSERT INTO decisions (
+                id, position, decision, reasons, decided_at, rules_version, payer, payee, amount, currency, time)
+            SELECT * FROM json_to_recordset(?::json) AS item(
+                id text, position bigint, decision text, reasons text[], decided_at timestamptz, rules_version bigint,
+                payer text, payee text, amount numeric, currency text, time timestamptz)""";
+
+    private static final String FILL_DECISIONS = """
+            UPDATE decisions SET (payer, payee, amount, currency, time)
+                = (item.payer, item.payee, item.amount, item.currency, item.time)
+            FROM json_to_recordset(?::json) AS item(
+                id text, position bigint, payer text, payee text, amount numeric, currency text, time timestamptz)
+            WHERE decisions.id = item.id AND decisions.position = item.position AND decisions.payer IS NULL""";
+
+    private static final String INSERT_RESOLUTIONS = """
+            INSERT INTO resolutions (id, position, action, resolved_by, why, resolved_at)
+            SELECT * FROM json_to_recordset(?::json) AS item(
+                id text, position bigint, action text, "by" text, why text, "at" timestamptz)""";
+
+    private static final String INSERT_ALERTS = """
+            INSERT INTO alerts (id, kind, transfer, transfers, accounts, links, case_id, announced_through, made_at)
+            SELECT * FROM json_to_recordset(?::json) AS item(
+                id text, kind text, transfer text, transfers text[], accounts text[], links text[], "case" text,
+                announced_through bigint, made_at timestamptz)""";
+
+    private static final String INSERT_CASES = """
+            INSERT INTO cases (id, kind, accounts, opened_at)
+            SELECT * FROM json_to_recordset(?::json) AS item(id text, kind text, accounts text[], opened_at timestamptz)
+            ON CONFLICT DO NOTHING""";
+
+    private final Connection connection;
+    private Bookmark first = Bookmark.START;
+    private String stored = "";
+
+    private PostgresSession(Connection connection) {
+        this.connection = connection;
+    }
+
+    /** Takes over the connection. The schema's name needs no escapes. */
+    static PostgresSession over(Connection connection, String schema) throws SQLException {
+        var session = new PostgresSession(connection);
+        try {
+            session.begin('"' + schema + '"');
+            return session;
+        } catch (SQLException | RuntimeException e) {
+            session.close();
+            throw e;
+        }
+    }
+
+    private void begin(String schema) throws SQLException {
+        connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+        connection.setAutoCommit(false);
+        // An exporter that freezes in a transaction must not lock out the others for good.
+        execute("SET idle_in_transaction_session_timeout = '30s'; SET search_path = " + schema);
+        if (!"UTF8".equals(query("SHOW server_encoding"))) {
+            throw new Failure("PostgreSQL: the database's encoding must be UTF8, or some ids could not be stored");
+        }
+        var _ = query("SELECT pg_advisory_xact_lock(hashtext(?))", "ringwatch " + schema);
+        if (query("SELECT to_regnamespace(?)", schema) == null) {
+            execute("CREATE SCHEMA " + schema);
+        }
+        if (query("SELECT to_regclass('bookmark')") == null) {
+            execute(TABLES);
+            update("INSERT INTO bookmark (value) VALUES (?)", Bookmark.START.json());
+        }
+        stored = String.valueOf(query("SELECT min(value) FROM bookmark"));
+        first = Bookmark.parse(stored);
+        if (first.isOfFirstFormat()) {
+            first = first.upgraded();
+            replaceBookmark(first);
+            execute(UPGRADE);
+            stored = first.json();
+        }
+        connection.commit();
+    }
+
+    /** The row's lock makes a rival wait here, and then find the value changed. */
+    private void replaceBookmark(Bookmark next) throws SQLException {
+        if (update("UPDATE bookmark SET value = ? WHERE value = ?", next.json(), stored) != 1) {
+            throw Setback.byRival("Another exporter is writing to this schema");
+        }
+    }
+
+    @Override
+    public Bookmark bookmark() {
+        return first;
+    }
+
+    @Override
+    public void write(List<Page> pages, Bookmark after) {
+        try {
+            replaceBookmark(after);
+            for (var page : pages) {
+                update(insertInto(page.feed()), jsonOf(page));
+            }
+            connection.commit();
+            stored = after.json();
+        } catch (SQLException e) {
+            throw PostgresTarget.explain(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            connection.close();
+        } catch (SQLException _) {
+            // The server rolls back whatever is open when it finds the connection gone.
+        }
+    }
+
+    /** An analyst's reason may hold the one character that PostgreSQL's text cannot. */
+    private static String jsonOf(Page page) {
+        for (var item : page.items()) {
+            if (item instanceof ObjectNode fields && item.has("why")) {
+                fields.put("why", item.required("why").asString().replace('\0', '\uFFFD'));
+            }
+        }
+        return JsonMapper.shared().writeValueAsString(page.items());
+    }
+
+    private static String insertInto(Feed feed) {
+        return switch (feed) {
+            case DECISIONS, DECIDED_TRANSFERS -> INSERT_DECISIONS;
+            case BACKFILL -> FILL_DECISIONS;
+            case RESOLUTIONS -> INSERT_RESOLUTIONS;
+            case ALERTS -> INSERT_ALERTS;
+            case CASES -> INSERT_CASES;
+        };
+    }
+
+    private void execute(String sql) throws SQLException {
+        try (var statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    private int update(String sql, String... parameters) throws SQLException {
+        try (var statement = prepare(sql, parameters)) {
+            return statement.executeUpdate();
+        }
+    }
+
+    private @Nullable String query(String sql, String... parameters) throws SQLException {
+        try (var statement = prepare(sql, parameters);
+                var rows = statement.executeQuery()) {
+            return rows.next() ? rows.getString(1) : null;
+        }
+    }
+
+    private PreparedStatement prepare(String sql, String... parameters) throws SQLException {
+        var statement = connection.prepareStatement(sql);
+        for (int i = 0; i < parameters.length; i++) {
+            statement.setString(i + 1, parameters[i]);
+        }
+        return statement;
+    }
+}

@@ -1,0 +1,83 @@
+package ringwatch.tools.generate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static ringwatch.tools.dataset.ChunkLoader.CHUNK_EVENTS;
+
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.LongStream;
+import ringwatch.base.model.Digests;
+import ringwatch.base.model.Event;
+import ringwatch.client.RingwatchClient;
+import ringwatch.tools.command.Failure;
+import ringwatch.tools.dataset.ChunkLoader;
+
+/** Loads one part of a workload straight into a cluster. Run again, it sends only what is missing. */
+public final class Loading {
+    /** Part of the name under which a cluster remembers its chunks. It must rise when any generated row changes. */
+    private static final int WORKLOAD_VERSION = 1;
+
+    private static final long PROGRESS_EVERY_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final Meridian meridian;
+    private final Part part;
+    private final Share share;
+    private final int chunks;
+    private final PrintWriter progress;
+    private final long startNanos = System.nanoTime();
+    private long shownNanos = startNanos;
+    private int loadedChunks;
+    private long rows;
+
+    private Loading(Meridian meridian, Part part, Share share, PrintWriter progress) {
+        this.meridian = meridian;
+        this.part = part;
+        this.share = share;
+        this.chunks = (int) Math.ceilDiv(Math.ceilDiv(meridian.size(part), CHUNK_EVENTS) - share.piece(0), share.of());
+        this.progress = progress;
+    }
+
+    /** Returns once the share is saved. */
+    public static void load(RingwatchClient client, Meridian meridian, Part part, Share share, PrintWriter progress) {
+        var name = "meridian %d %d %s %s %s in chunks of %d"
+                .formatted(WORKLOAD_VERSION, meridian.seed(), meridian.scale(), part, share, CHUNK_EVENTS);
+        var loading = new Loading(meridian, part, share, progress);
+        new ChunkLoader(client, HexFormat.of().formatHex(Digests.sha256().digest(name.getBytes(UTF_8))))
+                .load(loading.chunks, loading::chunk, loading::onLoaded);
+        loading.show("done");
+    }
+
+    private List<Event> chunk(int number) {
+        return rowsOf(number).mapToObj(index -> meridian.event(part, index)).toList();
+    }
+
+    private LongStream rowsOf(int chunk) {
+        long first = share.piece(chunk) * CHUNK_EVENTS;
+        return LongStream.range(first, Math.min(first + CHUNK_EVENTS, meridian.size(part)));
+    }
+
+    private void onLoaded(ChunkLoader.Loaded chunk) {
+        if (!chunk.conflicts().isEmpty()) {
+            throw new Failure("The cluster holds another transfer under the id of "
+                    + chunk.events().get(chunk.conflicts().getFirst()));
+        }
+        rows += rowsOf(loadedChunks++).count();
+        if (System.nanoTime() - shownNanos > PROGRESS_EVERY_NANOS) {
+            show(Math.min(99, 100 * loadedChunks / chunks) + "%");
+        }
+    }
+
+    private void show(String state) {
+        shownNanos = System.nanoTime();
+        progress.printf(
+                Locale.ROOT,
+                "  %-11s %,13d rows  %4s  %6.1f s%n",
+                part.label(),
+                rows,
+                state,
+                (shownNanos - startNanos) / 1e9);
+    }
+}

@@ -1,0 +1,31 @@
+package ringwatch.tools.oracle;
+
+import java.util.Optional;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+
+/** All that was ever saved about an account. There is one object for each, so accounts compare by identity. */
+final class Account {
+    final Name name;
+    final LegsByAmount paid = new LegsByAmount();
+    final LegsByAmount received = new LegsByAmount();
+    final Timeline<Event.Account> row = new Timeline<>();
+    final Timeline<Boolean> mule = new Timeline<>();
+    final Timeline<Boolean> exempt = new Timeline<>();
+
+    Account(Name name) {
+        this.name = name;
+    }
+
+    boolean isMule(long position) {
+        return mule.at(position).orElse(false);
+    }
+
+    boolean isExempt(long position) {
+        return exempt.at(position).orElse(false);
+    }
+
+    Optional<Name> customer(long position) {
+        return row.at(position).map(Event.Account::customer);
+    }
+}

@@ -1,0 +1,50 @@
+package ringwatch.tools.oracle;
+
+import java.util.HashSet;
+import java.util.List;
+import ringwatch.base.model.Name;
+
+/** A saved transfer. There is one object for each, so legs compare by identity. */
+final class Leg {
+    final Name id;
+    final long position;
+    /** The legs through this position do not count for this one. */
+    private final long forgottenThrough;
+
+    final Account payer;
+    final Account payee;
+    final long amount;
+    final long time;
+
+    Leg(Name id, long position, long forgottenThrough, Account payer, Account payee, long amount, long time) {
+        this.id = id;
+        this.position = position;
+        this.forgottenThrough = forgottenThrough;
+        this.payer = payer;
+        this.payee = payee;
+        this.amount = amount;
+        this.time = time;
+    }
+
+    boolean sees(Leg other) {
+        return other.position > forgottenThrough && other.position <= position;
+    }
+
+    boolean follows(Leg previous) {
+        return payer.equals(previous.payee)
+                && time > previous.time
+                && 4 * previous.amount <= 5 * amount
+                && amount <= previous.amount;
+    }
+
+    /** Whether each leg follows the one before, no account pays twice, and all lie within the window. */
+    static boolean runOn(List<Leg> legs, long windowMicros) {
+        var payers = new HashSet<Account>();
+        for (int i = 0; i < legs.size(); i++) {
+            if (!payers.add(legs.get(i).payer) || (i > 0 && !legs.get(i).follows(legs.get(i - 1)))) {
+                return false;
+            }
+        }
+        return legs.getLast().time - legs.getFirst().time <= windowMicros;
+    }
+}

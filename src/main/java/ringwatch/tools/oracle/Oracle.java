@@ -1,0 +1,221 @@
+package ringwatch.tools.oracle;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Invariant;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Policy;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Transfer;
+
+/**
+ * Says what the decision on a saved transfer must be, and whether an alert's evidence is sound. Any number of threads
+ * may ask at once, while none adds.
+ */
+public final class Oracle {
+    private record Entry(Leg leg, Transfer transfer, Policy policy) {}
+
+    private final Map<Name, Account> accounts = new HashMap<>();
+    /** An id has a further leg for each time that it was forgotten and used again. */
+    private final Map<Name, Timeline<Leg>> legs = new HashMap<>();
+
+    private final Map<Long, Entry> entries = new HashMap<>();
+    private final Customers customers = new Customers();
+    private final Mules mules = new Mules(customers);
+    private Policy policy = Policy.DEFAULT;
+    private long lastPosition;
+
+    /** Takes the events in the order of their positions, with their stamps, and without the void ones. */
+    public void add(Saved saved) {
+        long position = saved.position();
+        Invariant.check(position > lastPosition, "positions rise", position);
+        lastPosition = position;
+        policy = policy.after(saved);
+        mules.onEvent();
+        switch (saved.event()) {
+            case Event.Payment payment -> add(position, payment.transfer());
+            case Event.Account row -> add(position, row);
+            case Event.Identifier identifier -> customers.add(position, identifier);
+            case Event.Flagged flagged -> add(position, flagged);
+            case Event.HighRisk _,
+                    Event.RulesChanged _,
+                    Event.TokenGranted _,
+                    Event.TokenRevoked _,
+                    Event.Acted _,
+                    Event.Condition _,
+                    Event.RetentionChanged _,
+                    Event.Forgot _ -> {}
+        }
+    }
+
+    /** Every reason that holds for the transfer at a position, in the order of a row. */
+    public List<Reason> reasons(long position) {
+        var entry = entry(position);
+        var reasons = new ArrayList<Reason>();
+        if (new Rings(entry.leg, entry.policy.rules()).exist()) {
+            reasons.add(Reason.RING);
+        }
+        if (entry.leg.payee.isMule(position)) {
+            reasons.add(Reason.MULE);
+        }
+        if (mules.isNear(entry.leg)) {
+            reasons.add(Reason.NEAR_MULE);
+        }
+        if (paysHighRisk(entry) && new Flows(entry.leg, entry.policy.rules()).exist()) {
+            reasons.add(Reason.HIGH_RISK_FLOW);
+        }
+        return List.copyOf(reasons);
+    }
+
+    /** What is wrong with evidence for the transfer at a position. Sound evidence proves that its reason holds. */
+    public Optional<String> fault(long position, Evidence evidence) {
+        var entry = entry(position);
+        var cited = new ArrayList<Leg>();
+        for (var id : evidence.transfers()) {
+            var leg = legAt(id, position).orElse(null);
+            if (leg == null) {
+                return Optional.of("it cites " + id + ", which is not saved at or below position " + position);
+            } else if (!entry.leg.sees(leg)) {
+                return Optional.of("it cites " + id + ", which had left the graph");
+            }
+            cited.add(leg);
+        }
+        long highest = cited.stream().mapToLong(leg -> leg.position).max().orElse(0);
+        var fault = switch (evidence.kind()) {
+            case RING -> ringFault(entry, cited, evidence);
+            case HIGH_RISK_FLOW -> flowFault(entry, cited, evidence);
+            case MULE, NEAR_MULE -> muleFault(entry.leg, cited, evidence);
+            case TIMEOUT -> Optional.of("a timeout raises no alert");
+        };
+        return fault.or(() -> unless(evidence.highestPosition() == highest, "its highest position is " + highest));
+    }
+
+    private static Optional<String> ringFault(Entry entry, List<Leg> cited, Evidence evidence) {
+        return unless(
+                        new Rings(entry.leg, entry.policy.rules()).isRing(cited),
+                        "its legs are no ring through the transfer")
+                .or(() -> unless(evidence.accounts().equals(payers(cited).toList()), "its accounts are not the payers"))
+                .or(() -> unless(evidence.links().isEmpty(), "a ring has no links"));
+    }
+
+    private static Optional<String> flowFault(Entry entry, List<Leg> cited, Evidence evidence) {
+        var flows = new Flows(entry.leg, entry.policy.rules());
+        var path = Stream.concat(payers(cited), Stream.of(entry.leg.payee.name)).toList();
+        return unless(paysHighRisk(entry), "the payee is in no high-risk country")
+                .or(() -> unless(flows.isChain(cited), "its legs are no chain that ends in the transfer"))
+                .or(() -> unless(cited.size() >= flows.rules().flowMinLegs(), "its chain is too short"))
+                .or(() -> flows.extensions(cited)
+                        .findFirst()
+                        .map(longer -> "its chain goes back to " + longer.getFirst().id))
+                .or(() -> unless(evidence.accounts().equals(path), "its accounts are not the chain's"))
+                .or(() -> unless(evidence.links().isEmpty(), "a chain has no links"));
+    }
+
+    private Optional<String> muleFault(Leg subject, List<Leg> cited, Evidence evidence) {
+        long position = subject.position;
+        var path = evidence.accounts().stream()
+                .map(accounts::get)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        boolean near = evidence.kind() == Reason.NEAR_MULE;
+        boolean sized = near ? path.size() == 2 || path.size() == 3 : path.size() == 1;
+        return unless(path.size() == evidence.accounts().size(), "an account is unknown or repeated")
+                .or(() -> unless(sized, "it has the wrong number of steps"))
+                .or(() -> unless(path.getFirst().equals(subject.payee), "it does not start at the payee"))
+                .or(() -> unless(path.getLast().isMule(position), "it does not end at a mule"))
+                .or(() -> unless(!near || !subject.payee.isMule(position), "the payee is a mule itself"))
+                .or(() -> unless(
+                        path.stream().limit(path.size() - 1L).noneMatch(account -> account.isExempt(position)),
+                        "it leads through an exempt account"))
+                .or(() -> unless(
+                        mules.makeSteps(path, cited, evidence.links(), position),
+                        "its transfers and links do not make its steps"));
+    }
+
+    private static boolean paysHighRisk(Entry entry) {
+        var payee = entry.leg.payee;
+        return Stream.of(
+                        Optional.ofNullable(entry.transfer.payeeCountry()),
+                        payee.row.at(entry.leg.position).map(Event.Account::country),
+                        Flows.ibanCountry(payee.name.toString()))
+                .flatMap(Optional::stream)
+                .anyMatch(entry.policy.highRiskCountries()::contains);
+    }
+
+    private void add(long position, Transfer transfer) {
+        var payer = account(transfer.payer());
+        var payee = account(transfer.payee());
+        var leg = new Leg(
+                transfer.id(),
+                position,
+                policy.cutoff().edges(),
+                payer,
+                payee,
+                transfer.amountMinor(),
+                transfer.timeMicros());
+        Invariant.check(
+                legAt(transfer.id(), position)
+                        .filter(last -> last.position > policy.cutoff().records())
+                        .isEmpty(),
+                "an id has one transfer",
+                position);
+        legs.computeIfAbsent(transfer.id(), _ -> new Timeline<>()).set(position, leg);
+        entries.put(position, new Entry(leg, transfer, policy));
+        if (transfer.isLeg()) {
+            payer.paid.add(leg);
+            payee.received.add(leg);
+        }
+    }
+
+    private void add(long position, Event.Account row) {
+        var account = account(row.account());
+        account.row.set(position, row);
+        if (row.customer() != null) {
+            customers.addOwner(row.customer(), account);
+        }
+    }
+
+    private void add(long position, Event.Flagged flagged) {
+        switch (flagged.flag()) {
+            case MULE -> {
+                account(flagged.subject()).mule.set(position, !flagged.remove());
+                mules.onFlagged(account(flagged.subject()));
+            }
+            case EXEMPT_ACCOUNT -> account(flagged.subject()).exempt.set(position, !flagged.remove());
+            case EXEMPT_IDENTIFIER -> customers.exempt(position, flagged.subject(), !flagged.remove());
+        }
+    }
+
+    private Optional<Leg> legAt(Name id, long position) {
+        return Optional.ofNullable(legs.get(id)).flatMap(uses -> uses.at(position));
+    }
+
+    private Account account(Name name) {
+        return accounts.computeIfAbsent(name, Account::new);
+    }
+
+    private Entry entry(long position) {
+        var entry = entries.get(position);
+        if (entry == null) {
+            throw new IllegalArgumentException("No transfer is at position " + position);
+        }
+        return entry;
+    }
+
+    private static Stream<Name> payers(List<Leg> legs) {
+        return legs.stream().map(leg -> leg.payer.name);
+    }
+
+    private static Optional<String> unless(boolean holds, String fault) {
+        return holds ? Optional.empty() : Optional.of(fault);
+    }
+}

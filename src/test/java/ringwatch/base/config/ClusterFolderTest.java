@@ -1,0 +1,88 @@
+package ringwatch.base.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.Currency;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.model.Digests;
+import ringwatch.base.model.Member;
+
+class ClusterFolderTest {
+    private static final List<String> HOSTS = List.of("a.example", "127.0.0.2", "c", "d", "e", "c", "d", "e");
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void readsBackWhatItCreated() {
+        var created = new ClusterFolder(dir).create(spread("KWD"));
+
+        var folder = new ClusterFolder(dir);
+        assertThat(folder.config()).isEqualTo(created);
+        assertThat(created.members().get(4)).isEqualTo(new Member(4, "e", 9040, false));
+        assertThat(created.members().get(5)).isEqualTo(new Member(5, "c", 9050, true));
+        assertThat(folder.urls().getFirst()).hasToString("https://a.example:9000");
+        assertThat(folder.foundingMarker(7)).isEmptyFile();
+        assertThat(created.adminTokenHash())
+                .isEqualTo(HexFormat.of()
+                        .formatHex(Digests.sha256().digest(folder.adminToken().getBytes(UTF_8))));
+    }
+
+    @Test
+    void givesEachNodeACertificateForItsHostAndKeepsSecretsToTheirOwner() throws Exception {
+        var folder = new ClusterFolder(dir);
+        folder.create(spread("EUR"));
+
+        var credentials = folder.credentials(1).orElseThrow();
+        var certificate = read(credentials.certificate());
+        certificate.verify(read(folder.authority().orElseThrow()).getPublicKey());
+        assertThat(certificate.getSubjectAlternativeNames()).containsExactly(List.of(7, "127.0.0.2"));
+        for (var secret : List.of("admin.token", "cluster.json", "tls/authority.key", "tls/node-1.key")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.resolve(secret))))
+                    .isEqualTo("rw-------");
+        }
+    }
+
+    @Test
+    void refusesChangedSettingsAndASecondCreation() throws IOException {
+        new ClusterFolder(dir).create(Blueprint.loopback(5, 9000));
+        var file = dir.resolve("cluster.json");
+        Files.writeString(file, Files.readString(file).replace("EUR", "USD"));
+
+        assertThatThrownBy(new ClusterFolder(dir)::config).hasMessageContaining("checksum");
+        assertThatThrownBy(() -> new ClusterFolder(dir).create(Blueprint.loopback(5, 9000)))
+                .hasMessageContaining("already holds a cluster");
+    }
+
+    @Test
+    void refusesAClusterThatCouldNotKeepThePromises() {
+        assertThatThrownBy(() -> Blueprint.loopback(4, 9000)).hasMessageContaining("must be 5 to");
+        assertThatThrownBy(() -> Blueprint.loopback(5, 65_500)).hasMessageContaining("base port");
+        assertThatThrownBy(() -> spread("XAU")).hasMessageContaining("0 to 3 decimals");
+    }
+
+    private static Blueprint spread(String currency) {
+        return new Blueprint(
+                HOSTS, 9000, true, true, Currency.getInstance(currency), ZoneId.of("Asia/Kuwait"), Duration.ofHours(1));
+    }
+
+    private static X509Certificate read(Path pem) throws IOException, GeneralSecurityException {
+        try (var in = Files.newInputStream(pem)) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+        }
+    }
+}

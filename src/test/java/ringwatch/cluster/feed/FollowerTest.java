@@ -1,0 +1,196 @@
+package ringwatch.cluster.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.loop.ManualLoop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Member;
+import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.cluster.ledger.Ledgers;
+import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.cluster.mesh.Leadership;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.mesh.Transport;
+import ringwatch.store.Damaged;
+
+/** A node without a seat, among scripted members. The simulator's entries are too small for these stories. */
+class FollowerTest {
+    private static final int SELF = 5;
+    private static final int LARGEST_SPAN_BYTES = 5 << 20;
+
+    /** What a member has beyond the follower, and how many bytes it says that is. */
+    private record News(ReplicatedLog.Span span, int bytes) {}
+
+    private final ManualLoop loop = new ManualLoop();
+    private final Map<Integer, Transport.Receiver> receivers = new HashMap<>();
+    private final Map<Integer, News> news = new HashMap<>();
+    private final List<Mesh> meshes = new ArrayList<>();
+    private long confirmed;
+
+    FollowerTest() {
+        IntStream.range(0, SELF).forEach(this::startMember);
+        startFollower();
+    }
+
+    @Test
+    void leavesADeadSourceHoweverLargeTheNextSpanIs() {
+        followMember(0);
+
+        news.put(1, new News(through(9), LARGEST_SPAN_BYTES));
+        loop.runFor(Nanos.seconds(3));
+
+        assertThat(confirmed).isEqualTo(9);
+    }
+
+    @Test
+    void leavesASourceThatKeepsSendingButLags() {
+        followMember(0);
+
+        for (long index = 6; index < 100; index++) {
+            news.put(1, new News(through(index + 1000), 100));
+            meshes.get(0).send(SELF, new FeedServer.Fetched(index - 1, through(index), 1, 4));
+            loop.runFor(Nanos.millis(5));
+        }
+
+        assertThat(confirmed).isGreaterThan(1000);
+    }
+
+    @Test
+    void keepsItsDataWhileOneMemberHasWhatTheOthersHaveTrimmed() {
+        followMember(0);
+
+        IntStream.range(0, SELF).forEach(member -> news.put(member, new News(new ReplicatedLog.Trimmed(), 0)));
+        news.put(3, new News(through(9), FeedServer.SPAN_BYTES));
+        loop.runFor(Nanos.seconds(1));
+
+        assertThat(confirmed).isEqualTo(9);
+    }
+
+    @Test
+    void givesUpItsDataWhenAllHaveTrimmed() {
+        followMember(0);
+
+        IntStream.range(0, SELF).forEach(member -> news.put(member, new News(new ReplicatedLog.Trimmed(), 0)));
+
+        assertThatThrownBy(() -> loop.runFor(Nanos.seconds(1))).isInstanceOf(Damaged.class);
+    }
+
+    private void followMember(int member) {
+        news.put(member, new News(through(5), 100));
+        loop.runFor(Nanos.millis(200));
+        assertThat(confirmed).isEqualTo(5);
+    }
+
+    private static ReplicatedLog.Span through(long index) {
+        return new ReplicatedLog.Entries(List.of(), index);
+    }
+
+    private void startMember(int id) {
+        var mesh = meshOf(id);
+        meshes.add(mesh);
+        mesh.listen(FeedServer.Ahead.class, loop, (_, _) -> {});
+        mesh.listen(FeedServer.Fetched.class, loop, (_, _) -> {});
+        mesh.listen(FeedServer.Watch.class, loop, (from, watch) -> {
+            if (news.get(id) instanceof News(var span, int bytes)) {
+                long through = span instanceof ReplicatedLog.Entries entries ? entries.through() : watch.after() + 1;
+                mesh.send(from, new FeedServer.Ahead(through, bytes));
+            }
+        });
+        mesh.listen(FeedServer.Fetch.class, loop, (from, fetch) -> {
+            if (news.get(id) instanceof News(var span, int _)) {
+                mesh.send(from, new FeedServer.Fetched(fetch.after(), span, 1, 0));
+            }
+        });
+        mesh.listen(FeedServer.Confirm.class, loop, (_, confirm) -> {
+            confirmed = confirm.through();
+            news.values()
+                    .removeIf(known ->
+                            !(known.span instanceof ReplicatedLog.Entries entries) || entries.through() <= confirmed);
+        });
+        mesh.open();
+    }
+
+    private void startFollower() {
+        var ledger = Ledgers.ofNodes(SELF + 1);
+        var mesh = meshOf(SELF);
+        var leadership = new Leadership(mesh.self());
+        var log = new NoSeat();
+        var presence = new Presence(loop, mesh, ledger, leadership);
+        var _ = new FeedServer(loop, mesh, log);
+        loop.every(
+                Nanos.millis(10),
+                new Follower(loop, mesh, log, ledger, presence, leadership, Long.MAX_VALUE, log)::tick);
+        mesh.open();
+    }
+
+    private Mesh meshOf(int id) {
+        return new Mesh(id, new Transport() {
+            @Override
+            public void listen(Receiver receiver) {
+                receivers.put(id, receiver);
+            }
+
+            @Override
+            public void meet(List<Member> members) {}
+
+            @Override
+            public void send(int to, byte[] frame) {
+                loop.after(
+                        Nanos.millis(1),
+                        () -> Objects.requireNonNull(receivers.get(to)).receive(id, frame));
+            }
+        });
+    }
+
+    /** The follower's own side: it has no seat, and the spans bring it no entry. */
+    private static final class NoSeat implements ReplicatedLog, Follower.Listener {
+        @Override
+        public State state() {
+            return new State(0, NOBODY, false, false, List.of());
+        }
+
+        @Override
+        public Span read(long afterIndex, int maxBytes) {
+            return through(afterIndex);
+        }
+
+        @Override
+        public void onChange(Runnable listener) {}
+
+        @Override
+        public void append(byte[] entry) {}
+
+        @Override
+        public void trim(long throughIndex) {}
+
+        @Override
+        public void seat(List<Member> seats) {}
+
+        @Override
+        public void handOver(int successor) {}
+
+        @Override
+        public long diskLagNanos() {
+            return 0;
+        }
+
+        @Override
+        public void declareLost(int node) {}
+
+        @Override
+        public void onLedgerCopy(LedgerState state) {}
+
+        @Override
+        public void onEntries(List<Envelope.Opened> entries) {}
+    }
+}

@@ -1,0 +1,100 @@
+package ringwatch.cluster.log.ratis;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.apache.ratis.util.ProtoUtils;
+import ringwatch.base.config.ClusterConfig;
+
+/** Sends one member's messages by hand, for the orders of arrival that a live cluster only hits by chance. */
+final class Script implements AutoCloseable {
+    private final LogLoop loop;
+    private final Link link;
+    private final RaftRpcRequestProto header;
+
+    Script(ClusterConfig config, int from, int to) {
+        loop = new LogLoop(failure -> {
+            throw new AssertionError(failure);
+        });
+        var hello = new Message.Hello(config.id().toString(), from, to);
+        link = new Link(loop, Seat.of(config.members()).get(to), hello, Optional.empty());
+        header = RaftRpcRequestProto.newBuilder()
+                .setRequestorId(Seat.id(from).toByteString())
+                .setReplyId(Seat.id(to).toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(config.id())))
+                .build();
+    }
+
+    /** Sends the entry that follows a place, and completes with whether it was acknowledged. */
+    CompletableFuture<Boolean> append(long term, Place previous) {
+        var entry = LogProtoUtils.toLogEntryProto(0, term, previous.index() + 1);
+        return call(after(term, previous), entry)
+                .thenApply(answer -> answer instanceof Message.Holds(long through) && through >= entry.getIndex());
+    }
+
+    /** Returns once the member has taken in all that was sent before, synced or not. */
+    boolean heartbeat(long term) {
+        return call(after(term, Place.NOWHERE)).join() instanceof Message.Holds;
+    }
+
+    /** How far the member says that it has synced, when a leader's log has this place. */
+    long holdsThrough(long term, Place previous) {
+        return ((Message.Holds) call(after(term, previous)).join()).through();
+    }
+
+    /** Where the member wants the entries from, when a leader's log has this place. */
+    long asksFrom(long term, Place previous) {
+        return ((Message.Differs) call(after(term, previous)).join()).tryFrom();
+    }
+
+    boolean isAnswered() {
+        return call(new Message.Ping()).join() instanceof Message.Answer;
+    }
+
+    void commit(Place entry) {
+        call(new Message.Commit(entry.term(), entry.index(), entry, false)).join();
+    }
+
+    /** Returns whether the member stands. */
+    boolean handOver(Place last) {
+        return call(new Message.Stand(last)).join().equals(new Message.Answer(true));
+    }
+
+    boolean winsVote(long term, Place last) {
+        var request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(header)
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(last.toTermIndex().toProto())
+                .build();
+        try {
+            return call(new Message.Vote(request.toByteArray())).join() instanceof Message.Vote(var reply)
+                    && RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess();
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Message after(long term, Place previous) {
+        return new Message.Append(previous, new Message.Commit(term, -1, Place.NOWHERE, false), false);
+    }
+
+    private CompletableFuture<Message> call(Message message, LogEntryProto... entries) {
+        return CompletableFuture.completedFuture(message)
+                .thenComposeAsync(call -> link.call(call, List.of(entries)), loop)
+                .orTimeout(30, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+}

@@ -1,0 +1,110 @@
+package ringwatch.cluster.log.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.cluster.log.ratis.Members.FIVE;
+import static ringwatch.cluster.log.ratis.Members.SPARE;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import ringwatch.cluster.log.ReplicatedLog;
+
+class SeatsTest extends OnMembers {
+    @Test
+    void aSpareTakesADeadMembersSeatAndTheOldHolderReturnsHarmlessly() throws IOException {
+        members.start(SPARE);
+        members.stop(e);
+        members.commit("saved", List.of(a, b, c, d));
+        members.log(a).trim(members.entries(a).getFirst().index());
+        members.await("a has trimmed", () -> !members.texts(a).contains("first"));
+        assertThat(members.segments(SPARE)).isEmpty();
+        var seats = List.of(a, b, c, d, SPARE);
+        members.seat(seats);
+        members.awaitCounting(seats);
+        members.commit("moved", seats);
+
+        members.start(e);
+        members.seat(List.of(e), FIVE);
+        members.await(
+                "e knows that it has no seat", () -> !members.log(e).state().seated());
+        members.stop(List.of(a, b));
+        members.commit("on three", List.of(c, d, SPARE));
+        members.stop(c);
+        members.await("no leader", () -> members.leaders(List.of(d, SPARE)).isEmpty());
+        members.assertNoLeader(List.of(d, e, SPARE));
+        assertThat(members.texts(SPARE)).containsExactly("saved", "moved", "on three");
+    }
+
+    /** Closing would race with the entry that seats it, and a seated member that is closed stops its node. */
+    @Test
+    void aSpareWhoseLeaderFallsSilentHalfwayThroughJoiningKeepsRunning() {
+        var seats = List.of(a, b, c, d, SPARE);
+        members.start(SPARE);
+        members.seat(List.of(SPARE), seats);
+        long term = members.log(a).state().term();
+        try (var leader = members.script(a, SPARE)) {
+            members.await("the spare follows a leader that then falls silent", () -> leader.heartbeat(term));
+            members.await(
+                    "it has given up on that leader",
+                    () -> members.log(SPARE).state().leader() == ReplicatedLog.NOBODY);
+            members.watch(() -> assertThat(leader.isAnswered()).isTrue());
+        }
+
+        members.seat(seats);
+        assertLogHolds(seats, "first");
+    }
+
+    @Test
+    void aNewMemberThatLosesItsDiskCatchesUpFromATrimPointOlderThanItsSeat() throws IOException {
+        members.commit("trimmed", FIVE);
+        long point = members.tip(a);
+        members.fill(FIVE);
+        FIVE.forEach(node -> members.log(node).trim(point));
+        members.await(
+                "it is trimmed",
+                () -> FIVE.stream().allMatch(node -> members.texts(node).isEmpty()));
+        members.start(SPARE);
+        var seats = List.of(a, b, c, d, SPARE);
+        members.seat(seats);
+        members.awaitCounting(seats);
+        members.commit("moved", seats);
+
+        members.stop(SPARE);
+        members.wipe(SPARE);
+        members.start(SPARE);
+
+        members.awaitCounting(seats);
+        members.stop(List.of(a, b));
+        assertLogHolds(List.of(c, d, SPARE), "moved");
+    }
+
+    @Test
+    void afterAMoveTheGuardWaitsForTheNewMemberEvenIfItsOwnListIsOld() throws IOException {
+        members.photograph(c);
+        members.start(SPARE);
+        var seats = List.of(b, c, d, e, SPARE);
+        members.seat(seats);
+        members.awaitCounting(seats);
+        members.await(
+                "the old leader knows that it has no seat",
+                () -> !members.log(a).state().seated());
+        members.commit("moved", seats);
+        members.stop(List.of(a, b, c, d, e, SPARE));
+        members.rollBack(c);
+        members.wipe(SPARE);
+
+        members.start(FIVE);
+        members.await(
+                "c waits for the spare",
+                () -> members.log(c).state().waitingFor().equals(List.of(SPARE)));
+        members.start(SPARE);
+        assertLogHolds(seats, "first", "moved");
+
+        members.seat(FIVE);
+        members.awaitCounting(FIVE);
+        members.commit("back", FIVE);
+        members.await(
+                "the spare knows that it has no seat",
+                () -> !members.log(SPARE).state().seated());
+    }
+}

@@ -1,0 +1,155 @@
+package ringwatch.cluster.reads;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.ManualLoop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Member;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Ledgers;
+import ringwatch.cluster.mesh.Leadership;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.mesh.Statuses;
+import ringwatch.cluster.mesh.Transport;
+import ringwatch.cluster.reads.Question.Lane;
+
+/** Nodes that do nothing but ask and answer, on one clock. */
+final class Fleet {
+    @WireId(901)
+    record Knock(int number, Lane lane) implements Question<Integer> {}
+
+    /** Its answer is the shards that it named, if they are whole where it is answered. */
+    @WireId(902)
+    record Visit(int[] shards) implements Question<int[]> {}
+
+    private record Task(Runnable work, long queuedNanos) {}
+
+    /** A loop that can be held up. */
+    final class HeldLoop implements Loop {
+        private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+        private boolean held;
+
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(new Task(task, nowNanos()));
+            clock.execute(this::drain);
+        }
+
+        @Override
+        public void after(long delayNanos, Runnable task) {
+            clock.after(delayNanos, () -> execute(task));
+        }
+
+        @Override
+        public long nowNanos() {
+            return clock.nowNanos();
+        }
+
+        @Override
+        public long queueDelayNanos() {
+            return tasks.isEmpty() ? 0 : nowNanos() - tasks.element().queuedNanos;
+        }
+
+        void hold(boolean hold) {
+            held = hold;
+            clock.execute(this::drain);
+        }
+
+        private void drain() {
+            while (!held && !tasks.isEmpty()) {
+                tasks.remove().work.run();
+            }
+        }
+    }
+
+    final class Node implements Transport {
+        final int id;
+        final HeldLoop quick = new HeldLoop();
+        final HeldLoop query = new HeldLoop();
+        final HeldLoop background = new HeldLoop();
+        final Copies copies = new Copies();
+        final Shards shards;
+
+        /** The numbers of the knocks that it has worked on. */
+        final List<Integer> worked = new ArrayList<>();
+
+        long sendNanos = Nanos.micros(200);
+        private long lastArrivalNanos;
+        private Receiver receiver = (_, _) -> {};
+
+        Node(int id, int quickLoops) {
+            this.id = id;
+            var mesh = new Mesh(id, this);
+            var presence = new Presence(clock, mesh, ledger, new Leadership(id));
+            var questions = new Questions();
+            questions.serve(Knock.class, Integer.class, (_, knock) -> {
+                worked.add(knock.number);
+                return knock.number;
+            });
+            questions.serve(
+                    Visit.class,
+                    int[].class,
+                    (_, visit) -> IntStream.of(visit.shards)
+                            .filter(copies.whole()::get)
+                            .toArray());
+            var loops = new Shards.Loops(
+                    clock, quickLoops == 1 ? List.of(quick) : List.of(quick, clock), clock, query, background);
+            shards = new Shards(loops, mesh, ledger, presence, copies, questions, id);
+            copies.setWhole(ledger.placement().shardsOf(id));
+            mesh.open();
+            clock.every(Nanos.millis(10), () -> {
+                presence.hear(Statuses.ready(id));
+                presence.tick();
+            });
+        }
+
+        void lose(int shard) {
+            var whole = (BitSet) copies.whole().clone();
+            whole.clear(shard);
+            copies.setWhole(whole);
+        }
+
+        @Override
+        public void listen(Receiver newReceiver) {
+            receiver = newReceiver;
+        }
+
+        @Override
+        public void meet(List<Member> members) {}
+
+        @Override
+        public void send(int to, byte[] frame) {
+            if (!isCut.test(id, to)) {
+                lastArrivalNanos = Math.max(lastArrivalNanos, clock.nowNanos() + sendNanos);
+                clock.after(
+                        lastArrivalNanos - clock.nowNanos(),
+                        () -> nodes.get(to).receiver.receive(id, frame));
+            }
+        }
+    }
+
+    final ManualLoop clock = new ManualLoop();
+    final Ledger ledger;
+    final List<Node> nodes;
+    BiPredicate<Integer, Integer> isCut = (_, _) -> false;
+
+    /** With two quick loops on each node, the second is never held up. */
+    Fleet(int count, int shards, int quickLoops) {
+        ledger = Ledgers.of(count, shards);
+        nodes = IntStream.range(0, count)
+                .mapToObj(id -> new Node(id, quickLoops))
+                .toList();
+        run(100);
+    }
+
+    void run(long millis) {
+        clock.runFor(Nanos.millis(millis));
+    }
+}

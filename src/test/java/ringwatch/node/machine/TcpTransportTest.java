@@ -1,0 +1,177 @@
+package ringwatch.node.machine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.ZoneOffset.UTC;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.config.Blueprint;
+import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.model.Member;
+import ringwatch.cluster.mesh.Transport.Way;
+import ringwatch.tools.cli.FreePorts;
+
+@Timeout(30)
+class TcpTransportTest {
+    private static final UUID CLUSTER = new UUID(0, 1);
+
+    private final FreePorts ports;
+    private final Member lower;
+    private final Member higher;
+
+    TcpTransportTest() throws IOException {
+        ports = new FreePorts(3);
+        lower = member(0, 0);
+        higher = member(1, 1);
+    }
+
+    @AfterEach
+    void releasePorts() throws IOException {
+        ports.close();
+    }
+
+    /** A node listens long before it has read its ledger, and the others call it all that time. */
+    @Test
+    void answersOnAConnectionThatCameBeforeItKnewTheCaller() throws InterruptedException {
+        try (var caller = new TcpTransport(CLUSTER, lower, Optional.empty());
+                var starting = new TcpTransport(CLUSTER, higher, Optional.empty())) {
+            caller.meet(List.of(higher));
+            assertThat(reaches(caller, higher, starting)).isTrue();
+
+            // Nobody listens at this address, so no other connection can carry the answer.
+            starting.meet(List.of(member(0, 2)));
+
+            assertThat(reaches(starting, lower, caller)).isTrue();
+        }
+    }
+
+    @Test
+    void twoNodesFindEachOtherAgainWhicheverRestarts() throws InterruptedException {
+        for (var staying : List.of(lower, higher)) {
+            var restarting = staying.equals(lower) ? higher : lower;
+            try (var stays = new TcpTransport(CLUSTER, staying, Optional.empty())) {
+                stays.meet(List.of(restarting));
+                for (int start = 0; start < 3; start++) {
+                    try (var restarts = new TcpTransport(CLUSTER, restarting, Optional.empty())) {
+                        restarts.meet(List.of(staying));
+                        assertThat(reaches(restarts, staying, stays)).isTrue();
+                        assertThat(reaches(stays, restarting, restarts)).isTrue();
+                    }
+                }
+            }
+        }
+    }
+
+    /** The receiver here blocks, as a real one must not, to stand for a line that a huge frame keeps busy. */
+    @Test
+    void aLineThatIsStuckHoldsUpNoOther() throws InterruptedException {
+        var gate = new Semaphore(0);
+        var heard = new LinkedBlockingQueue<Way>();
+        try (var sender = new TcpTransport(CLUSTER, lower, Optional.empty());
+                var receiver = new TcpTransport(CLUSTER, higher, Optional.empty())) {
+            sender.meet(List.of(higher));
+            var stuck = new AtomicBoolean();
+            receiver.listen((_, frame) -> {
+                var way = Way.valueOf(new String(frame, UTF_8).strip());
+                heard.add(way);
+                if (stuck.get() && (way == Way.BACKGROUND || way == Way.LARGE)) {
+                    gate.acquireUninterruptibly();
+                }
+            });
+            for (boolean sticks : List.of(false, true)) {
+                stuck.set(sticks);
+                for (var way : List.of(Way.BACKGROUND, Way.LARGE, Way.NEXT_PACKET, Way.AT_ONCE)) {
+                    sender.send(higher.id(), (way + " ".repeat(1 << 20)).getBytes(UTF_8), way);
+                    assertThat(heard.take()).isEqualTo(way);
+                }
+            }
+            gate.release(2);
+        }
+    }
+
+    @Test
+    void aBusyLinkKeepsTheOrderAndSendsAtMostTwoPacketsATick() throws InterruptedException {
+        var heard = new LinkedBlockingQueue<Integer>();
+        try (var sender = new TcpTransport(CLUSTER, lower, Optional.empty());
+                var receiver = new TcpTransport(CLUSTER, higher, Optional.empty())) {
+            sender.meet(List.of(higher));
+            receiver.listen((_, frame) -> heard.add(ByteBuffer.wrap(frame).getInt()));
+            long start = System.nanoTime();
+            for (int i = 0; i < 2000; i++) {
+                sender.send(higher.id(), ByteBuffer.allocate(4).putInt(i).array());
+                LockSupport.parkNanos(50_000);
+            }
+            for (int i = 0; i < 2000; i++) {
+                assertThat(heard.take()).isEqualTo(i);
+            }
+            long ticks = 2 + (System.nanoTime() - start) / MILLISECONDS.toNanos(3);
+
+            assertThat(sender.counts().packets.sum()).isLessThanOrEqualTo(2 * ticks);
+        }
+    }
+
+    /** A connection changes threads just after its handshake, with frames on their way. */
+    @Test
+    void withTlsEveryWayCarriesAllItsFramesInOrderAndAnswersComeBack(@TempDir Path dir) throws InterruptedException {
+        var folder = new ClusterFolder(dir);
+        folder.create(new Blueprint(
+                Blueprint.loopbackHosts(5), 1, true, false, Blueprint.DEFAULT_CURRENCY, UTC, Duration.ofHours(1)));
+        for (var way : Way.values()) {
+            var echoed = new LinkedBlockingQueue<Integer>();
+            try (var sender = new TcpTransport(CLUSTER, lower, folder.credentials(0));
+                    var echo = new TcpTransport(CLUSTER, higher, folder.credentials(1))) {
+                sender.meet(List.of(higher));
+                sender.listen((_, frame) -> echoed.add(ByteBuffer.wrap(frame).getInt()));
+                var heard = new LinkedBlockingQueue<byte[]>();
+                echo.listen((_, frame) -> heard.add(frame));
+                echo.meet(List.of(lower));
+                var frames = new ArrayList<byte[]>();
+                for (int i = 0; i < 200; i++) {
+                    sender.send(
+                            higher.id(), ByteBuffer.allocate(10_000).putInt(i).array(), way);
+                }
+                for (int i = 0; i < 200; i++) {
+                    frames.add(heard.take());
+                    assertThat(ByteBuffer.wrap(frames.getLast()).getInt()).isEqualTo(i);
+                }
+
+                // The first may be lost while the two settle on one connection.
+                do {
+                    echo.send(lower.id(), frames.getLast(), way);
+                } while (echoed.poll(10, MILLISECONDS) == null);
+            }
+        }
+    }
+
+    private Member member(int id, int place) {
+        return new Member(id, "127.0.0.1", ports.base() + place * Blueprint.PORTS_PER_NODE, true);
+    }
+
+    private static boolean reaches(TcpTransport from, Member to, TcpTransport at) throws InterruptedException {
+        var heard = new Semaphore(0);
+        at.listen((_, _) -> heard.release());
+        for (int attempt = 0; attempt < 1000; attempt++) {
+            from.send(to.id(), new byte[1]);
+            if (heard.tryAcquire(10, MILLISECONDS)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,247 @@
+package ringwatch.node.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.input.OldNames;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.BatchId;
+import ringwatch.cluster.ledger.Clusters;
+import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.pipeline.write.Checkpoint;
+import ringwatch.pipeline.write.Writes;
+import ringwatch.store.Direction;
+import ringwatch.store.Disk;
+import ringwatch.store.FactKey;
+import ringwatch.store.FactStore;
+import ringwatch.store.MemoryDisk;
+import ringwatch.store.MemoryFacts;
+import ringwatch.store.SelfPayers;
+import ringwatch.store.Table;
+import ringwatch.store.Transfers;
+import ringwatch.store.edges.RunEdgeStore;
+import ringwatch.store.reference.ReferenceData;
+import ringwatch.store.reference.Span;
+
+class RespellingTest {
+    private static final ClusterConfig CONFIG = Clusters.of(5);
+    private static final Keys KEYS = new Keys(CONFIG.keySeed(), CONFIG.shards());
+    private static final List<Name> ACCOUNTS = IntStream.range(0, 6)
+            .boxed()
+            .flatMap(n -> List.of("BANKDEFFXXX:" + n, "BANKDEFF:" + n, "PLAIN" + n).stream())
+            .map(Name::of)
+            .toList();
+
+    /** A node that holds every shard, stopped with its last event saved and not announced. */
+    private record Stored(MemoryDisk disk, MemoryFacts facts) {
+        static Stored of(List<Event> events) {
+            var stored = new Stored(new MemoryDisk(), new MemoryFacts());
+            var edges = RunEdgeStore.open(stored.disk, KEYS, new byte[0]);
+            int announced = events.size() - 1;
+            for (int position = 1; position <= events.size(); position++) {
+                var saved = new Saved(position, events.get(position - 1));
+                stored.facts.write(ReferenceData.factsOf(KEYS, saved));
+                if (saved.event() instanceof Event.Payment payment) {
+                    stored.facts.write(
+                            Transfers.factsOf(KEYS.shard(payment.transfer().id()), position, payment));
+                    if (position <= announced) {
+                        stored.facts.write(
+                                SelfPayers.factOf(KEYS, saved).stream().toList());
+                        Writes.addEdges(KEYS, edges, position, payment.transfer(), _ -> true);
+                    }
+                }
+            }
+            edges.announce(announced, new long[0]);
+            stored.facts.flush();
+            int[] shards = IntStream.range(0, KEYS.shards()).toArray();
+            new Checkpoint(
+                            CONFIG.id().toString(),
+                            ledger(events),
+                            edges.freeze().get(),
+                            shards)
+                    .writeTo(stored.disk);
+            var findings = new Findings(stored.disk);
+            IntStream.of(shards).forEach(shard -> findings.add(findings.search(stored.facts, shard, announced)));
+            findings.reach(Findings.Stage.LISTED);
+            return stored;
+        }
+
+        /** Returns whether it got to the end within so many calls of the stores. */
+        boolean upgrade(long calls) {
+            long[] left = {calls};
+            try {
+                var failing = failing(Disk.class, disk, left);
+                if (Respelling.prepare(failing)) {
+                    Respelling.run(CONFIG, 0, failing, failing(FactStore.class, facts, left));
+                }
+                return true;
+            } catch (PowerLoss _) {
+                var random = new Random(calls);
+                disk.crash(random);
+                facts.crash(random);
+                return false;
+            }
+        }
+
+        List<String> contents() {
+            var checkpoint = Checkpoint.readOrFirst(disk, CONFIG, 0);
+            var ledger = checkpoint.ledger();
+            var lines = new ArrayList<>(
+                    List.of(ledger.unannounced().toString(), ledger.decisions().toString()));
+            var edges = RunEdgeStore.open(disk, KEYS, checkpoint.manifest());
+            var sorted = new TreeSet<String>();
+            for (var account : ACCOUNTS) {
+                for (var list : Direction.values()) {
+                    edges.scan(KEYS.key(account), list, ledger.announcedThrough(), (other, amount, time, ref) -> {
+                        assertThat(sorted.add(account + " " + list + List.of(other, amount, time, ref)))
+                                .isTrue();
+                        return true;
+                    });
+                }
+            }
+            lines.addAll(sorted);
+            for (int shard = 0; shard < KEYS.shards(); shard++) {
+                for (var table : Table.values()) {
+                    var place = shard + " " + table + " ";
+                    facts.scan(
+                            shard,
+                            table,
+                            FactKey.NONE,
+                            FactKey.NONE,
+                            (key, value) -> lines.add(place + HexFormat.of().formatHex(key) + " "
+                                    + HexFormat.of().formatHex(value)));
+                }
+            }
+            return lines;
+        }
+
+        boolean isMule(String account, long position) {
+            return new ReferenceData(KEYS, facts)
+                    .account(Name.of(account), Span.at(position))
+                    .mule()
+                    .set();
+        }
+    }
+
+    private static final class PowerLoss extends RuntimeException {}
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void storesEndAsIfTheyHadAlwaysHadTodaysNamesWhereverTheRewriteCrashes(long seed) {
+        var random = new Random(seed);
+        var events = LongStream.range(0, 300)
+                .mapToObj(number -> event(random, number))
+                .toList();
+        var expected =
+                Stored.of(events.stream().map(OldNames::respell).toList()).contents();
+        var old = Stored.of(events);
+        assertThat(old.contents()).isNotEqualTo(expected);
+
+        boolean finished = false;
+        for (long calls = 0; !finished; calls++) {
+            var node = new Stored(old.disk.copy(), old.facts.copy());
+            finished = node.upgrade(calls);
+            node.upgrade(Long.MAX_VALUE);
+
+            assertThat(node.contents()).as("after a crash at call %d", calls).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void aFlagStaysIfAnySpellingHadItWhereverTheRewriteCrashes() {
+        var events = new ArrayList<Event>();
+        List.of("+XXX:1", "+:1", "-:1", "+:2", "+XXX:2", "-XXX:2", "+:3", "+XXX:3", "-:3", "-XXX:3", "+XXX:4", "-XXX:4")
+                .forEach(step -> events.add(
+                        new Event.Flagged(Name.of("BANKDEFF" + step.substring(1)), Flag.MULE, step.startsWith("-"))));
+        events.add(event(new Random(0), 299));
+
+        boolean finished = false;
+        for (long calls = 0; !finished; calls++) {
+            var node = Stored.of(events);
+            finished = node.upgrade(calls);
+            node.upgrade(Long.MAX_VALUE);
+
+            assertThat(List.of("BANKDEFF:1", "BANKDEFF:2", "BANKDEFF:3", "BANKDEFF:4", "BANKDEFFXXX:1"))
+                    .map(account -> node.isMule(account, events.size()))
+                    .containsExactly(true, true, false, false, false);
+        }
+    }
+
+    private static Event event(Random random, long number) {
+        var one = number == 299 ? ACCOUNTS.getFirst() : ACCOUNTS.get(random.nextInt(ACCOUNTS.size()));
+        var other = ACCOUNTS.get(random.nextInt(ACCOUNTS.size()));
+        var customer = Name.of(List.of("\\N", "c1", "c2").get(random.nextInt(3)));
+        var phone =
+                Name.of(List.of("phone:0049301", "phone:+49301", "phone:n/a").get(random.nextInt(3)));
+        return switch ((int) (number % 10)) {
+            case 0 -> new Event.Account(one, customer, null, "UK");
+            case 1 -> new Event.Identifier(customer, phone, false);
+            case 2 -> new Event.Flagged(one, Flag.MULE, false);
+            case 3 -> new Event.Flagged(phone, Flag.EXEMPT_IDENTIFIER, false);
+            default ->
+                new Event.Live(new Transfer(
+                        Name.of("T" + number),
+                        one,
+                        other,
+                        random.nextLong(1, 1 << 20),
+                        random.nextInt(1000),
+                        false,
+                        null));
+        };
+    }
+
+    private static LedgerState ledger(List<Event> events) {
+        var first = LedgerState.first(CONFIG);
+        var last = (Event.Live) events.getLast();
+        var owed = new LedgerState.Debt(
+                new Subject(events.size(), last.transfer(), first.policy()), new BatchId(1, 1), null);
+        return new LedgerState(
+                1,
+                1,
+                events.size(),
+                0,
+                events.size() - 1,
+                List.of(new Saved(events.size(), last)),
+                new LedgerState.Decisions(0, 0, 0, List.of(owed)),
+                first.seen(),
+                first.policy(),
+                first.grants(),
+                first.placement(),
+                0,
+                first.aging(),
+                first.announcedCutoff());
+    }
+
+    /** Counts the calls that change something. The store in memory refuses a key's second value, which RocksDB takes. */
+    @SuppressWarnings("unchecked") // The one method named write takes facts.
+    private static <T> T failing(Class<T> type, T store, long[] left) {
+        var changing = List.of("create", "replace", "delete", "write", "erase", "flush");
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    if (changing.contains(method.getName()) && left[0]-- == 0) {
+                        throw new PowerLoss();
+                    }
+                    if (method.getName().equals("write")) {
+                        ((FactStore) store).erase((List<FactStore.Fact>) arguments[0]);
+                    }
+                    return method.invoke(store, arguments);
+                }));
+    }
+}

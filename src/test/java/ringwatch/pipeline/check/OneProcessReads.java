@@ -1,0 +1,97 @@
+package ringwatch.pipeline.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import ringwatch.base.wire.Codec;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.Reads;
+
+/**
+ * Carries questions and answers through their codecs, in rounds. Within a round the order follows from a seed, and so
+ * does the node that answers.
+ */
+public final class OneProcessReads implements Reads {
+    private record Served(Codec<Object> questions, Codec<Object> answers, Answers.Handler<Object, Object> handler) {}
+
+    /** The handlers of one node. */
+    public static final class Node implements Answers {
+        private final Map<Class<?>, Served> kinds = new HashMap<>();
+
+        @Override
+        @SuppressWarnings("unchecked") // A kind's codecs and handler are filed together, under that kind.
+        public <A, Q extends Question<A>> void serve(Class<Q> kind, Class<A> answerKind, Handler<Q, A> handler) {
+            kinds.put(
+                    kind,
+                    new Served(
+                            (Codec<Object>) (Codec<?>) Codec.of(kind),
+                            (Codec<Object>) Codec.of(answerKind),
+                            (Handler<Object, Object>) (Handler<?, ?>) handler));
+        }
+    }
+
+    private final List<Node> nodes;
+    private final SplittableRandom random;
+    private List<Runnable> waiting = new ArrayList<>();
+    private long questions;
+    private long rounds;
+    private long bytes;
+
+    public OneProcessReads(List<Node> nodes, SplittableRandom random) {
+        this.nodes = nodes;
+        this.random = random;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // The question's kind was served with this kind of answer.
+    public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
+        questions++;
+        waiting.add(() -> {
+            var served = nodes.get(random.nextInt(nodes.size())).kinds.get(question.getClass());
+            var asked = served.questions().encode(question);
+            var answer = served.answers()
+                    .encode(served.handler().answer(shard, served.questions().decode(asked)));
+            bytes += asked.length + answer.length;
+            then.accept((A) served.answers().decode(answer));
+        });
+    }
+
+    @Override
+    public void slowly(Consumer<Reads> rest) {
+        waiting.add(() -> rest.accept(this));
+    }
+
+    /** Answers all that has been asked so far. Returns whether anything had been. */
+    public boolean runRound() {
+        if (waiting.isEmpty()) {
+            return false;
+        }
+        var round = waiting;
+        waiting = new ArrayList<>();
+        rounds++;
+        while (!round.isEmpty()) {
+            int next = random.nextInt(round.size());
+            var task = round.set(next, round.getLast());
+            round.removeLast();
+            task.run();
+        }
+        return true;
+    }
+
+    public long questions() {
+        return questions;
+    }
+
+    public long rounds() {
+        return rounds;
+    }
+
+    /** Of questions and answers together. */
+    public long bytes() {
+        return bytes;
+    }
+}

@@ -1,0 +1,262 @@
+package ringwatch.pipeline.check.mule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Iban;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.check.OneProcessGraph;
+import ringwatch.pipeline.check.mule.filter.FilterFiles;
+import ringwatch.pipeline.check.mule.filter.Limits;
+import ringwatch.store.MemoryDisk;
+import ringwatch.store.reference.ReferenceData;
+import ringwatch.tools.oracle.Oracle;
+
+/** Compares the check with brute force on small worlds in which everything changes while checks are under way. */
+class MuleOracleTest {
+    private static final int WORLDS = Integer.getInteger("worlds", 400);
+    private static final String GERMAN_IBAN = "DE89370400440532013000";
+    private static final int EVENTS = 300;
+
+    @Test
+    void agreesWithBruteForceThroughChangesRestartsSlowReadsAndCollisions() {
+        long checks = 0;
+        long rowsSpared = 0;
+        var found = new EnumMap<Reason, Long>(Reason.class);
+        for (long seed = 0; seed < WORLDS; seed++) {
+            var world = new World(seed, found);
+            checks += world.run();
+            rowsSpared += world.rowsSpared;
+        }
+        System.out.println(checks + " checks, found " + found);
+        assertThat(rowsSpared).isGreaterThan(checks / 10);
+        assertThat(found.get(Reason.MULE)).isPositive();
+        assertThat(found.get(Reason.NEAR_MULE)).isBetween(checks / 10, checks * 9 / 10);
+    }
+
+    @Test
+    void agreesWhileOldTransfersCeaseToBeSteps() {
+        var found = new EnumMap<Reason, Long>(Reason.class);
+        for (long seed = 0; seed < WORLDS / 2; seed++) {
+            var world = new World(seed, found);
+            world.keptPositions = 5 + seed % 100;
+            world.run();
+        }
+        assertThat(found.get(Reason.NEAR_MULE)).isPositive();
+    }
+
+    private record Node(MuleCheck check, MemoryDisk disk) {}
+
+    private static final class World {
+        private static final int MAX_ROUNDS = 100_000;
+
+        private final long seed;
+        private final Map<Reason, Long> found;
+        private final SplittableRandom random;
+        private final int accounts;
+        private final int transferPercent;
+        private final int backgroundPercent;
+        private final Limits limits;
+        private final OneProcessGraph graph;
+        private final Oracle oracle = new Oracle();
+        private final List<Node> nodes = new ArrayList<>();
+        private final List<Saved> log = new ArrayList<>();
+        private final List<Subject> subjects = new ArrayList<>();
+        private final List<Event> removals = new ArrayList<>();
+        private long keptPositions = Long.MAX_VALUE;
+        private int rowsSpared;
+        private int begun;
+        private int ended;
+
+        World(long seed, Map<Reason, Long> found) {
+            this.seed = seed;
+            this.found = found;
+            random = new SplittableRandom(seed);
+            accounts = oneOf(12, 40, 120);
+            transferPercent = oneOf(10, 30, 60);
+            backgroundPercent = oneOf(10, 50, 100);
+            limits = new Limits(
+                    oneOf(1, 4, 1_000),
+                    oneOf(1, 1_000),
+                    oneOf(2, 8, 1_000),
+                    oneOf(1, 3, 1_000),
+                    oneOf(1, 3, 100),
+                    oneOf(2, 100),
+                    oneOf(0, 30, 1_000),
+                    oneOf(0, 200, 100_000),
+                    oneOf(300, 3_000, 1 << 20, 1 << 20),
+                    oneOf(0, 10, 1_000),
+                    oneOf(5, 9, 20));
+            graph = new OneProcessGraph(new Keys(seed, oneOf(1, 5), oneOf(4, 7, Long.SIZE)), seed);
+        }
+
+        long run() {
+            startNode(new MemoryDisk(), 0);
+            startNode(new MemoryDisk(), 0);
+            for (int i = 0; i < EVENTS; i++) {
+                save(nextEvent());
+                if (chance(10)) {
+                    anyNode().check.save();
+                }
+                if (chance(2)) {
+                    restart(anyNode());
+                }
+                if (chance(50)) {
+                    announceAndJudge();
+                }
+                for (int rounds = random.nextInt(6); rounds > 0; rounds--) {
+                    runRound();
+                }
+            }
+            for (int rounds = 0; rounds < MAX_ROUNDS && ended < begun; rounds++) {
+                runRound();
+            }
+            assertThat(ended).as("checks ended with seed %d", seed).isEqualTo(begun);
+            return ended;
+        }
+
+        private Node anyNode() {
+            return nodes.get(random.nextInt(nodes.size()));
+        }
+
+        /** Its checkpoint may lie before or after its stored filter, whose files may be damaged or gone. */
+        private void restart(Node node) {
+            graph.stop(node.check);
+            nodes.remove(node);
+            if (chance(15)) {
+                node.disk.corrupt(random);
+            }
+            startNode(chance(10) ? new MemoryDisk() : node.disk, Math.min(log.size(), random.nextInt(60)));
+        }
+
+        private void startNode(MemoryDisk disk, int replayed) {
+            var files = Optional.of(new FilterFiles(disk, "cluster"));
+            var check = new MuleCheck(graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files);
+            nodes.add(new Node(graph.restart(check, log.subList(log.size() - replayed, log.size())), disk));
+        }
+
+        private void runRound() {
+            graph.reads().runRound();
+            if (chance(backgroundPercent)) {
+                graph.background().runRound();
+            }
+        }
+
+        private void save(Event event) {
+            var saved = graph.save(event);
+            oracle.add(saved);
+            log.add(saved);
+            if (event instanceof Event.Live) {
+                subjects.add(graph.subjectOf(saved));
+            }
+            if (saved.position() > keptPositions && chance(10)) {
+                save(new Event.Forgot(
+                        new Cutoff(saved.position() + 1, saved.position() - keptPositions, 0, 0, 0, 0, 0)));
+            }
+        }
+
+        private void announceAndJudge() {
+            graph.announce();
+            if (!subjects.isEmpty()) {
+                var subject = chance(90) ? subjects.getLast() : subjects.get(random.nextInt(subjects.size()));
+                begun++;
+                anyNode().check.judge(subject, graph.reads(), verdict -> verify(subject, verdict));
+                verifyCountry(subject);
+            }
+        }
+
+        private void verifyCountry(Subject subject) {
+            var payee = subject.transfer().payee();
+            if (!anyNode().check.rowMayBeHighRisk(subject)) {
+                rowsSpared++;
+                var row = new ReferenceData(graph.keys(), graph.facts()).row(payee, subject.position());
+                if (row != null
+                        && row.country() != null
+                        && subject.policy().highRiskCountries().contains(row.country())) {
+                    assertThat(Iban.country(payee))
+                            .as("seed %d, %s", seed, subject)
+                            .contains(row.country());
+                }
+            }
+        }
+
+        private void verify(Subject subject, Optional<Evidence> verdict) {
+            ended++;
+            var expected = oracle.reasons(subject.position()).stream()
+                    .filter(reason -> reason == Reason.MULE || reason == Reason.NEAR_MULE)
+                    .findAny();
+            assertThat(verdict.map(Evidence::kind))
+                    .as("seed %d, %s", seed, subject)
+                    .isEqualTo(expected);
+            verdict.ifPresent(evidence -> {
+                assertThat(oracle.fault(subject.position(), evidence))
+                        .as("seed %d, %s", seed, evidence)
+                        .isEmpty();
+                found.merge(evidence.kind(), 1L, Long::sum);
+            });
+        }
+
+        private Event nextEvent() {
+            if (chance(transferPercent)) {
+                return new Event.Live(new Transfer(
+                        Name.of("T" + subjects.size()), account(), account(), 100, random.nextInt(5), false, null));
+            } else if (!removals.isEmpty() && chance(15)) {
+                return removals.remove(random.nextInt(removals.size()));
+            } else if (chance(5)) {
+                return new Event.HighRisk(country(), chance(40));
+            } else if (chance(45)) {
+                return new Event.Account(
+                        account(), chance(90) ? customer() : null, null, chance(70) ? country() : null);
+            } else if (chance(60)) {
+                var given = new Event.Identifier(customer(), identifier(), false);
+                removals.add(new Event.Identifier(given.customer(), given.identifier(), true));
+                return given;
+            }
+            var flag = Flag.values()[random.nextInt(Flag.values().length)];
+            var subject = flag == Flag.EXEMPT_IDENTIFIER ? identifier() : account();
+            removals.add(new Event.Flagged(subject, flag, true));
+            return new Event.Flagged(subject, flag, false);
+        }
+
+        /** Low numbers are the busy ones. */
+        private Name account() {
+            int number = random.nextInt(1 + random.nextInt(accounts));
+            return Name.of(number == 1 ? GERMAN_IBAN : "A" + number);
+        }
+
+        private String country() {
+            return List.of("DE", "IR", "KP", "MM").get(random.nextInt(4));
+        }
+
+        private Name customer() {
+            return Name.of("C" + random.nextInt(accounts / 2));
+        }
+
+        private Name identifier() {
+            return Name.of("phone:" + random.nextInt(1 + random.nextInt(accounts / 2)));
+        }
+
+        private boolean chance(int percent) {
+            return random.nextInt(100) < percent;
+        }
+
+        private int oneOf(int... choices) {
+            return choices[random.nextInt(choices.length)];
+        }
+    }
+}

@@ -1,0 +1,230 @@
+package ringwatch.pipeline.check.trail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.model.Subject;
+import ringwatch.cluster.mesh.HardChecks;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.Reads;
+
+final class HardSearchesTest {
+    private static final long DAY = 86_400_000_000L;
+
+    private final Bank bank = new Bank();
+    private final SplittableRandom random = new SplittableRandom(8);
+    private final List<Subject> ended = new ArrayList<>();
+    private final Set<Subject> inRings = new HashSet<>();
+    private boolean calledOff;
+
+    private final Reads reads = new Reads() {
+        @Override
+        public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
+            bank.graph.reads().ask(shard, question, answer -> unlessCalledOff(() -> then.accept(answer)));
+        }
+
+        @Override
+        public void slowly(Consumer<Reads> rest) {
+            bank.graph.reads().slowly(_ -> unlessCalledOff(() -> rest.accept(this)));
+        }
+
+        @Override
+        public boolean isCalledOff() {
+            return calledOff;
+        }
+    };
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void searchThatStartsAfreshEndsWithTheRightAnswer(boolean hasRing) {
+        var subject = crowds("", 20_000, hasRing);
+
+        assertThat(bank.ring(subject).isPresent()).isEqualTo(hasRing);
+        assertThat(bank.hard.totals()).containsEntry(Subject.HUB, 1L);
+    }
+
+    @Test
+    void oneProofEndsAllPaymentsBetweenTwoGroups() {
+        groups(100, 20_000);
+        begin(Stream.generate(() -> crossing(100)).limit(500).toList());
+        runUntilEnded(500);
+
+        assertThat(inRings).isEmpty();
+        assertThat(bank.work()).isLessThan(500 * 5000);
+
+        long work = bank.work();
+        assertThat(bank.ring(crossing(100))).isEmpty();
+        assertThat(bank.work() - work).isLessThan(1000);
+    }
+
+    @Test
+    void proofFollowsItsRegionToNewAccountsAndEndsAtThePaymentBack() {
+        groups(100, 20_000);
+        assertThat(bank.ring(crossing(100))).isEmpty();
+        bank.pay("B1", "NEW-B", 5000, DAY + 1);
+        bank.pay("NEW-A", "A1", 5000, DAY + 3);
+        var beforeTheWayBack = bank.pay("A1", "B1", 5000, DAY + 4);
+        long work = bank.work();
+        assertThat(bank.ring(crossing(100))).isEmpty();
+        assertThat(bank.work() - work).isLessThan(100_000);
+
+        bank.pay("B2", "NEW-A", 5000, DAY / 2);
+        bank.pay("NEW-A", "A2", 5000, DAY / 2 + 1);
+
+        assertThat(bank.ring(bank.pay("A3", "B3", 4000, 2 * DAY))).isPresent();
+        assertThat(bank.ring(beforeTheWayBack)).isEmpty();
+    }
+
+    @Test
+    void sendersThatNoLongerNeedTheirProofsMakeRoomForOneThatDoes() {
+        groups(100, 20_000);
+        for (int sender = 0; sender < 8; sender++) {
+            bank.sendAs("bank" + sender);
+            var name = "S" + sender;
+            for (int i = 0; i < 3000; i++) {
+                bank.pay(name + "V", name + "PAYEE" + i, 100, i);
+                bank.pay(name + "PAYER" + i, name + "U", 100, 6000 + i);
+            }
+            begin(Stream.generate(() -> closing(name, 3000)).limit(50).toList());
+            runUntilEnded(50 * (sender + 1));
+        }
+        long work = bank.work();
+
+        bank.sendAs("last");
+        begin(Stream.generate(() -> crossing(100)).limit(500).toList());
+        runUntilEnded(900);
+
+        assertThat(bank.work() - work).isLessThan(500 * 5000);
+    }
+
+    @Test
+    void anotherSendersHardSearchOvertakesAFloodOfThem() {
+        bank.sendAs("flood");
+        crowds("F", 3000, false);
+        begin(Stream.generate(() -> closing("F", 3000)).limit(100).toList());
+        bank.sendAs("other");
+        var other = crowds("O", 10_000, true);
+        begin(List.of(other));
+
+        runWhile(() -> !ended.contains(other));
+
+        assertThat(inRings).containsExactly(other);
+        assertThat(ended).hasSizeLessThan(20);
+    }
+
+    @Test
+    void sendersSmallSearchOvertakesItsOwnLargeOnes() {
+        crowds("L", 40_000, false);
+        var small = crowds("S", 9000, true);
+        begin(Stream.generate(() -> closing("L", 40_000)).limit(3).toList());
+        runWhile(() -> bank.work() < 600_000);
+        begin(List.of(small));
+
+        runUntilEnded(1);
+
+        assertThat(ended).containsExactly(small);
+    }
+
+    @Test
+    void onlyTheSenderWhoseSearchesBackUpIsOverItsQuotaAndOnlyWhileTheyDo() {
+        bank.sendAs("flood");
+        crowds("F", 3000, false);
+        begin(Stream.generate(() -> closing("F", 3000)).limit(1100).toList());
+        bank.sendAs("other");
+        begin(List.of(crowds("O", 40_000, false)));
+
+        runWhile(() -> bank.hard.status().size() < 2);
+        assertThat(bank.hard.status().stream().filter(HardChecks::overQuota))
+                .extracting(HardChecks::sender)
+                .containsExactly("flood");
+
+        calledOff = true;
+        runWhile(() -> !bank.hard.status().isEmpty());
+        calledOff = false;
+        bank.sendAs("flood");
+        assertThat(bank.ring(crowds("N", 10_000, true))).isPresent();
+    }
+
+    @Test
+    void sendersBeyondTheFirstFewShareOneShare() {
+        crowds("F", 3000, false);
+        begin(IntStream.range(0, 200)
+                .mapToObj(sender -> {
+                    bank.sendAs("bank" + sender);
+                    return closing("F", 3000);
+                })
+                .toList());
+
+        runWhile(() -> bank.hard.status().stream().mapToInt(HardChecks::count).sum() < 150);
+
+        assertThat(bank.hard.status())
+                .hasSizeLessThanOrEqualTo(HardChecks.MOST_SENDERS)
+                .anyMatch(hard -> hard.sender().equals(HardChecks.OTHERS));
+    }
+
+    /** Each side comes to the one leg between the crowds last of all. With the wrong amount it closes no ring, but spoils any proof. */
+    private Subject crowds(String name, int size, boolean hasRing) {
+        for (int i = 0; i < size; i++) {
+            bank.pay(name + "V", name + "PAYEE" + i, 100, i);
+            bank.pay(name + "PAYER" + i, name + "U", 100, 2L * size + i);
+        }
+        bank.pay(name + "PAYEE" + (size - 1), name + "PAYER0", hasRing ? 100 : 1000, size);
+        return closing(name, size);
+    }
+
+    private Subject closing(String name, int size) {
+        return bank.pay(name + "U", name + "V", 100, 3L * size);
+    }
+
+    private void groups(int accounts, int transfers) {
+        for (var group : List.of("A", "B")) {
+            for (int i = 0; i < transfers; i++) {
+                bank.pay(
+                        group + random.nextInt(accounts),
+                        group + random.nextInt(accounts),
+                        random.nextInt(4000, 6001),
+                        random.nextLong(DAY));
+            }
+        }
+    }
+
+    private Subject crossing(int accounts) {
+        return bank.pay("A" + random.nextInt(accounts), "B" + random.nextInt(accounts), 5000, 2 * DAY);
+    }
+
+    private void begin(List<Subject> subjects) {
+        bank.graph.announce();
+        subjects.forEach(subject -> bank.rings.judge(subject, reads, found -> {
+            ended.add(subject);
+            found.ifPresent(_ -> inRings.add(subject));
+        }));
+    }
+
+    private void runUntilEnded(int checks) {
+        runWhile(() -> ended.size() < checks);
+    }
+
+    private void runWhile(BooleanSupplier condition) {
+        while (condition.getAsBoolean()) {
+            bank.graph.background().runRound();
+            assertThat(bank.graph.reads().runRound()).as("something still runs").isTrue();
+        }
+    }
+
+    private void unlessCalledOff(Runnable step) {
+        if (!calledOff) {
+            step.run();
+        }
+    }
+}

@@ -1,0 +1,212 @@
+package ringwatch.serve.api;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.logging.Level;
+import java.util.stream.Stream;
+import org.openqa.selenium.By;
+import org.openqa.selenium.ElementNotInteractableException;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.NoSuchElementException;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.logging.LogEntry;
+
+/** Someone at Debian's Chromium, who finds things by the words on them and waits for the page. */
+final class Browser implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration PAUSE = Duration.ofMillis(50);
+
+    private final ChromeDriver driver;
+
+    Browser(Path downloads) {
+        var options = new ChromeOptions()
+                .setBinary("/usr/bin/chromium")
+                .addArguments("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync")
+                .addArguments(
+                        "--disable-background-networking", "--disable-component-update", "--window-size=1400,1000")
+                .setExperimentalOption("prefs", Map.of("download.default_directory", downloads.toString()));
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox");
+        }
+        options.setCapability("goog:loggingPrefs", Map.of("browser", "WARNING"));
+        var service = new ChromeDriverService.Builder().usingDriverExecutable(new File("/usr/bin/chromedriver"));
+        driver = new ChromeDriver(service.build(), options);
+    }
+
+    void open(String address) {
+        driver.get(address);
+    }
+
+    void reload() {
+        driver.navigate().refresh();
+    }
+
+    String address() {
+        return driver.getCurrentUrl();
+    }
+
+    /** Presses the button or follows the link with these words, in the dialog if there is one. */
+    void press(String words) {
+        var named = "//*[self::button or self::a or self::option][normalize-space()='" + words + "']";
+        until("pressing " + words, () -> {
+            boolean inDialog = !driver.findElements(By.tagName("dialog")).isEmpty();
+            find(By.xpath((inDialog ? "//dialog" : "") + named)).click();
+            return true;
+        });
+    }
+
+    /** Presses a button, and answers its question. */
+    void act(String words, String why) {
+        press(words);
+        find(By.cssSelector("dialog textarea")).sendKeys(why);
+        press(words);
+    }
+
+    void enter(String selector, String text) {
+        until("typing in " + selector, () -> {
+            find(By.cssSelector(selector)).sendKeys(text, Keys.ENTER);
+            return true;
+        });
+    }
+
+    void sees(String... texts) {
+        until(List.of(texts).toString(), () -> Stream.of(texts).allMatch(text()::contains));
+    }
+
+    /** The labels of the graph's nodes, which are on a canvas. */
+    void seesInGraph(String... labels) {
+        until(
+                "a graph with " + List.of(labels),
+                () -> driver.executeScript(
+                                        "return document.querySelector('.graph')?._cyreg?.cy.nodes().map(n => n.data('label'))")
+                                instanceof List<?> shown
+                        && shown.containsAll(List.of(labels)));
+    }
+
+    void clickInGraph(String label) {
+        var graph = find(By.className("graph"));
+        var offset = (List<?>) driver.executeScript("""
+                const graph = arguments[0]._cyreg.cy;
+                const at = graph.nodes().filter(node => node.data('label') === arguments[1]).renderedPosition();
+                return [Math.round(at.x - graph.width() / 2), Math.round(at.y - graph.height() / 2)];""", graph, label);
+        new Actions(driver)
+                .moveToElement(graph, ((Number) offset.get(0)).intValue(), ((Number) offset.get(1)).intValue())
+                .click()
+                .perform();
+    }
+
+    /** Follows a link into a new tab, as a click with Ctrl does, and runs there until it closes the tab. */
+    void inNewTab(String words, Runnable there) {
+        var first = driver.getWindowHandle();
+        until("the link " + words, () -> {
+            new Actions(driver)
+                    .keyDown(Keys.CONTROL)
+                    .click(find(By.linkText(words)))
+                    .keyUp(Keys.CONTROL)
+                    .perform();
+            return true;
+        });
+        until("a new tab", () -> driver.getWindowHandles().size() == 2);
+        driver.getWindowHandles().stream().filter(tab -> !tab.equals(first)).forEach(driver.switchTo()::window);
+        try {
+            there.run();
+        } finally {
+            driver.close();
+            driver.switchTo().window(first);
+        }
+    }
+
+    /** Holds back every answer to the page's calls until {@link #letAnswersThrough}. The calls do reach the node. */
+    void holdAnswers() {
+        driver.executeScript("""
+                const [plain, gate] = [window.fetch, Promise.withResolvers()];
+                window.fetch = (...call) => plain(...call).then(answer => gate.promise.then(() => answer));
+                window.letThrough = gate.resolve;""");
+    }
+
+    void letAnswersThrough() {
+        driver.executeScript("window.letThrough()");
+    }
+
+    void escape() {
+        new Actions(driver).sendKeys(Keys.ESCAPE).perform();
+    }
+
+    void asPhone(boolean on) {
+        if (on) {
+            driver.executeCdpCommand(
+                    "Emulation.setDeviceMetricsOverride",
+                    Map.of("width", 390, "height", 1200, "deviceScaleFactor", 1, "mobile", false));
+        } else {
+            driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        }
+    }
+
+    boolean scrollsSideways() {
+        return Boolean.TRUE.equals(driver.executeScript(
+                "return [...document.querySelectorAll('html, .card')].some(box => box.scrollWidth > box.clientWidth)"));
+    }
+
+    String textOf(String selector) {
+        return find(By.cssSelector(selector)).getText();
+    }
+
+    String text() {
+        return driver.findElement(By.tagName("body")).getText();
+    }
+
+    /** Script errors and breaches of the policy since the last call. A refused call is the page's to show. */
+    List<String> complaints() {
+        return driver.manage().logs().get("browser").getAll().stream()
+                .filter(entry -> entry.getLevel().equals(Level.SEVERE))
+                .map(LogEntry::getMessage)
+                .filter(message -> !message.matches(".*/v1/.* Failed to load resource.*"))
+                .toList();
+    }
+
+    byte[] screenshot() {
+        return driver.getScreenshotAs(OutputType.BYTES);
+    }
+
+    void until(String what, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (!holds(condition)) {
+            if (System.nanoTime() - deadline > 0) {
+                throw new AssertionError("Waited in vain for " + what + " at " + address() + ":\n" + text());
+            }
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+
+    /** Nothing is touched while the page is being drawn again. */
+    private WebElement find(By what) {
+        if (!driver.findElements(By.cssSelector("[aria-busy=true]")).isEmpty()) {
+            throw new NoSuchElementException("The page is busy");
+        }
+        return driver.findElement(what);
+    }
+
+    private static boolean holds(BooleanSupplier condition) {
+        try {
+            return condition.getAsBoolean();
+        } catch (NoSuchElementException | StaleElementReferenceException | ElementNotInteractableException _) {
+            return false;
+        }
+    }
+}

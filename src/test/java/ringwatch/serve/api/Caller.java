@@ -1,0 +1,158 @@
+package ringwatch.serve.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Someone with a token and the JDK's HTTP client. It never retries, and holds every reply to the OpenAPI file. */
+record Caller(HttpClient client, URI node, String token) {
+    /** Five nodes on two cores let in little more than a hundred lines a second, and a request may have 10,000. */
+    private static final Duration PACED_PATIENCE = Duration.ofMinutes(5);
+
+    static final JsonMapper JSON = new JsonMapper();
+
+    private static final HttpClient SHARED =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    record Got(int status, HttpClient.Version version, HttpHeaders headers, String body) {
+        String header(String name) {
+            return headers.firstValue(name).orElse("");
+        }
+
+        JsonNode json() {
+            return JSON.readTree(body);
+        }
+
+        /** The body of a 200. */
+        JsonNode ok() {
+            assertThat(status).as(body).isEqualTo(200);
+            return json();
+        }
+
+        List<JsonNode> lines() {
+            assertThat(status).as(body).isEqualTo(200);
+            return lines(Reply.NDJSON);
+        }
+
+        List<JsonNode> lines(String type) {
+            return type.equals(Reply.NDJSON) ? body.lines().map(JSON::readTree).toList() : List.of(json());
+        }
+
+        List<Integer> statuses() {
+            return lines().stream().map(line -> line.get("status").asInt()).toList();
+        }
+
+        void isProblem(int expected, String detail) {
+            assertThat(status).as(body).isEqualTo(expected);
+            assertThat(json().get("detail").asString()).contains(detail);
+        }
+    }
+
+    Caller(URI node, String token) {
+        this(SHARED, node, token);
+    }
+
+    /** JSON with single quotes for double ones. */
+    static String quoted(String json) {
+        return json.replace('\'', '"');
+    }
+
+    static JsonNode tree(String json) {
+        return JSON.readTree(quoted(json));
+    }
+
+    static String transfer(String id, String payer, String payee, String amount) {
+        return JSON.createObjectNode()
+                .put("id", id)
+                .put("payer", payer)
+                .put("payee", payee)
+                .put("amount", amount)
+                .toString();
+    }
+
+    static String transfer(String id) {
+        return transfer(id, "A", "B", "10");
+    }
+
+    static String encoded(String id) {
+        return URLEncoder.encode(id, UTF_8).replace("+", "%20");
+    }
+
+    Caller with(String otherToken) {
+        return new Caller(client, node, otherToken);
+    }
+
+    /** Creates a token and takes it up. */
+    Caller as(String role, String name) {
+        return with(post("/v1/tokens", "{'name':'" + name + "','role':'" + role + "'}")
+                .ok()
+                .get("token")
+                .asString());
+    }
+
+    Got get(String path) {
+        return send("GET", path, new byte[0], request -> request);
+    }
+
+    Got delete(String path) {
+        return send("DELETE", path, new byte[0], request -> request);
+    }
+
+    Got post(String path, String singleQuotedJson) {
+        return post(path, Reply.JSON, quoted(singleQuotedJson));
+    }
+
+    Got post(String path, String type, String body) {
+        return send("POST", path, body.getBytes(UTF_8), request -> request.header("Content-Type", type));
+    }
+
+    Got submit(String json) {
+        return post("/v1/transfers", Reply.JSON, json);
+    }
+
+    Got submitLines(String... lines) {
+        return post("/v1/transfers", Reply.NDJSON, String.join("\n", lines));
+    }
+
+    /** For so many lines that a real cluster takes long to let them in. */
+    Got submitPaced(String... lines) {
+        return send(
+                "POST",
+                "/v1/transfers",
+                String.join("\n", lines).getBytes(UTF_8),
+                request -> request.header("Content-Type", Reply.NDJSON).timeout(PACED_PATIENCE));
+    }
+
+    Got submitXml(String message, String accept) {
+        return send(
+                "POST",
+                "/v1/transfers",
+                message.getBytes(UTF_8),
+                request -> request.header("Content-Type", Reply.XML).header("Accept", accept));
+    }
+
+    Got send(String method, String path, byte[] body, UnaryOperator<HttpRequest.Builder> more) {
+        var request = HttpRequest.newBuilder(URI.create(node + path))
+                .timeout(Duration.ofSeconds(60))
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+        if (!token.isEmpty()) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        var response = client.sendAsync(more.apply(request).build(), HttpResponse.BodyHandlers.ofString())
+                .join();
+        var got = new Got(response.statusCode(), response.version(), response.headers(), response.body());
+        Description.check(method, path.split("\\?", 2)[0], got);
+        return got;
+    }
+}

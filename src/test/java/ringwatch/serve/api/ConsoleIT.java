@@ -1,0 +1,419 @@
+package ringwatch.serve.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.serve.api.Caller.transfer;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.tools.cli.LocalCluster;
+import ringwatch.tools.command.NodeReport;
+
+/** An analyst's main flows, in a real browser on a real cluster. A busy machine may turn a hold into a timeout. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ConsoleIT {
+    private static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+    @TempDir
+    static Path downloads;
+
+    private static LocalCluster cluster;
+    private static Caller admin;
+    private static Caller ana;
+    private static Caller ben;
+    private static Browser browser;
+
+    @BeforeAll
+    static void up(@TempDir Path scratch) throws Exception {
+        browser = new Browser(downloads);
+        cluster = LocalCluster.up(scratch, 5);
+        admin = new Caller(cluster.folder().urls().getFirst(), cluster.folder().adminToken());
+        ana = admin.as("analyst", "ana");
+        ben = admin.as("analyst", "ben");
+    }
+
+    @AfterAll
+    static void down() {
+        try (var _ = browser;
+                var _ = cluster) {
+            assertThat(browser.complaints()).isEmpty();
+        }
+    }
+
+    @BeforeEach
+    void followTheLink() {
+        browser.open("about:blank");
+        browser.open(ana.node() + "/#token=" + ana.token());
+        browser.sees("Transfers a second".toUpperCase(Locale.ROOT));
+    }
+
+    @AfterEach
+    void keepAPicture(TestInfo test) throws IOException {
+        picture(test.getTestMethod().orElseThrow().getName());
+        browser.asPhone(false);
+        assertThat(browser.complaints()).isEmpty();
+    }
+
+    @Test
+    void onlyAnAnalystsOrAnAdminsTokenSignsIn() {
+        assertThat(browser.address()).doesNotContain(ana.token());
+        assertThat(admin.with("").get("/").header("Content-Security-Policy")).startsWith("default-src 'none'");
+        admin.get("/console/..%2Fapi%2Fopenapi.json").isProblem(404, "no file");
+        browser.press("Sign out");
+
+        browser.enter("[type=password]", "wrong");
+        browser.sees("unknown or revoked");
+        browser.enter("[type=password]", admin.as("bank", "north").token());
+        browser.sees("a bank's token");
+        browser.enter("[type=password]", ana.token());
+        browser.sees("5 of 5", "ana");
+    }
+
+    @Test
+    void aRingIsTakenFromTheQueueRejectedClosedAndExported() throws Exception {
+        admin.submitLines(
+                        CaseworkIT.timed("r1", "RA", "RB", "9000", "10:00"),
+                        CaseworkIT.timed("r2", "RB", "RC", "8100", "11:00"),
+                        CaseworkIT.timed("r3", "RC", "RA", "7400", "13:00"))
+                .lines();
+        var id = caseOf("r3");
+
+        browser.press("Cases");
+        browser.press("Ring");
+        browser.until("the filter", () -> browser.address().endsWith("#/queue?reasons=ring"));
+        browser.reload();
+        browser.press("Take next case");
+        browser.sees(
+                "9,000 EUR left an account and 7,400 EUR came back through 2 other accounts in 3 hours.",
+                "Taken by ana");
+        browser.sees("8,100.00 90.0% 60 min", "7,400.00 91.4% 2 h");
+        browser.seesInGraph("RA\nstart", "RB", "RC");
+
+        browser.act("Reject", MARKUP);
+        browser.sees("Rejected", MARKUP);
+        browser.act("Confirm fraud", "=a ring");
+        browser.sees("Closed: fraud");
+        assertThat(ana.get("/v1/resolutions").ok().get("items"))
+                .anyMatch(item -> item.get("why").asString().equals(MARKUP));
+
+        assertThat(export(id, "CSV")).contains(",ana,'=a ring", ",leg,r3/ring,,r1,RA,RB,9000.00,");
+        assertThat(Caller.JSON.readTree(export(id, "JSON")).at("/alerts/0/legs"))
+                .hasSize(3);
+    }
+
+    @Test
+    void aColleaguesClashingActionIsShownAndNotOverwritten() throws Exception {
+        admin.post("/v1/flags", "{'subject':'CM','flag':'mule'}").ok();
+        admin.submit(transfer(MARKUP, "CA", "CM", "25")).ok();
+        var id = caseOf(MARKUP);
+        browser.open(ana.node() + "/#/case/" + id);
+        browser.sees("25 EUR was sent to CM, which was flagged as a mule.", MARKUP);
+        browser.seesInGraph("CA\npayer", "CM\nmule");
+
+        ben.post("/v1/cases/" + id + "/actions", "{'action':'confirm','why':'known'}")
+                .ok();
+        browser.act("False alarm", "looks fine");
+
+        browser.sees("Not done: ben chose confirm");
+        browser.press("Cancel");
+        browser.sees("Closed: fraud", "ben confirmed fraud");
+
+        admin.submit(transfer("later", "CB", "CM", "30")).ok();
+        caseOf("later");
+        browser.reload();
+        browser.act("Reject all", "a mule");
+        browser.sees("Rejected: 2.");
+    }
+
+    @Test
+    void anAccountIsFoundWalkedFromAndFlagged() throws Exception {
+        admin.submitLines(IntStream.range(0, 100)
+                        .mapToObj(i -> transfer("w" + i, "W" + i, "SHOP", "1"))
+                        .toArray(String[]::new))
+                .lines();
+        cluster.await(
+                "the notice",
+                () -> ana.get("/v1/neighbours?kind=account&id=W99").status() == 200);
+
+        browser.enter("[type=search]", "w 7");
+        browser.seesInGraph("W7", "SHOP\n100 transfers");
+        browser.act("Flag as mule", "a police report");
+        browser.sees("ana flagged it as a mule", "Remove mule flag");
+        browser.clickInGraph("SHOP\n100 transfers");
+        browser.seesInGraph("100\ntransfers in");
+        browser.sees("A hub, with 100 transfers in. 41 of them are listed.", "W7", "W99");
+        assertThat(browser.textOf("h1")).isEqualTo("SHOP");
+        browser.act("Exempt", "a merchant");
+        browser.sees("End exemption");
+
+        assertThat(admin.get("/v1/accounts/W7").ok().at("/flags/0").asString()).isEqualTo("mule");
+        assertThat(admin.get("/v1/accounts/SHOP").ok().at("/flags/0").asString())
+                .isEqualTo("exempt");
+    }
+
+    @Test
+    void aPageFromBeforeFraudWasConfirmedReleasesNothing() throws Exception {
+        muleCase("SM", "s1", "50000");
+        var id = muleCase("SM", "s2", "40");
+        openCase(id);
+        CaseworkIT.confirm(ben, "/v1/cases/" + id);
+
+        browser.act("Release all", "looks fine");
+        browser.sees("Not done: ben chose confirm");
+        browser.press("Cancel");
+        browser.sees("Closed: fraud");
+        browser.act("Release", "looks fine");
+        browser.sees("Not done: ben confirmed fraud");
+        picture("objection");
+        assertThat(resolved()).doesNotContain("s1", "s2");
+
+        browser.press("Release anyway");
+        browser.sees("Released although ben confirmed fraud");
+        assertThat(browser.textOf("dl")).containsPattern("Decision\\s(Held|In review) at");
+        assertThat(resolved()).contains("s1").doesNotContain("s2");
+    }
+
+    @Test
+    void anAlertThatCameMeanwhileKeepsTheCaseOpenAndReleasingAllSparesTheFraud() throws Exception {
+        var id = muleCase("NM", "n1", "50000");
+        openCase(id);
+        muleCase("NM", "n2", "7");
+
+        browser.act("Confirm fraud", "a mule");
+        browser.sees("The case stays open", "open because of alerts that came later: 1.");
+        browser.press("Show the new alerts");
+        browser.sees("7 EUR was sent", "Earlier alerts of this case are confirmed fraud");
+        browser.act("Release all", "small");
+
+        browser.sees("Released: 1. Still waiting as confirmed fraud: 1.");
+        assertThat(resolved()).contains("n2").doesNotContain("n1");
+    }
+
+    @Test
+    void aSlowReleaseCannotBeCancelledAndEndsOnThePage() throws Exception {
+        openCase(muleCase("DM", "d1", "10"));
+        browser.holdAnswers();
+        browser.act("Release", "fine");
+        browser.escape();
+
+        browser.sees("Sending…");
+        assertThat(browser.text()).doesNotContain("Cancel");
+        browser.letAnswersThrough();
+        browser.sees("ana released the transfer");
+    }
+
+    @Test
+    void theSameNoteIsKeptTwice() throws Exception {
+        var id = muleCase("EM", "e1", "10");
+        for (var page : List.of("case/" + id, "transfer/e1", "account/EM")) {
+            browser.open(ana.node() + "/#/" + page);
+            browser.reload();
+            for (int count = 1; count <= 2; count++) {
+                int expected = count;
+                browser.act("Add note", "No answer at the bank");
+                browser.until(
+                        "the note", () -> browser.textOf(".activity").split("No answer", -1).length == expected + 1);
+            }
+        }
+    }
+
+    @Test
+    void aCaseIsListedByItsLargestAlertAndStaysInAQueueUntilItsTransfersAreResolved() throws Exception {
+        muleCase("UM", "u1", "3");
+        var id = muleCase("UM", "u2", "6543");
+        ben.post("/v1/cases/" + id + "/actions", "{'action':'take'}").ok();
+        openCase(id);
+        browser.press("Take case");
+        browser.sees("ben is working on this case");
+        browser.press("Cancel");
+        browser.act("Take case", "ben is ill");
+        browser.sees("Taken by ana");
+        browser.press("Cases");
+        browser.press("Mine");
+        browser.until(
+                "my case",
+                () -> browser.address().endsWith("mine")
+                        && browser.textOf("table").contains("6,543.00"));
+
+        browser.press("Payment to the mule UM");
+        browser.act("Confirm fraud", "a mule");
+        browser.sees("Closed: fraud");
+        browser.open(ana.node() + "/#/queue?view=closed");
+        browser.sees("Outcome", "6,543.00");
+        browser.press("Unresolved");
+        browser.sees("still wait to be released", "Payment to the mule UM");
+        picture("unresolved");
+        browser.press("Payment to the mule UM");
+        browser.act("Reject all", "a mule");
+        browser.sees("Rejected: 2.");
+        assertThat(CaseworkIT.ids(ana.get("/v1/queue?view=unresolved"))).doesNotContain(id);
+    }
+
+    @Test
+    void aTrailNamesItsCountryAndAnUnknownAccountCanBeFlagged() throws Exception {
+        admin.post("/v1/high-risk", "{'country':'KP'}").ok();
+        admin.post("/v1/accounts", "{'account':'HC','country':'KP'}").ok();
+        admin.submitLines(
+                        transfer("h1", "HA", "HB", "10"),
+                        transfer("h2", "HB", "HC", "10").replace("}", ",\"payee_country\":\"DE\"}"))
+                .lines();
+        openCase(caseOf("h2"));
+        browser.sees("high-risk country: KP");
+        browser.seesInGraph("HC\nhigh-risk: KP");
+
+        browser.enter("[type=search]", "never seen");
+        browser.act("Flag as mule", "a police report");
+        browser.sees("NEVERSEEN", "Remove mule flag");
+    }
+
+    @Test
+    void theQueueOutlivesABadLeastValueANewTabAndAPhone() throws Exception {
+        var id = muleCase("DE89370400440532013000", "p1", "1234567");
+        browser.press("Cases");
+        browser.enter("[name=min_amount]", "0.001");
+        browser.sees("The least value is not used", "1,234,567.00");
+
+        browser.inNewTab("Payment to the mule DE89370400440532013000", () -> browser.sees("Case " + id));
+
+        browser.asPhone(true);
+        assertThat(browser.scrollsSideways()).isFalse();
+        picture("queueOnAPhone");
+        openCase(id);
+        browser.until("the graph to fit", () -> !browser.scrollsSideways());
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
+    void theOverviewOfAStoppedNodeStopsSayingThatAllIsWell() throws Exception {
+        browser.sees("5 of 5");
+        cluster.freeze(0);
+        try {
+            browser.sees("Out of touch");
+            assertThat(browser.text()).doesNotContain("live", "5 of 5");
+            picture("outOfTouch");
+        } finally {
+            cluster.thaw(0);
+        }
+        browser.sees("live", "5 of 5");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void afterAStallTheCleanTimeoutsAreReleasedAndTheSuspectOnesStay() throws Exception {
+        admin.post("/v1/flags", "{'subject':'TM','flag':'mule'}").ok();
+        for (int stall = 0; stall < 8 && !hasBothKindsOfTimeout(); stall++) {
+            stallWhileSubmitting(stall);
+        }
+        var suspect = timeouts("suspect");
+        var clean = timeouts("clean");
+        assertThat(suspect).anyMatch(id -> id.startsWith("bad")).noneMatch(id -> id.startsWith("good"));
+        assertThat(clean).isNotEmpty().noneMatch(id -> id.startsWith("bad"));
+
+        admin.post("/v1/flags", "{'subject':'TB','flag':'mule'}").ok();
+        var toTheNewMule = clean.stream().filter(id -> id.startsWith("good")).toList();
+        browser.press("Timeouts");
+        browser.sees("Payee flagged since");
+        browser.act("Release all clean", "too soon");
+        browser.sees("You released");
+        assertThat(timeouts("flagged")).isNotEmpty().isEqualTo(toTheNewMule);
+        picture("timeouts");
+        browser.asPhone(true);
+        picture("timeoutsOnAPhone");
+        assertThat(browser.scrollsSideways()).isFalse();
+        browser.asPhone(false);
+        admin.post("/v1/flags", "{'subject':'TB','flag':'mule','remove':true}").ok();
+
+        browser.press("Timeouts");
+        browser.act("Release all clean", "a stall");
+
+        browser.until("an end", () -> !browser.text().contains("This cannot be undone"));
+        assertThat(timeouts("clean")).isEmpty();
+        assertThat(timeouts("suspect")).isEqualTo(suspect);
+        assertThat(ana.get("/v1/resolutions?limit=10000").ok().get("items"))
+                .extracting(item -> item.get("id").asString())
+                .containsAll(clean)
+                .doesNotContainAnyElementsOf(suspect);
+        browser.press("Suspect");
+        browser.press("Mule");
+        browser.sees("which was flagged as a mule");
+    }
+
+    /** Pairs of a good and a bad transfer are under way when the log loses its majority for a second. */
+    private static void stallWhileSubmitting(int stall) throws Exception {
+        var sending = new AtomicBoolean(true);
+        var sender = CompletableFuture.runAsync(() -> {
+            for (int i = 0; sending.get() && i < 1000; i++) {
+                var tail = stall + "-" + i;
+                admin.submitLines(transfer("good" + tail, "TA", "TB", "1"), transfer("bad" + tail, "TC", "TM", "1"));
+            }
+        });
+        for (int node = 2; node < 5; node++) {
+            cluster.freeze(node);
+        }
+        Thread.sleep(1000);
+        sending.set(false);
+        for (int node = 2; node < 5; node++) {
+            cluster.thaw(node);
+        }
+        sender.join();
+        cluster.await(
+                "the late checks",
+                () -> cluster.status().stream().allMatch(NodeReport::ready)
+                        && ana.get("/v1/totals").json().path("owed_checks").asInt(1) == 0);
+    }
+
+    /** A stall catches some of the checks that are under way, and not always one of each kind. */
+    private static boolean hasBothKindsOfTimeout() {
+        var ids = timeouts("running,clean,suspect");
+        return Stream.of("good", "bad").allMatch(kind -> ids.stream().anyMatch(id -> id.startsWith(kind)));
+    }
+
+    private static List<String> timeouts(String check) {
+        return CaseworkIT.ids(ana.get("/v1/timeouts?limit=200&late_check=" + check));
+    }
+
+    private static String export(String id, String format) throws IOException {
+        var file = downloads.resolve(id + "." + format.toLowerCase(Locale.ROOT));
+        browser.press("Export " + format);
+        browser.until("the download", () -> file.toFile().length() > 0);
+        return Files.readString(file);
+    }
+
+    private static void picture(String name) throws IOException {
+        var folder = Files.createDirectories(Path.of("target", "screenshots"));
+        Files.write(folder.resolve(name + ".png"), browser.screenshot());
+    }
+
+    private static void openCase(String id) {
+        browser.open(ana.node() + "/#/case/" + id);
+        browser.sees("Case " + id);
+    }
+
+    private static List<String> resolved() {
+        return CaseworkIT.ids(ana.get("/v1/resolutions"));
+    }
+
+    private static String muleCase(String mule, String id, String amount) throws InterruptedException {
+        return CaseworkIT.muleCase(cluster, admin, mule, id, amount);
+    }
+
+    private static String caseOf(String transfer) throws InterruptedException {
+        return CaseworkIT.caseOf(cluster, ana, transfer);
+    }
+}

@@ -1,0 +1,231 @@
+package ringwatch.serve.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.Tokens;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Grant;
+import ringwatch.base.model.Member;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Policy;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.pipeline.ingest.Intake;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.pipeline.sink.StoredCase;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.serve.Controls;
+import ringwatch.serve.Service;
+import ringwatch.serve.backtest.Backtests;
+import ringwatch.serve.casework.Casework;
+import ringwatch.serve.metrics.Outlook;
+import ringwatch.serve.query.Read;
+import ringwatch.serve.query.Results;
+import ringwatch.store.AccountView;
+import ringwatch.tools.audit.Totals;
+
+/** A node that keeps what it is sent and approves it, unless a test sets another outcome. */
+class FakeService implements Service, Intake, Results {
+    final List<Event> saved = new ArrayList<>();
+    final Map<String, Grant> knownHere = new ConcurrentHashMap<>();
+    final List<Grant> inForce = new CopyOnWriteArrayList<>();
+    volatile Function<Transfer, Outcome> outcome = transfer -> new Outcome.Decided(approval(transfer.id()));
+    volatile Supplier<Receipt> receipt = () -> new Receipt.Stored(7);
+    volatile Supplier<CompletableFuture<Read<List<Grant>>>> grants = () -> found(inForce);
+    volatile Read<StoredTransfer> stored = new Read.Missing<>();
+    volatile List<Alert> alerts = List.of();
+    volatile @Nullable String refusal;
+    volatile String problem = "";
+    volatile long peerAnnouncedThrough = Long.MAX_VALUE;
+    volatile boolean inTouch = true;
+    volatile List<Member> members = List.of();
+    volatile Name askedFor;
+
+    static Row approval(Name id) {
+        return new Row(id, 812, List.of(), 1_799_143_200_004_211L, 0);
+    }
+
+    String know(String token, Grant.Role role) {
+        var grant = new Grant(Tokens.hash(token), token, role);
+        knownHere.put(grant.tokenHash(), grant);
+        inForce.add(grant);
+        return token;
+    }
+
+    synchronized List<Transfer> transfers() {
+        return saved.stream().map(event -> ((Event.Payment) event).transfer()).toList();
+    }
+
+    @Override
+    public synchronized CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long nanos) {
+        transfers.forEach(transfer -> saved.add(new Event.Live(transfer)));
+        return CompletableFuture.supplyAsync(
+                () -> transfers.stream().map(outcome).toList());
+    }
+
+    @Override
+    public synchronized CompletableFuture<Receipt> save(List<Event> events) {
+        saved.addAll(events);
+        return CompletableFuture.supplyAsync(receipt);
+    }
+
+    @Override
+    public CompletableFuture<Receipt> load(Chunk chunk, List<Event> events) {
+        return save(events);
+    }
+
+    @Override
+    public Casework casework() {
+        throw new UnsupportedOperationException("Casework is tested on real stores");
+    }
+
+    @Override
+    public @Nullable String refusal(String sender) {
+        return refusal;
+    }
+
+    @Override
+    public Intake intake() {
+        return this;
+    }
+
+    @Override
+    public Results results() {
+        return this;
+    }
+
+    @Override
+    public Backtests backtests() {
+        return (_, _) -> CompletableFuture.completedFuture(new Read.Missing<>());
+    }
+
+    @Override
+    public Controls controls() {
+        throw new UnsupportedOperationException("The operator's calls are tested on real nodes");
+    }
+
+    @Override
+    public Outlook outlook() {
+        return new Outlook(1, 2.5, Double.POSITIVE_INFINITY);
+    }
+
+    @Override
+    public Placement placement() {
+        return new Placement(0, members, List.of(), List.of(List.of(0, 1, 2)), List.of());
+    }
+
+    @Override
+    public NodeStatus status() {
+        return status(0);
+    }
+
+    private NodeStatus status(int id) {
+        return new NodeStatus(
+                id,
+                problem,
+                1,
+                0,
+                true,
+                0,
+                peerAnnouncedThrough,
+                0,
+                0,
+                List.of(),
+                0,
+                new int[1],
+                new int[0],
+                0,
+                "",
+                false);
+    }
+
+    @Override
+    public List<NodeStatus> peers() {
+        return List.of(status(1));
+    }
+
+    @Override
+    public Read<Grant> grant(String tokenHash) {
+        return inTouch
+                ? Read.of(Optional.ofNullable(knownHere.get(tokenHash)))
+                : new Read.Unavailable<>("out of touch");
+    }
+
+    @Override
+    public CompletableFuture<Read<StoredTransfer>> transfer(Name id) {
+        askedFor = id;
+        return completedFuture(stored);
+    }
+
+    @Override
+    public CompletableFuture<Read<Page<Row>>> decisions(long after, int limit) {
+        return completedFuture(new Read.Unavailable<>("it is behind"));
+    }
+
+    @Override
+    public CompletableFuture<Read<Page<Alert>>> alerts(long after, int limit) {
+        return after > alerts.size() ? completedFuture(new Read.Missing<>()) : found(new Page<>(alerts, alerts.size()));
+    }
+
+    @Override
+    public CompletableFuture<Read<Page<StoredCase>>> cases(long after, int limit) {
+        return found(new Page<>(List.of(), after));
+    }
+
+    @Override
+    public CompletableFuture<Read<StoredCase>> oneCase(String id, long alertsAfter) {
+        return alerts.isEmpty()
+                ? completedFuture(new Read.Missing<>())
+                : found(new StoredCase(
+                        id, alerts.getFirst(), List.of(alerts.getFirst().id()), alertsAfter == 0 ? 9 : 0));
+    }
+
+    @Override
+    public CompletableFuture<Read<AccountView>> account(Name account) {
+        return found(new AccountView(account, null, List.of(), List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Read<Totals>> totals() {
+        return CompletableFuture.completedFuture(new Read.Found<>(new Totals(4, 3, 2, 1)));
+    }
+
+    @Override
+    public CompletableFuture<Read<Long>> announcedThrough() {
+        return found(0L);
+    }
+
+    @Override
+    public CompletableFuture<Read<Policy>> policy() {
+        return found(Policy.DEFAULT);
+    }
+
+    @Override
+    public CompletableFuture<Read<List<Grant>>> grants() {
+        return grants.get();
+    }
+
+    @Override
+    public CompletableFuture<Read<List<Integer>>> loadedChunks(String fileDigest) {
+        return found(List.of(0, 2));
+    }
+
+    private static <T> CompletableFuture<Read<T>> found(T value) {
+        return completedFuture(new Read.Found<>(value));
+    }
+}

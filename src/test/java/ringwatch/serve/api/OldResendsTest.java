@@ -1,0 +1,32 @@
+package ringwatch.serve.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.serve.api.Caller.transfer;
+
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.serve.query.Read;
+
+class OldResendsTest {
+    private static final String ROUNDED = "1.23457E+17";
+
+    @AutoClose
+    private final Served served = new Served();
+
+    @Test
+    void aValueThatIsNowRefusedPassesOnlyInTheResendOfATransferThatStands() {
+        served.admin.submit(transfer("old", "A", ROUNDED, "5")).isProblem(400, "rounded");
+        var old = new Transfer(Name.of("old"), Name.of("A"), Name.of(ROUNDED), 500, 1, true, null);
+        served.node.stored = new Read.Found<>(new StoredTransfer(1, new Event.Live(old), null));
+
+        var got = served.admin.submitLines(
+                transfer("old", "A", ROUNDED, "6"), "torn", transfer("old", "A", ROUNDED, "5"), transfer("new"));
+
+        assertThat(got.statuses()).containsExactly(400, 400, 200, 200);
+        assertThat(served.node.transfers()).map(sent -> sent.id().toString()).containsExactly("old", "new");
+    }
+}

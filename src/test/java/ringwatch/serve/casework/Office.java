@@ -1,0 +1,130 @@
+package ringwatch.serve.casework;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.Change;
+import ringwatch.pipeline.check.OneProcessReads;
+import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.RowSink;
+import ringwatch.store.FactStore;
+import ringwatch.store.MemoryDisk;
+import ringwatch.store.Transfers;
+import ringwatch.store.edges.RunEdgeStore;
+import ringwatch.store.reference.ReferenceData;
+
+/** All shards in one store, filled as the writer fills them and read through the codecs. */
+final class Office {
+    static final List<Reason> ALL = List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW);
+
+    final Readers readers;
+    final OneProcessReads reads;
+    long position;
+    long alerts;
+
+    private final Keys keys;
+    private final FactStore facts;
+    private long rows;
+
+    Office(long seed, int shards, FactStore facts) {
+        this.keys = new Keys(seed, shards);
+        this.facts = facts;
+        readers = new Readers(keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), facts);
+        var node = new OneProcessReads.Node();
+        readers.serve(node);
+        reads = new OneProcessReads(List.of(node), new SplittableRandom(seed));
+    }
+
+    /** A transfer that timed out. */
+    Name timeout(String id) {
+        return timeout(id, "B");
+    }
+
+    Name timeout(String id, String payee) {
+        var transfer = new Transfer(Name.of(id), Name.of("A"), Name.of(payee), 1, 1, false, null);
+        int shard = keys.shard(transfer.id());
+        var decided = new Change.Decided(++rows, new Row(transfer.id(), ++position, List.of(Reason.TIMEOUT), 1, 0));
+        facts.write(Transfers.factsOf(shard, position, new Event.Live(transfer)));
+        facts.write(RowSink.factsOf(shard, decided));
+        facts.write(List.of(Indexes.ofTimeout(shard, decided)));
+        return transfer.id();
+    }
+
+    /** An alert on the last transfer, in the case that the account leads to. */
+    Alert alert(Name transfer, Reason kind, String account, long amountMinor) {
+        var alert = next(transfer, kind, account, amountMinor);
+        facts.write(factsOf(alert, true));
+        return alert;
+    }
+
+    Alert next(Name transfer, Reason kind, String account, long amountMinor) {
+        var evidence = new Evidence(kind, List.of(), List.of(Name.of(account)), List.of(), 0);
+        return new Alert(++alerts, transfer, position, amountMinor, evidence, position, 1);
+    }
+
+    List<FactStore.Fact> factsOf(Alert alert, boolean indexed) {
+        var id = alert.caseId();
+        int shard = AlertSink.shardOf(keys, id);
+        var batch = new ArrayList<>(new AlertSink(facts).factsOf(shard, id, alert));
+        if (indexed) {
+            batch.add(Indexes.byValue(shard, id, alert));
+            batch.add(Indexes.byTransfer(keys.shard(alert.transfer()), id, alert));
+        }
+        return batch;
+    }
+
+    void flag(String account) {
+        var batch = new ArrayList<FactStore.Fact>();
+        var saved = new Saved(++position, new Event.Flagged(Name.of(account), Flag.MULE, false));
+        ReferenceData.addFacts(keys, saved, _ -> true, batch);
+        facts.write(batch);
+    }
+
+    List<Standing.Ground> objectionsTo(Name id, long checkedThrough) {
+        List<Standing> found =
+                await(done -> Standing.read(readers.archive, reads, List.of(id), checkedThrough, position, done));
+        return found.getFirst().objections().stream()
+                .map(Standing.Objection::ground)
+                .toList();
+    }
+
+    /** By someone who has seen all that came before. */
+    long act(Action.Target target, Name subject, Action.Verb verb) {
+        var action = new Action(target, subject, verb, "ana", 1, "why", position, verb.closesCase() ? alerts : 0);
+        facts.write(Indexes.factsOf(keys, ++position, action));
+        return position;
+    }
+
+    Listing<CaseQueue.Row> queue(CaseQueue.View view, List<Reason> reasons, long minAmount, int limit) {
+        var filter = new CaseQueue.Filter(view, reasons, minAmount, "ana");
+        return await(done -> readers.cases.list(reads, filter, alerts, limit, done));
+    }
+
+    Listing<TimeoutQueue.Row> timeouts(List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
+        return await(done -> readers.timeouts.list(reads, checks, checkedThrough, position, limit, done));
+    }
+
+    <T> T await(Consumer<Consumer<T>> query) {
+        var results = new ArrayList<T>();
+        query.accept(results::add);
+        while (results.isEmpty()) {
+            assertThat(reads.runRound()).as("the query is under way").isTrue();
+        }
+        return results.getFirst();
+    }
+}

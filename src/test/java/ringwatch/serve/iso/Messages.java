@@ -1,0 +1,39 @@
+package ringwatch.serve.iso;
+
+import java.util.List;
+
+/** Builds small pacs.008 messages. */
+public final class Messages {
+    private Messages() {}
+
+    public static String document(String messageId, String... transactions) {
+        return """
+                <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
+                <GrpHdr><MsgId>%s</MsgId><CreDtTm>2027-01-05T10:00:00Z</CreDtTm><NbOfTxs>%d</NbOfTxs></GrpHdr>
+                %s
+                </FIToFICstmrCdtTrf></Document>""".formatted(messageId, transactions.length, String.join("\n", transactions));
+    }
+
+    /** An empty {@code id} leaves the transaction without one of its own. */
+    public static String transaction(String id, String amount) {
+        return """
+                <CdtTrfTxInf>
+                <PmtId><EndToEndId>NOTPROVIDED</EndToEndId><TxId>%s</TxId></PmtId>
+                <IntrBkSttlmAmt Ccy="EUR">%s</IntrBkSttlmAmt>
+                <DbtrAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></DbtrAcct>
+                <CdtrAgt><FinInstnId><BICFI>BNPAFRPP</BICFI></FinInstnId></CdtrAgt>
+                <CdtrAcct><Id><Othr><Id>4711</Id></Othr></Id></CdtrAcct>
+                </CdtTrfTxInf>""".formatted(id, amount);
+    }
+
+    /** Other spellings of the same message: in an envelope, prefixed, with a look-alike amount, and as Windows saves it. */
+    public static List<String> spellings(String document) {
+        return List.of(
+                "<Envelope><AppHdr><MsgId>other</MsgId></AppHdr>" + document + "</Envelope>",
+                document.replaceAll("<(/?)", "<$1p:").replace("xmlns=", "xmlns:p="),
+                document.replace(
+                        "</CdtTrfTxInf>",
+                        "<SplmtryData><Envlp><IntrBkSttlmAmt Ccy=\"USD\">7</IntrBkSttlmAmt></Envlp></SplmtryData></CdtTrfTxInf>"),
+                "\ufeff<?xml version=\"1.0\" encoding=\"UTF-8\"?>\r\n" + document.replace("\n", "\r\n"));
+    }
+}

@@ -1,0 +1,147 @@
+package ringwatch.serve.iso;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static ringwatch.serve.iso.Messages.document;
+import static ringwatch.serve.iso.Messages.transaction;
+
+import java.io.ByteArrayInputStream;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.EventParser;
+import ringwatch.base.input.Times;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+
+class Pacs008ReaderTest {
+    private static final String MESSAGE = document("M", transaction("T1", "12.50"));
+
+    private static List<Transfer> read(String xml) {
+        var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
+        var transfers = new ArrayList<Transfer>();
+        Pacs008Reader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), row -> transfers.add(parser.transfer(row)));
+        return transfers;
+    }
+
+    private static void assertRefused(String xml, String cause) {
+        assertThatThrownBy(() -> read(xml)).isInstanceOf(BadInput.class).hasMessageContaining(cause);
+    }
+
+    @Test
+    void everySpellingGivesTheSameTransfer() {
+        var expected = new Transfer(
+                Name.of("T1"),
+                Name.of("DE89370400440532013000"),
+                Name.of("BNPAFRPP:4711"),
+                1250,
+                Times.parse("2027-01-05T10:00:00Z", ZoneOffset.UTC),
+                false,
+                "FR");
+        assertThat(read(MESSAGE)).containsExactly(expected);
+        assertThat(Messages.spellings(MESSAGE))
+                .allSatisfy(xml -> assertThat(read(xml)).containsExactly(expected));
+    }
+
+    @Test
+    void theIdIsTheUetrElseTheTransactionIdElseItsPlaceInTheMessage() {
+        var withUetr = transaction("T1", "1").replace("</PmtId>", "<UETR>u-1</UETR></PmtId>");
+        assertThat(read(document("M", withUetr, transaction("T2", "1"), transaction("", "1"))))
+                .extracting(transfer -> transfer.id().toString())
+                .containsExactly("u-1", "T2", "M:3");
+    }
+
+    @Test
+    void aMarkForNoneIsNoBicNoIdAndNoAccount() {
+        var noBic = MESSAGE.replace("BNPAFRPP", "NOTPROVIDED");
+        var inIran = noBic.replace("</BICFI>", "</BICFI><PstlAdr><Ctry>IR</Ctry></PstlAdr><Othr><Id>77</Id></Othr>");
+
+        assertThat(read(noBic.replace("4711", "DE29100000000000000088"))
+                        .getFirst()
+                        .payeeCountry())
+                .isNull();
+        assertThat(read(inIran).getFirst().payeeCountry()).isEqualTo("IR");
+        assertThat(read(MESSAGE.replace("BNPAFRPP", "BANKOFIRAN")).getFirst().payeeCountry())
+                .isNull();
+        assertThat(read(MESSAGE.replace(">T1<", ">NOTPROVIDED<")).getFirst().id())
+                .hasToString("M:1");
+        assertRefused(noBic, "CdtrAgt");
+        assertRefused(MESSAGE.replace("4711", "NOTPROVIDED"), "CdtrAcct");
+    }
+
+    @Test
+    void anAccountIsItsIbanWhereverThatStandsElseItsNumberAtItsAgent() {
+        assertThat(List.of(
+                        MESSAGE.replace("4711", "DE29100000000000000088"),
+                        MESSAGE.replace("<Othr><Id>4711</Id></Othr>", "<IBAN>DE29-1000-0000-0000-0000-88</IBAN>"),
+                        MESSAGE.replace("BNPAFRPP", "BNPAFRPPXXX"),
+                        MESSAGE.replace("<BICFI>BNPAFRPP</BICFI>", "<Othr><Id>MOBILE7</Id></Othr>")))
+                .map(xml -> read(xml).getFirst().payee().toString())
+                .containsExactly("DE29100000000000000088", "DE29100000000000000088", "BNPAFRPP:4711", "MOBILE7:4711");
+    }
+
+    @Test
+    void transactionsWithNoTimeOfTheirOwnFollowOneAnother() {
+        long created = Times.parse("2027-01-05T10:00:00Z", ZoneOffset.UTC);
+        var transfers = read(document("M", transaction("A", "1000"), transaction("B", "950"), transaction("C", "900")));
+        var last = transfers.getLast();
+
+        assertThat(transfers).map(Transfer::timeMicros).containsExactly(created, created + 1, created + 2);
+        assertThat(last.repeats(new Transfer(last.id(), last.payer(), last.payee(), 90_000, created, false, "FR")))
+                .as("as 0.1.0 stored it")
+                .isTrue();
+    }
+
+    @Test
+    void onlyAResendWithAUetrAndNoTimeOfItsOwnMayComeInALaterMessage() {
+        var withUetr = MESSAGE.replace("</PmtId>", "<UETR>u-1</UETR></PmtId>");
+        var accepted = withUetr.replace("<DbtrAcct>", "<AccptncDtTm>2027-01-05T10:00:00Z</AccptncDtTm><DbtrAcct>");
+
+        assertThat(List.of(withUetr, MESSAGE, accepted))
+                .map(xml -> read(xml.replace("10:00:00", "10:00:30"))
+                        .getFirst()
+                        .repeats(read(xml).getFirst()))
+                .containsExactly(true, false, false);
+        assertThat(read(withUetr.replace("12.50", "13"))
+                        .getFirst()
+                        .repeats(read(withUetr).getFirst()))
+                .isFalse();
+    }
+
+    @Test
+    void theTimeOfAcceptanceComesBeforeThatOfTheMessage() {
+        var accepted = MESSAGE.replace("<DbtrAcct>", "<AccptncDtTm>2027-01-04T09:00:00+01:00</AccptncDtTm><DbtrAcct>");
+        assertThat(Times.format(read(accepted).getFirst().timeMicros())).startsWith("2027-01-04T08:00:00");
+    }
+
+    @Test
+    void theEndOfADayIsTheStartOfTheNext() {
+        var atMidnight = MESSAGE.replace("2027-01-05T10:00:00Z", "2026-12-31T24:00:00.000+01:00");
+        assertThat(Times.format(read(atMidnight).getFirst().timeMicros())).isEqualTo("2026-12-31T23:00:00.000000Z");
+        assertRefused(MESSAGE.replace("T10:00:00Z", "T24:00:00.001Z"), "time: ");
+        assertRefused(MESSAGE.replace("01-05T10:00:00Z", "02-30T24:00:00Z"), "time: ");
+    }
+
+    @Test
+    void whatIsMissingOrDoubtfulIsNamed() {
+        assertRefused(MESSAGE.replace("DbtrAcct", "DbtrAgtAcct"), "payer: missing, expected DbtrAcct");
+        assertRefused(MESSAGE.replace("CdtrAgt", "InstdAgt"), "payee: missing, expected CdtrAgt");
+        assertRefused(MESSAGE.replace(" Ccy=\"EUR\"", ""), "currency: missing");
+        assertRefused(MESSAGE.replace("<DbtrAcct>", "<IntrBkSttlmAmt>1</IntrBkSttlmAmt><DbtrAcct>"), "came twice");
+        assertRefused("<Two>" + MESSAGE + MESSAGE + "</Two>", "one message at a time");
+        assertRefused(MESSAGE.replace("FIToFICstmrCdtTrf", "FICdtTrf"), "expected a pacs.008");
+    }
+
+    @Test
+    void brokenDeepOrEntityLadenDocumentsAreRefused() {
+        assertRefused("", "XML: ");
+        assertRefused(MESSAGE.substring(0, MESSAGE.length() - 3), "XML: ");
+        assertRefused("<a>".repeat(100_000), "Depth");
+        assertRefused("<!DOCTYPE d [<!ENTITY e 'x'>]>" + MESSAGE.replace("T1", "&e;"), "DOCTYPE");
+        assertRefused(MESSAGE.replace("T1", "T&e;"), "entity");
+    }
+}

@@ -1,0 +1,30 @@
+package ringwatch.store.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.RandomAccessFile;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class FolderDiskTest {
+    @Test
+    @Timeout(60)
+    void aLargeFileThatWasDeletedLeavesMemoryThoughNothingElseMakesGarbage(@TempDir Path folder) throws Exception {
+        try (var sparse = new RandomAccessFile(folder.resolve("large").toString(), "rw")) {
+            sparse.setLength(1L << 28);
+        }
+        var disk = new FolderDisk(folder);
+        var loaded = new MemorySegment[] {disk.load("large")};
+        assertThat(disk.heldBytes()).isEqualTo(loaded[0].byteSize());
+
+        loaded[0] = null;
+        disk.delete("large");
+        while (disk.heldBytes() > 0) {
+            Thread.sleep(500);
+        }
+        assertThat(disk.list()).isEmpty();
+    }
+}

@@ -1,0 +1,138 @@
+package ringwatch.store.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.store.Damaged;
+import ringwatch.store.FactKey;
+import ringwatch.store.FactStore.Fact;
+import ringwatch.store.Table;
+
+class RocksFactStoreTest {
+    private static final int FACTS = 2_000;
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void fill() {
+        var random = new SplittableRandom(1);
+        try (var facts = open()) {
+            for (int number = 0; number < FACTS; number++) {
+                facts.write(List.of(new Fact(3, Table.ROWS, FactKey.of(number), FactKey.of(random.nextLong()))));
+            }
+            facts.flush();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", "MANIFEST", "CURRENT"})
+    void aChangedFileIsDamage(String kind) throws IOException {
+        var file = files(kind).getFirst();
+        var bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
+
+        assertThatThrownBy(this::countAll).isInstanceOf(Damaged.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", "MANIFEST", "CURRENT"})
+    void aMissingFileIsDamage(String kind) throws IOException {
+        Files.delete(files(kind).getFirst());
+
+        assertThatThrownBy(this::countAll).isInstanceOf(Damaged.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", "MANIFEST"})
+    void aFileThatIsCutShortNeverLosesFactsUnnoticed(String kind) throws IOException {
+        var file = files(kind).getFirst();
+        var bytes = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(bytes, bytes.length - 20));
+
+        assertThatThrownBy(this::countAll).isInstanceOf(Damaged.class);
+    }
+
+    @Test
+    void aScrubFindsWhatRottedAfterItWasReadButMindsNoFileThatIsGone() throws IOException {
+        try (var facts = open()) {
+            var file = files(".sst").getFirst();
+            var bytes = Files.readAllBytes(file);
+            assertThat(facts.scrub().step()).hasValue(bytes.length);
+
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(file, bytes, StandardOpenOption.WRITE);
+            assertThatThrownBy(facts.scrub()::step).isInstanceOf(Damaged.class);
+
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(file, bytes, StandardOpenOption.WRITE);
+            var scrub = facts.scrub();
+            facts.eraseBelow(3, Table.ROWS, FactKey.of(FACTS));
+            assertThat(facts.reclaim()).isTrue();
+            assertThatNoException().isThrownBy(scrub::step);
+            assertThat(facts.scrub().step()).as("erased facts leave no file").isEmpty();
+        }
+    }
+
+    @Test
+    void aFolderInUseIsRefusedButNotCalledDamage() {
+        try (var _ = open()) {
+            assertThatThrownBy(this::open).isInstanceOf(UncheckedIOException.class);
+        }
+        assertThat(countAll()).isEqualTo(FACTS);
+    }
+
+    @Test
+    void aDroppedShardGivesItsFilesBackAtTheNextFlush() throws IOException {
+        try (var facts = open()) {
+            facts.drop(3);
+            facts.flush();
+        }
+
+        assertThat(files(".sst")).isEmpty();
+    }
+
+    @Test
+    void aCallAfterClosingThrowsRatherThanEndingTheProcess() {
+        var facts = open();
+        facts.close();
+        facts.close();
+
+        assertThatThrownBy(() -> facts.get(3, Table.ROWS, FactKey.of(1))).isInstanceOf(IllegalStateException.class);
+    }
+
+    private RocksFactStore open() {
+        return RocksFactStore.open(folder, 8 << 20);
+    }
+
+    private int countAll() {
+        var values = new ArrayList<byte[]>();
+        try (var facts = open()) {
+            facts.scan(3, Table.ROWS, FactKey.NONE, FactKey.NONE, (_, value) -> values.add(value));
+        }
+        return values.size();
+    }
+
+    private List<Path> files(String kind) throws IOException {
+        try (var files = Files.list(folder)) {
+            return files.filter(file -> file.getFileName().toString().contains(kind))
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package ringwatch.tools.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class AuditTest {
+    private final CannedRecords records = new CannedRecords();
+
+    @TempDir
+    Path scratch;
+
+    @Test
+    void soundRecordsPass() throws IOException {
+        var audit = audit();
+
+        assertThat(audit.status()).as(audit.text()).isZero();
+        assertThat(audit.text()).contains("5 of 5 rows", "3 of 3 alerts", "3 cases", "5 nodes");
+    }
+
+    @Test
+    void aTransferThatIsNeverDecidedFails() throws IOException {
+        records.totals.put("live_transfers", 6);
+        assertFails("6 transfers are saved, but there are 5 rows");
+    }
+
+    @Test
+    void aSecondRowFails() throws IOException {
+        records.rows.add(records.rows.getFirst());
+        records.totals.put("live_transfers", 6).put("decisions", 6);
+        assertFails("transfer T1 has two rows", "position 1 has two rows");
+    }
+
+    @Test
+    void aFeedThatIsLongerOrShorterThanItsCountFails() throws IOException {
+        records.rows.add(records.rows.getFirst());
+        records.alerts.removeLast();
+        assertFails("decisions has more than 5 items", "alerts has 2 items, not 3");
+    }
+
+    @Test
+    void anApprovedTimeoutFails() throws IOException {
+        records.rows.getLast().put("decision", "approve");
+        assertFails("contradicts itself", "but a lookup gives");
+    }
+
+    @Test
+    void aNodeWithItsOwnOrderFails() throws IOException {
+        records.rowsOfLastNode = records.rows.reversed();
+        assertFails("shows other decisions");
+    }
+
+    @Test
+    void aLostAlertFails() throws IOException {
+        records.alerts.removeFirst();
+        records.cases.removeFirst();
+        records.totals.put("alerts", 2);
+        assertFails("transfer T3 has no alert for [RING]");
+    }
+
+    @Test
+    void aSecondAlertFails() throws IOException {
+        records.alerts.add(records.alerts.getFirst());
+        records.totals.put("alerts", 4);
+        assertFails("alert T3/ring was raised twice");
+    }
+
+    @Test
+    void anAlertOnAnApprovedTransferFails() throws IOException {
+        records.rows.get(2).put("decision", "approve").putArray("reasons");
+        assertFails("transfer T3 has an alert but no reason for [RING]");
+    }
+
+    @Test
+    void aLegOneCentOutsideTheBandFails() throws IOException {
+        records.transfers.get("T3").put("amount", "71.99");
+        assertFails("alert T3/ring: its legs are no ring");
+    }
+
+    @Test
+    void aStepToAMuleThatNothingMakesFails() throws IOException {
+        records.alerts.get(1).putArray("links");
+        assertFails("alert T4/near_mule: its transfers and links do not make its steps");
+    }
+
+    @Test
+    void evidenceThatIsLostOrNotAnnouncedFails() throws IOException {
+        records.alerts.getLast().put("announced_through", 4);
+        records.transfers.remove("T1");
+        assertFails("T5 lies above announced_through", "T1 is not saved");
+    }
+
+    @Test
+    void aNoticeThatWentBackFails() throws IOException {
+        records.announcedThrough = 4;
+        assertFails("announced past its /v1/committed");
+    }
+
+    @Test
+    void aCaseWithAnotherCasesAlertFails() throws IOException {
+        records.cases.getFirst().withArray("alerts").add("T4/near_mule");
+        records.cases.removeLast();
+        assertFails("lists 2 alerts, which are not the 1 that name it", "is missing");
+    }
+
+    private void assertFails(String... faults) throws IOException {
+        var audit = audit();
+        assertThat(audit.text()).contains(faults).contains("BROKEN");
+        assertThat(audit.status()).isOne();
+    }
+
+    private Ran audit() throws IOException {
+        try (var nodes = new FakeNodes(scratch, records::answer)) {
+            return Ran.command("audit", "--dir", nodes.dir(), "--wait", 0);
+        }
+    }
+}

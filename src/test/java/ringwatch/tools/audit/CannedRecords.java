@@ -1,0 +1,90 @@
+package ringwatch.tools.audit;
+
+import io.vertx.core.http.HttpServerRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The sound records of a tiny cluster, open to doctoring: T3 closes a ring, T4 is near a mule and T5 ends a chain. */
+final class CannedRecords {
+    private static final JsonMapper JSON = JsonMapper.shared();
+
+    final List<ObjectNode> rows = new ArrayList<>();
+    final List<ObjectNode> alerts = new ArrayList<>();
+    final List<ObjectNode> cases = new ArrayList<>();
+    final Map<String, ObjectNode> transfers = new HashMap<>();
+    final ObjectNode totals =
+            JSON.valueToTree(Map.of("live_transfers", 5, "decisions", 5, "alerts", 3, "owed_checks", 0));
+    List<ObjectNode> rowsOfLastNode = rows;
+    long announcedThrough = 5;
+
+    CannedRecords() {
+        transfer(1, "A", "B", "100.00", "approve");
+        transfer(2, "B", "C", "90.00", "approve");
+        transfer(3, "C", "A", "72.00", "hold", "ring");
+        transfer(4, "M", "D", "50.00", "review", "near_mule");
+        transfer(5, "D", "K", "45.00", "review", "timeout");
+        alert("T3", Reason.RING, List.of("T1", "T2", "T3"), List.of("A", "B", "C"), List.of());
+        alert("T4", Reason.NEAR_MULE, List.of("T4"), List.of("D", "M", "X"), List.of("phone:123"));
+        alert("T5", Reason.HIGH_RISK_FLOW, List.of("T4", "T5"), List.of("M", "D", "K"), List.of());
+    }
+
+    void answer(HttpServerRequest request, int node) {
+        Object body = switch (request.path()) {
+            case "/readyz", "/healthz" -> "ok";
+            case "/v1/totals" -> totals;
+            case "/v1/retention" ->
+                JSON.createObjectNode()
+                        .putNull("records")
+                        .put("decisions_forgotten", 0)
+                        .put("alerts_forgotten", 0)
+                        .put("records_forgotten_through", 0);
+            case "/v1/committed" -> Map.of("announced_through", announcedThrough);
+            case "/v1/decisions" -> page(request, node == 4 ? rowsOfLastNode : rows);
+            case "/v1/alerts" -> page(request, alerts);
+            case "/v1/cases" -> page(request, cases);
+            default -> transfers.get(request.path().substring("/v1/transfers/".length()));
+        };
+        request.response().setStatusCode(body == null ? 404 : 200).end(JSON.writeValueAsString(body));
+    }
+
+    /** Pages are short, so that paging is tested too. */
+    private static Object page(HttpServerRequest request, List<ObjectNode> feed) {
+        int after = Integer.parseInt(request.getParam("after", "0"));
+        int next = Math.min(feed.size(), after + Math.min(2, Integer.parseInt(request.getParam("limit"))));
+        return Map.of("items", feed.subList(after, next), "next", Integer.toString(next));
+    }
+
+    private void transfer(int position, String payer, String payee, String amount, String decision, String... reasons) {
+        ObjectNode row = JSON.valueToTree(
+                Map.of("id", "T" + position, "position", position, "decision", decision, "reasons", reasons));
+        rows.add(row);
+        transfers.put(
+                "T" + position,
+                row.deepCopy()
+                        .put("payer", payer)
+                        .put("payee", payee)
+                        .put("amount", amount)
+                        .put("time", "2027-01-05T10:00:0" + position + "Z"));
+    }
+
+    private void alert(String transfer, Reason kind, List<String> legs, List<String> accounts, List<String> links) {
+        var evidence =
+                new Evidence(kind, List.of(), accounts.stream().map(Name::of).toList(), links, 0);
+        var alert = new Alert(0, Name.of(transfer), 0, 0, evidence, 5, 0);
+        ObjectNode shown = JSON.valueToTree(Map.of("transfers", legs, "accounts", accounts, "links", links));
+        alerts.add(shown.put("id", alert.id())
+                .put("kind", kind.label())
+                .put("transfer", transfer)
+                .put("case", alert.caseId())
+                .put("announced_through", 5));
+        cases.add(JSON.valueToTree(Map.of("id", alert.caseId(), "alerts", List.of(alert.id()))));
+    }
+}

@@ -1,0 +1,113 @@
+package ringwatch.tools.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.tools.audit.FakeNodes;
+import ringwatch.tools.audit.Ran;
+import ringwatch.tools.generate.Meridian;
+
+/** Runs against nodes that approve everything, which no benchmark may pass. */
+final class BenchCommandTest {
+    private static final Meridian MERIDIAN = new Meridian(1, 0.000_01);
+    private static final int TRANSFERS = 1_000;
+
+    private final AtomicInteger received = new AtomicInteger();
+    private final CompletableFuture<Void> allReceived = new CompletableFuture<>();
+    private boolean holdAnswers;
+    private boolean failReadsAtTheEnd;
+
+    @TempDir
+    Path scratch;
+
+    @Test
+    void itKeepsSendingWhileNoAnswerComesAndCountsTheWait() throws IOException {
+        holdAnswers = true;
+        var csv = scratch.resolve("seconds.csv");
+
+        var bench = bench("--scale", "0.00001", "--csv", csv);
+
+        assertThat(bench.lastLine()).startsWith("result=miss rate=500 lines=1 seconds=2 decided=1000 ");
+        assertThat(bench.lastLine()).containsPattern("missed=.*p99");
+        assertThat(Files.readAllLines(csv))
+                .hasSizeGreaterThan(2)
+                .first()
+                .asString()
+                .startsWith("rate,second,");
+    }
+
+    @Test
+    void approvingEverythingIsAMiss() throws IOException {
+        var bench = bench("--scale", "0.00001");
+
+        assertThat(bench.text()).contains("0 of 1 rings caught", "must give ring");
+        assertThat(bench.lastLine()).contains("wrong_answers");
+        assertThat(bench.status()).isOne();
+    }
+
+    @Test
+    void aReadThatFailsIsAMissThatStillHasItsFigures() throws IOException {
+        failReadsAtTheEnd = true;
+
+        var bench = bench("--scale", "0.00001");
+
+        assertThat(bench.text()).contains("the answers could not be checked");
+        assertThat(bench.lastLine()).startsWith("result=miss rate=500 lines=1 seconds=2 decided=1000 ");
+    }
+
+    @Test
+    void itRefusesAClusterWithOtherData() throws IOException {
+        assertThat(bench("--scale", "0.00002").text()).contains("does not hold the history");
+        assertThat(received).hasValue(0);
+    }
+
+    private Ran bench(Object... options) throws IOException {
+        try (var nodes = new FakeNodes(scratch, (request, _) -> answer(request))) {
+            var line = new ArrayList<Object>(
+                    List.of("bench", "--dir", nodes.dir(), "--rate", 500, "--seconds", 2, "--warm-up", 0));
+            line.addAll(List.of(options));
+            return Ran.command(line.toArray());
+        }
+    }
+
+    private void answer(HttpServerRequest request) {
+        var response = request.response();
+        var lastOfHistory = "/v1/transfers/" + MERIDIAN.history(14_999).id();
+        if (failReadsAtTheEnd && request.path().equals("/v1/alerts")) {
+            var _ = response.setStatusCode(500).end("{}");
+            return;
+        }
+        switch (request.path()) {
+            case "/healthz", "/readyz" -> response.end();
+            case "/v1/totals" -> response.end("{\"live_transfers\":0,\"decisions\":0,\"alerts\":0,\"owed_checks\":0}");
+            case "/v1/rules" -> response.end("{\"flow_min_legs\":2,\"ring_skips_exempt\":false}");
+            case "/v1/retention" -> response.end("""
+{"edges":null,"edges_forgotten_through":0,"records":null,"records_forgotten_through":0,
+"decisions_forgotten":0,"alerts_forgotten":0}""");
+            case "/v1/alerts" -> response.end("{\"items\":[],\"next\":\"0\"}");
+            case "/v1/transfers" -> approve(request);
+            default ->
+                response.setStatusCode(request.path().equals(lastOfHistory) ? 200 : 404)
+                        .end("""
+                            {"id":"H","payer":"A","payee":"B","amount":"1","time":"2026-09-01T00:00:00Z","position":1}""");
+        }
+    }
+
+    private void approve(HttpServerRequest request) {
+        int position = received.incrementAndGet();
+        if (position == TRANSFERS || !holdAnswers) {
+            allReceived.complete(null);
+        }
+        var _ = allReceived.thenRun(() ->
+                request.response().end("{\"position\":" + position + ",\"decision\":\"approve\",\"reasons\":[]}"));
+    }
+}

@@ -1,0 +1,284 @@
+package ringwatch.tools.cli;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import ringwatch.base.config.ClusterFolder;
+import ringwatch.client.ClientSettings;
+import ringwatch.client.RingwatchClient;
+import ringwatch.tools.command.NodeClaim;
+import ringwatch.tools.command.NodeReport;
+import ringwatch.tools.command.Survey;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A cluster of real processes on free ports, driven through the command line. Closing it, or the end of the test's JVM,
+ * kills every process that it started. Give it a {@code @TempDir}.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final boolean SMALL_MACHINE = Runtime.getRuntime().availableProcessors() <= 4;
+
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    /** How a command ended. */
+    public record Result(int status, String out, String err) {
+        public Result succeeded() {
+            assertThat(status).as("exit status; stderr: %s", err).isZero();
+            return this;
+        }
+
+        public List<JsonNode> jsonLines() {
+            return out.lines().map(JsonMapper.shared()::readTree).toList();
+        }
+    }
+
+    /** A command that is under way. */
+    public record Running(Process process, Path out, Path err) {
+        public Result finish() throws IOException, InterruptedException {
+            assertThat(process.waitFor(10, MINUTES)).as("the command ends").isTrue();
+            return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
+        }
+    }
+
+    private final Path scratch;
+    private final ClusterFolder folder;
+    private final int nodes;
+    private final FreePorts ports;
+    private final List<Process> commands = new CopyOnWriteArrayList<>();
+    private final List<RingwatchClient> clients = new CopyOnWriteArrayList<>();
+    private final Thread atExit = new Thread(this::killAll);
+    private RingwatchClient admin;
+    private String adminToken;
+
+    /** Reserves ports and starts nothing, for tests that create the cluster themselves. */
+    public LocalCluster(Path scratch, int nodes) throws IOException {
+        this.scratch = Files.createDirectories(scratch);
+        this.folder = new ClusterFolder(scratch.resolve("cluster"));
+        this.nodes = nodes;
+        ports = new FreePorts(nodes);
+        Runtime.getRuntime().addShutdownHook(atExit);
+    }
+
+    /** A new cluster whose nodes are all ready. The options go to {@code up}. */
+    public static LocalCluster up(Path scratch, int nodes, Object... options) throws IOException, InterruptedException {
+        var cluster = new LocalCluster(scratch, nodes);
+        try {
+            var arguments = new ArrayList<Object>(
+                    List.of("--nodes", nodes, "--base-port", cluster.basePort(), "--wait", PATIENCE.toSeconds()));
+            arguments.addAll(List.of(options));
+            cluster.run("up", arguments.toArray()).succeeded();
+            return cluster;
+        } catch (Throwable failure) {
+            cluster.close();
+            throw failure;
+        }
+    }
+
+    public ClusterFolder folder() {
+        return folder;
+    }
+
+    public int basePort() {
+        return ports.base();
+    }
+
+    /** Runs a command, such as {@code import} or {@code token create}, in its own process. It is given {@code --dir}. */
+    public Result run(String command, Object... arguments) throws IOException, InterruptedException {
+        return spawn(command, arguments).finish();
+    }
+
+    /** Starts a command and does not wait for it. */
+    public Running spawn(String command, Object... arguments) throws IOException {
+        var line = java();
+        line.addAll(List.of(command.split(" ")));
+        line.addAll(List.of("--dir", folder.dir().toString()));
+        Arrays.stream(arguments).map(String::valueOf).forEach(line::add);
+        return spawn(line);
+    }
+
+    /** The start of a command line that runs {@link Main}, on a small machine with the launcher's quick compiler. */
+    public static List<String> java(String... flags) {
+        var all = new ArrayList<>(List.of("-Xmx2g", "-XX:TieredStopAtLevel=" + (SMALL_MACHINE ? 1 : 4)));
+        all.addAll(List.of(flags));
+        return NodeJvm.java(all);
+    }
+
+    /** All nodes, as the admin. Closed with the cluster. */
+    public synchronized RingwatchClient client() {
+        if (admin == null || !folder.adminToken().equals(adminToken)) {
+            adminToken = folder.adminToken();
+            admin = client(ClientSettings.of(folder));
+        }
+        return admin;
+    }
+
+    /** A new client of one node alone, which sends each call once. Closed with the cluster. */
+    public RingwatchClient clientOf(int node) {
+        return client(ClientSettings.of(folder)
+                .withNodes(List.of(folder.url(folder.member(node))))
+                .withRetryFor(Duration.ZERO));
+    }
+
+    public RingwatchClient client(ClientSettings settings) {
+        var client = new RingwatchClient(settings);
+        clients.add(client);
+        return client;
+    }
+
+    /** Every item of {@code decisions}, {@code alerts} or {@code cases} so far. */
+    public List<JsonNode> feed(String name) {
+        var items = new ArrayList<JsonNode>();
+        for (String after = null; ; ) {
+            var page = client().page(name, after, 10_000).join().orThrow().json();
+            if (page.required("items").isEmpty()) {
+                return items;
+            }
+            page.required("items").forEach(items::add);
+            after = page.required("next").asString();
+        }
+    }
+
+    /** The sum of the series whose names and labels start so. */
+    public static double metric(RingwatchClient node, String series) {
+        return node.get("/metrics")
+                .join()
+                .text()
+                .lines()
+                .filter(line -> line.startsWith(series))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
+    public List<NodeReport> status() {
+        return new Survey(folder).take(Duration.ofSeconds(1));
+    }
+
+    /** Waits until the log has a leader. */
+    public int leader() throws InterruptedException {
+        var found = new int[1];
+        await("a leader", () -> {
+            var leader = status().stream()
+                    .filter(node -> "leader".equals(node.log()))
+                    .findAny();
+            leader.ifPresent(node -> found[0] = node.id());
+            return leader.isPresent();
+        });
+        return found[0];
+    }
+
+    public long pid(int node) {
+        return process(node).orElseThrow().pid();
+    }
+
+    /** With SIGKILL. Returns when the process is gone. */
+    public void kill(int node) throws InterruptedException {
+        process(node).orElseThrow().destroyForcibly();
+        await("the end of node " + node, () -> process(node).isEmpty());
+    }
+
+    public void freeze(int node) throws IOException, InterruptedException {
+        signal("STOP", node);
+    }
+
+    public void thaw(int node) throws IOException, InterruptedException {
+        signal("CONT", node);
+    }
+
+    /** Starts a node that is down, and does not wait for it to be ready. The options go to {@code node}. */
+    public Running start(int node, Object... options) throws IOException, InterruptedException {
+        var line = NodeJvm.command(folder, node);
+        Arrays.stream(options).map(String::valueOf).forEach(line::add);
+        var running = spawn(line);
+        await(
+                "the start of node " + node,
+                () -> process(node).isPresent() || !running.process().isAlive());
+        return running;
+    }
+
+    /** Starts every node that is down, and waits until all are ready. */
+    public void restart() throws IOException, InterruptedException {
+        run("up", "--wait", PATIENCE.toSeconds()).succeeded();
+    }
+
+    public void awaitReady(int node) throws InterruptedException {
+        await(
+                "node " + node + " to be ready",
+                () -> status().stream().anyMatch(report -> report.id() == node && report.ready()));
+    }
+
+    /** Polls until the condition holds, and fails with the cluster's status if that takes minutes. */
+    public void await(String what, BooleanSupplier condition) throws InterruptedException {
+        if (!LocalNodes.await(condition, PATIENCE)) {
+            throw new AssertionError("Waited in vain for " + what + ": " + status());
+        }
+    }
+
+    @Override
+    public void close() {
+        killAll();
+        Runtime.getRuntime().removeShutdownHook(atExit);
+        clients.forEach(RingwatchClient::close);
+        try {
+            ports.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** In a session of its own, like the nodes: Linux shares busy cores out by session, and would starve it. */
+    private Running spawn(List<String> line) throws IOException {
+        var out = Files.createTempFile(scratch, "command", ".out");
+        var err = Files.createTempFile(scratch, "command", ".err");
+        var process = new ProcessBuilder(
+                        Stream.concat(Stream.of("setsid"), line.stream()).toList())
+                .redirectOutput(out.toFile())
+                .redirectError(err.toFile())
+                .start();
+        commands.add(process);
+        return new Running(process, out, err);
+    }
+
+    private Optional<ProcessHandle> process(int node) {
+        return new NodeClaim(folder, node).process();
+    }
+
+    private void signal(String name, int node) throws IOException, InterruptedException {
+        spawn(List.of("sh", "-c", "kill -" + name + " " + pid(node))).finish().succeeded();
+    }
+
+    private void killAll() {
+        for (var command : commands) {
+            var children = command.descendants().toList();
+            command.destroyForcibly().onExit().join();
+            children.forEach(ProcessHandle::destroyForcibly);
+        }
+        try {
+            var _ = LocalNodes.await(
+                    () -> {
+                        var left = IntStream.range(0, nodes)
+                                .mapToObj(this::process)
+                                .flatMap(Optional::stream)
+                                .toList();
+                        left.forEach(ProcessHandle::destroyForcibly);
+                        return left.isEmpty();
+                    },
+                    PATIENCE);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package ringwatch.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeJvmTest {
+    @ParameterizedTest
+    @CsvSource({"5,2,true", "5,8,true", "5,9,true", "5,10,false", "5,32,false", "1,1,false", "1,4,false"})
+    void onlyNodesThatShareUnderTwoCoresEachSaveProcessorTime(int sharing, int cores, boolean saves) {
+        var flags = NodeJvm.flags(sharing, cores, 16_384);
+
+        assertThat(flags.contains("-XX:TieredStopAtLevel=1")).isEqualTo(saves);
+        assertThat(flags.contains("-Dringwatch.crowded=true")).isEqualTo(saves);
+    }
+}

@@ -1,0 +1,140 @@
+package ringwatch.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.tools.cli.StoredCluster.get;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.client.Call;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Opens what release 0.1.0 stored under names that are now spelt another way. {@link StoredMishaps} tells the story. */
+class OldNamesIT {
+    private static final Path ARCHIVE = Path.of("src/test/resources/stored/0.1.0-spellings.tar.gz");
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void unpack() throws Exception {
+        StoredCluster.tar(
+                folder, "--no-same-owner", "-xzf", ARCHIVE.toAbsolutePath().toString());
+    }
+
+    @Test
+    void itsNodesRespellThemselvesThoughOneIsKilledAndComesLate() throws Exception {
+        try (var _ = StoredCluster.takeTurn();
+                var cluster = new LocalCluster(folder, 5)) {
+            for (int node = 0; node < 5; node++) {
+                cluster.start(node);
+            }
+            var edges = cluster.folder().dataFolder(4).resolve("graph/edges").toFile();
+            cluster.await("the search", () -> edges.list((_, name) -> name.startsWith("old-names-")).length > 0);
+            cluster.kill(4);
+            for (int node = 0; node < 4; node++) {
+                cluster.awaitReady(node);
+            }
+            assertIsRespelt(cluster);
+
+            cluster.restart();
+            cluster.kill(0);
+            cluster.kill(1);
+            assertThat(reasons(cluster, "Z1,RC,RINGDEFF:1,5,\nZ2,TC,TA,90,2026-06-04T09:00:00\nZ3,Z,KEPTDEFF:1,5,\n"))
+                    .containsExactly("Z1 []", "Z2 [\"ring\"]", "Z3 [\"mule\"]");
+            cluster.restart();
+            cluster.run("audit").succeeded();
+        }
+    }
+
+    @Test
+    void itsBackupRestoresRespelt() throws Exception {
+        try (var cluster = LocalCluster.up(folder.resolve("restored"), 5, "--restore", folder.resolve("backup"))) {
+            assertIsRespelt(cluster);
+            cluster.run("audit").succeeded();
+        }
+    }
+
+    private void assertIsRespelt(LocalCluster cluster) throws Exception {
+        var shown = JsonMapper.shared().readTree(folder.resolve("answers.json"));
+        for (var feed : List.of("decisions", "alerts")) {
+            StoredClusterIT.assertHasAllOf(
+                    shown.required(feed), get(cluster, "/v1/" + feed).required("items"), feed);
+        }
+        var resends = Files.writeString(folder.resolve("again.csv"), """
+                id,payer,payee,amount,time
+                R2,RINGDEFFXXX:1,RC,95,2026-06-02T09:00:00
+                R2,RINGDEFF:1,RC,95,2026-06-02T09:00:00
+                """);
+        var first = get(cluster, "/v1/transfers/R2").required("position");
+        assertThat(cluster.run("submit", resends).succeeded().jsonLines())
+                .map(row -> row.required("position"))
+                .containsExactly(first, first);
+
+        assertThat(reasons(cluster, """
+                        iban,HC,HA,90,2026-06-03T09:00:00
+                        both,BC,BA,89,2026-06-04T09:00:00
+                        tail,TC,TA,90,2026-06-03T09:00:00
+                        flag,P1,DE23100000000000000099,5,
+                        late,P2,LATEDEFF:1,5,
+                        kept1,P3,KEPTDEFF:1,5,
+                        kept2,P4,KEPTDEFF:2,5,
+                        freed,P5,FREEDEFF:1,5,
+                        paid,P6,FRIEND,5,
+                        phone,P7,PHONED,5,
+                        kin,P8,KINNDEFF:1,5,
+                        none,P9,STRANGER,5,
+                        mail,P10,NOMAIL,5,
+                        round,P11,ROUNDED,5,
+                        """))
+                .containsExactly(
+                        "iban [\"ring\"]",
+                        "both [\"ring\"]",
+                        "tail [\"ring\"]",
+                        "flag [\"mule\"]",
+                        "late [\"mule\"]",
+                        "kept1 [\"mule\"]",
+                        "kept2 [\"mule\"]",
+                        "freed []",
+                        "paid [\"near_mule\"]",
+                        "phone [\"near_mule\"]",
+                        "kin [\"near_mule\"]",
+                        "none []",
+                        "mail []",
+                        "round []");
+
+        assertThat(account(cluster, "TWICDEFF:1").required("customer").asString())
+                .isEqualTo("second");
+        assertThat(account(cluster, "SELFDEFF:1").required("account").asString())
+                .isEqualTo("SELFDEFF:1");
+        assertThat(account(cluster, "STRANGER").required("country").asString()).isEqualTo("UK");
+        assertThat(account(cluster, "4.61394E+18").required("flags")).hasToString("[\"mule\"]");
+        assertThat(get(cluster, "/v1/transfers/H3").required("payee").asString())
+                .isEqualTo("1.23457E+17");
+        assertThat(get(cluster, "/v1/neighbours?kind=account&id=KEPTDEFF:1").toString())
+                .contains("Seen before");
+    }
+
+    /** By the alerts, which come even if a slow machine makes a row time out. */
+    private List<String> reasons(LocalCluster cluster, String rows) throws Exception {
+        StoredCluster.submit(cluster, folder, rows);
+        var alerts = cluster.feed("alerts");
+        return rows.lines()
+                .map(row -> row.substring(0, row.indexOf(',')))
+                .map(id -> id + " "
+                        + alerts.stream()
+                                .filter(alert ->
+                                        alert.required("transfer").asString().equals(id))
+                                .map(alert -> alert.required("kind"))
+                                .toList())
+                .toList();
+    }
+
+    private static JsonNode account(LocalCluster cluster, String id) {
+        return get(cluster, "/v1/accounts/" + Call.encode(id));
+    }
+}

@@ -1,0 +1,69 @@
+package ringwatch.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.config.Blueprint;
+import ringwatch.tools.command.NodeReport;
+
+class ResizingIT {
+    @Test
+    void aLocalClusterGrowsAndLosesItsLeaderUnderLoadAndStartsAgainAsItIs(@TempDir Path scratch) throws Exception {
+        try (var cluster = new LocalCluster(scratch, 6)) {
+            cluster.run("up", "--base-port", cluster.basePort()).succeeded();
+            assertThat(cluster.run("nodes remove", 0).err()).contains("Five nodes must stay");
+            assertThat(cluster.run("nodes remove", 9).err()).contains("There is no node 9");
+            var load = new SteadyLoad(cluster.client(), "T");
+            int leader = cluster.leader();
+            try (load) {
+                cluster.run("nodes add").succeeded();
+                cluster.await("even shares", () -> cluster.status().stream().allMatch(node -> node.shards() == 30));
+                assertThat(cluster.run("nodes remove", 4, 5).err()).contains("Five nodes must stay");
+                assertThat(cluster.status()).hasSize(6).noneMatch(NodeReport::leaving);
+                long pid = cluster.pid(leader);
+
+                cluster.run("nodes remove", leader).succeeded();
+
+                assertThat(ProcessHandle.of(pid)
+                                .flatMap(process -> process.info().command()))
+                        .isEmpty();
+            }
+            cluster.run("down").succeeded();
+            assertThat(cluster.run("node", "--id", leader).err()).contains("There is no node " + leader);
+            cluster.restart();
+
+            assertThat(cluster.status()).hasSize(5).allMatch(node -> node.id() != leader && node.log() != null);
+            assertThat(cluster.feed("decisions")).hasSameSizeAs(load.answers());
+            cluster.run("audit").succeeded();
+        }
+    }
+
+    @Test
+    void aClusterFromInitReplacesAMachineThatIsLost(@TempDir Path scratch) throws Exception {
+        try (var cluster = new LocalCluster(scratch, 6)) {
+            cluster.run(
+                            "init",
+                            "--hosts",
+                            String.join(",", Blueprint.loopbackHosts(5)),
+                            "--base-port",
+                            cluster.basePort())
+                    .succeeded();
+            cluster.restart();
+            cluster.client().submit(SteadyLoad.transfer("T", "A", "B")).join().orThrow();
+            cluster.kill(2);
+
+            cluster.run("nodes add", "--hosts", Blueprint.LOOPBACK).succeeded();
+            cluster.start(5);
+            cluster.run("nodes remove", 2).succeeded();
+            cluster.kill(0);
+            cluster.kill(1);
+
+            var newcomer = cluster.clientOf(5);
+            cluster.await(
+                    "a row from the newcomer",
+                    () -> newcomer.page("decisions", null, 1).join().text().contains("\"T\""));
+        }
+    }
+}

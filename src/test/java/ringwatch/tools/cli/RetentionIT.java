@@ -1,0 +1,72 @@
+package ringwatch.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RetentionIT {
+    @Test
+    void whatHasOutlivedTheRetentionIsGoneAlsoFromARestoredBackup(@TempDir Path scratch) throws Exception {
+        var backup = scratch.resolve("backup");
+        try (var cluster = LocalCluster.up(scratch.resolve("first"), 5)) {
+            var client = cluster.client();
+            assertThat(cluster.run("retention").succeeded().out()).contains("edges:   forever; none forgotten");
+            for (var bad : List.of(
+                    "{}", "{\"edges\":\"P1M\"}", "{\"edges\":\"PT0.5S\"}", "{\"edges\":null,\"records\":\"P1D\"}")) {
+                assertThat(client.post("/v1/retention", bad).join().status())
+                        .as(bad)
+                        .isEqualTo(400);
+            }
+            pay(cluster, "T1", "A", "B");
+            pay(cluster, "T2", "B", "C");
+            cluster.await(
+                    "the change to need a word",
+                    () -> client.post("/v1/retention", "{\"records\":\"PT1S\",\"dry_run\":true}")
+                                    .join()
+                                    .json()
+                                    .path("decisions_forgotten")
+                                    .asInt()
+                            == 2);
+            assertThat(cluster.run("retention", "--records", "PT1S").err()).contains("forget 2 rows");
+            assertThat(client.transfer("T1").join().status()).isEqualTo(200);
+
+            cluster.run("retention", "--records", "PT1S", "--confirm").succeeded();
+            cluster.await(
+                    "T2 to be forgotten", () -> client.transfer("T2").join().status() == 404);
+            assertThat(cluster.run("retention", "--edges", "P1D", "--records", "P2D")
+                            .succeeded()
+                            .out())
+                    .contains("records: PT48H; forgotten through position");
+            pay(cluster, "T1", "C", "A"); // Its id is free, and it closes no ring.
+            pay(cluster, "T3", "A", "B");
+            assertThat(client.page("decisions", "1", 10).join().status()).isEqualTo(410);
+            cluster.run("backup", backup).succeeded();
+        }
+        try (var cluster = LocalCluster.up(scratch.resolve("second"), 5, "--restore", backup)) {
+            assertThat(cluster.feed("decisions"))
+                    .extracting(row -> row.path("id").asString())
+                    .containsExactly("T1", "T3");
+            assertThat(cluster.client()
+                            .transfer("T1")
+                            .join()
+                            .json()
+                            .path("payer")
+                            .asString())
+                    .isEqualTo("C");
+            pay(cluster, "T2", "B", "C");
+            cluster.await("an alert", () -> !cluster.feed("alerts").isEmpty());
+            assertThat(cluster.feed("alerts"))
+                    .extracting(alert -> alert.path("id").asString())
+                    .containsExactly("T2/ring");
+            assertThat(cluster.run("retention").succeeded().out()).contains("edges:   PT24H");
+            cluster.run("audit").succeeded();
+        }
+    }
+
+    private static void pay(LocalCluster cluster, String id, String payer, String payee) {
+        cluster.client().submit(SteadyLoad.transfer(id, payer, payee)).join().orThrow();
+    }
+}

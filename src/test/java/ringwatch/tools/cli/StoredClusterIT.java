@@ -1,0 +1,102 @@
+package ringwatch.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.tools.cli.StoredCluster.get;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.client.ClientSettings;
+import ringwatch.client.Reply;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What release 0.1.0 stored must keep opening. A failure here asks for a migration, not for a new archive. */
+class StoredClusterIT {
+    private static final Path ARCHIVE = Path.of("src/test/resources/stored/0.1.0.tar.gz");
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void unpack() throws Exception {
+        StoredCluster.tar(
+                folder, "--no-same-owner", "-xzf", ARCHIVE.toAbsolutePath().toString());
+    }
+
+    @Test
+    void itsNodesOpenTheirOwnFilesAndGoOn() throws Exception {
+        try (var _ = StoredCluster.takeTurn();
+                var cluster = new LocalCluster(folder, 5)) {
+            cluster.restart();
+
+            assertIsWhole(cluster);
+            for (int node = 0; node < 5; node++) {
+                assertThat(Files.readString(cluster.folder().dir().resolve("logs/node-" + node + ".log")))
+                        .doesNotContain("Dropping", "damaged");
+            }
+        }
+    }
+
+    @Test
+    void itsBackupRestores() throws Exception {
+        try (var cluster = LocalCluster.up(folder.resolve("restored"), 5, "--restore", folder.resolve("backup"))) {
+            assertIsWhole(cluster);
+        }
+    }
+
+    private void assertIsWhole(LocalCluster cluster) throws Exception {
+        var answers = read("answers.json");
+        assertThat(answers.required("/v1/alerts").required("items"))
+                .map(alert -> alert.required("id").asString())
+                .containsExactlyInAnyOrder("R3/ring", "N1/mule", "N2/near_mule", "F2/high_risk_flow", "N3/mule");
+        answers.forEachEntry((path, then) -> assertHasAllOf(then, get(cluster, path), path));
+
+        assertThat(as("bank", cluster, "/v1/transfers/B1")
+                        .json()
+                        .required("payer")
+                        .asString())
+                .isEqualTo("ZOË");
+        assertThat(as("analyst", cluster, "/v1/alerts").status()).isEqualTo(200);
+        assertThat(as("revoked", cluster, "/v1/alerts").status()).isEqualTo(401);
+
+        assertThat(cluster.run("import", folder.resolve("data-set"))
+                        .succeeded()
+                        .out()
+                        .lines())
+                .allMatch(line -> line.contains(" 0 rows saved"));
+        StoredCluster.submit(
+                cluster, folder, "R3,RC,RA,90,\nO4,OD,OA,850,2026-06-04T09:00:00\nN4,CY,KIN,5,\nN5,DI,FREED,5,\n");
+        assertThat(cluster.feed("alerts").stream().skip(5))
+                .map(alert -> alert.required("id").asString() + " " + alert.required("transfers"))
+                .containsExactlyInAnyOrder("O4/ring [\"H1\",\"O2\",\"O3\",\"O4\"]", "N4/near_mule []");
+        cluster.run("audit").succeeded();
+    }
+
+    /** A later release may add fields to an answer. */
+    static void assertHasAllOf(JsonNode then, JsonNode now, String place) {
+        if (then.isObject()) {
+            then.forEachEntry((name, value) -> assertHasAllOf(value, now.path(name), place + " " + name));
+        } else if (then.isArray()) {
+            assertThat(now.size()).as(place).isEqualTo(then.size());
+            for (int i = 0; i < then.size(); i++) {
+                assertHasAllOf(then.get(i), now.get(i), place + " " + i);
+            }
+        } else {
+            assertThat((Object) now).as(place).isEqualTo(then);
+        }
+    }
+
+    private Reply as(String holder, LocalCluster cluster, String path) {
+        var token = read("tokens.json").required(holder).required("token").asString();
+        return cluster.client(ClientSettings.of(cluster.folder()).withToken(token))
+                .get(path)
+                .join();
+    }
+
+    private JsonNode read(String name) {
+        return JsonMapper.shared().readTree(folder.resolve(name));
+    }
+}

@@ -1,0 +1,25 @@
+package ringwatch.tools.dataset;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TransferReaderTest {
+    @Test
+    void namesTheColumnsThatItLeavesOut(@TempDir Path dir) throws IOException {
+        var file = Files.writeString(
+                dir.resolve("live.csv"), "id,payer,payee,amount,timestamp,country\nT1,A,B,5,2026-06-13T21:05:00Z,KP\n");
+        var entries = new ArrayList<TransferReader.Entry>();
+        var notes = new ArrayList<String>();
+
+        new TransferReader(new DataFile(file), entries::add, notes::add).read(ReadOptions.NONE);
+
+        assertThat(entries).hasSize(1);
+        assertThat(notes).containsExactly("live.csv: ignoring the columns timestamp, country");
+    }
+}
