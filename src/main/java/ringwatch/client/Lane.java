@@ -34,13 +34,13 @@ final class Lane extends VerticleBase {
     private final boolean stays;
     private final HttpVersion version;
     private final List<Link> links = new ArrayList<>();
-    private final Shares shares;
+    private final NodeWeights shares;
     /** Each node earns its share at each turn, and gets a call once it has earned a whole one. */
     private final double[] credit;
 
     private int turn;
 
-    private Lane(ClientSettings settings, Shares shares, boolean stays, HttpVersion version) {
+    private Lane(ClientSettings settings, NodeWeights shares, boolean stays, HttpVersion version) {
         this.shares = shares;
         credit = new double[settings.nodes().size()];
         this.version = version;
@@ -50,7 +50,7 @@ final class Lane extends VerticleBase {
     }
 
     /** Each has its own Vert.x, because a shared one gives some lanes the same thread and leaves others idle. */
-    static Lane started(ClientSettings settings, Shares shares, boolean stays, HttpVersion version) {
+    static Lane started(ClientSettings settings, NodeWeights shares, boolean stays, HttpVersion version) {
         var vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setMaxEventLoopExecuteTime(STUCK_AFTER.toNanos())
@@ -171,7 +171,7 @@ final class Lane extends VerticleBase {
         public void answered(Link link, int status, @Nullable String retryAfter, byte[] body) {
             if (call.isTransfers()) {
                 long now = System.nanoTime();
-                shares.onAnswer(node, status == REFUSED ? Shares.SLOWEST_NANOS : now - attemptNanos, now);
+                shares.onAnswer(node, status == REFUSED ? NodeWeights.SLOWEST_NANOS : now - attemptNanos, now);
             }
             maybeSaved |= status == UNKNOWN;
             refusals += status == REFUSED ? 1 : 0;

@@ -46,7 +46,7 @@ public final class RingwatchClient implements AutoCloseable {
 
     private RingwatchClient(ClientSettings settings, boolean stays, HttpVersion version) {
         this.settings = settings;
-        var shares = new Shares(settings.nodes().size(), System.nanoTime());
+        var shares = new NodeWeights(settings.nodes().size(), System.nanoTime());
         lanes = Stream.generate(() -> Lane.started(settings, shares, stays, version))
                 .limit(settings.threads())
                 .toList();

@@ -9,7 +9,7 @@ import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.mesh.NodeStatus;
-import ringwatch.cluster.reads.Mishaps;
+import ringwatch.cluster.reads.FailureLog;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.serve.Controls;
@@ -89,8 +89,8 @@ public final class Node implements Service {
         return parts.ingest.isRefusing();
     }
 
-    public Mishaps mishaps() {
-        return parts.shards.mishaps();
+    public FailureLog failureLog() {
+        return parts.shards.failureLog();
     }
 
     public PrometheusRegistry metrics() {

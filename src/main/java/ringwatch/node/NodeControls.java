@@ -8,9 +8,9 @@ import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.placement.PlacementController;
 import ringwatch.cluster.placement.Resize;
 import ringwatch.cluster.placement.Resizer;
-import ringwatch.cluster.placement.Steward;
 import ringwatch.pipeline.retention.Forgetting;
 import ringwatch.pipeline.retention.Holds;
 import ringwatch.serve.Controls;
@@ -27,7 +27,7 @@ final class NodeControls implements Controls {
     private final Inquiries inquiries;
     private final ReplicatedLog log;
     private final Presence presence;
-    private final Steward steward;
+    private final PlacementController placementController;
     private final Resizer resizer;
     private final Holds holds;
 
@@ -37,14 +37,14 @@ final class NodeControls implements Controls {
             Inquiries inquiries,
             ReplicatedLog log,
             Presence presence,
-            Steward steward,
+            PlacementController placementController,
             Resizer resizer,
             Holds holds) {
         this.holds = holds;
         this.resizer = resizer;
         this.log = log;
         this.presence = presence;
-        this.steward = steward;
+        this.placementController = placementController;
         this.config = config;
         this.keyring = keyring;
         this.inquiries = inquiries;
@@ -82,7 +82,7 @@ final class NodeControls implements Controls {
             return false;
         }
         log.declareLost(node);
-        steward.declareLost(node);
+        placementController.declareLost(node);
         return true;
     }
 

@@ -18,8 +18,8 @@ import ringwatch.cluster.mesh.Leadership;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.placement.PlacementController;
 import ringwatch.cluster.placement.Resizer;
-import ringwatch.cluster.placement.Steward;
 import ringwatch.cluster.reads.Questions;
 import ringwatch.cluster.reads.Shards;
 import ringwatch.cluster.uplink.Outbox;
@@ -34,7 +34,7 @@ import ringwatch.pipeline.check.Takeover;
 import ringwatch.pipeline.check.Worker;
 import ringwatch.pipeline.check.mule.MuleCheck;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
-import ringwatch.pipeline.check.mule.filter.Limits;
+import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.pipeline.check.trail.FlowCheck;
 import ringwatch.pipeline.check.trail.HardSearches;
 import ringwatch.pipeline.check.trail.LegCacheFiles;
@@ -93,7 +93,7 @@ final class Parts {
     final Upgrade upgrade;
     final Sequencer sequencer;
     final HandOver handOver;
-    final Steward steward;
+    final PlacementController placementController;
     final Dispatcher dispatcher;
     final Worker worker;
     final Recorder recorder;
@@ -133,7 +133,7 @@ final class Parts {
                 stores.edges(),
                 kept,
                 storage.copies::whole,
-                Limits.DEFAULT,
+                Thresholds.DEFAULT,
                 Optional.of(new FilterFiles(machine.disk(), config.id().toString())));
         var slowLoop = machine.loop("slow");
         hardSearches = new HardSearches(keys, slowLoop);
@@ -175,7 +175,7 @@ final class Parts {
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
         var poll = new LeaderPoll(front, mesh, ledger, leadership, outbox);
         handOver = new HandOver(front, mesh, machine.log(), ledger, presence, poll, follower::isBackedUp);
-        steward = new Steward(
+        placementController = new PlacementController(
                 front, ledger, presence, sequencer::leads, sequencer::propose, handOver, config.rebuildAfter());
 
         var writeLoops = new Rebuilder.Loops(storage.writeLoop, storage.upkeepLoop, shards.background());
@@ -221,11 +221,11 @@ final class Parts {
         ReadMetrics.show(metrics, shards);
         machine.showCosts(metrics);
         gauges.watch(ingest);
-        Failures.show(metrics, shards.mishaps());
+        Failures.show(metrics, shards.failureLog());
         intake = traffic.watch(ingest);
         var holds = new Holds(front, mesh, ledger, checkpointer.eraser());
         controls = new NodeControls(
-                config, keyring, inquiries, machine.log(), presence, steward, new Resizer(uplink), holds);
+                config, keyring, inquiries, machine.log(), presence, placementController, new Resizer(uplink), holds);
         readiness = new Readiness(id, machine, ledger, presence, front::nowNanos, outbox, writer, checkpointer, checks);
 
         var serveLoop = machine.loop("serve");

@@ -50,7 +50,7 @@ final class Relay implements Follower.Listener {
                 begin(parts.storage.restoredFrom.whole());
             }
             parts.follower.onLogChanged();
-            parts.steward.start();
+            parts.placementController.start();
             if (!parts.checks.isEmpty()) {
                 parts.legCacheFiles.start();
                 parts.legExchange.start();

@@ -22,7 +22,7 @@ final class Storage {
     final Loop upkeepLoop;
     final WriteQueue queue;
 
-    final Room room;
+    final FreeSpace room;
 
     Storage(ClusterConfig config, int id, Machine machine) {
 
@@ -34,7 +34,7 @@ final class Storage {
         writeLoop = machine.loop("write");
         upkeepLoop = machine.loop("upkeep");
         queue = new WriteQueue(writeLoop);
-        room = new Room(machine, stores.edges(), writeLoop.nowNanos());
+        room = new FreeSpace(machine, stores.edges(), writeLoop.nowNanos());
     }
 
     /** On a loop that may wait for the disk, but not for long. */

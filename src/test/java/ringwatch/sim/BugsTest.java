@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Reason;
-import ringwatch.cluster.reads.Mishaps;
+import ringwatch.cluster.reads.FailureLog;
 import ringwatch.serve.query.Read;
 
 /** Every node has the same bug. Besides what each story asserts, every checker watches it. */
@@ -30,7 +30,7 @@ class BugsTest {
         cluster.runFor(ofSeconds(9));
 
         assertThat(cluster.hosts).allMatch(Host::isReady);
-        assertThat(failures(place == BuggyCheck.Place.IN_ANSWERING ? Mishaps.Work.QUESTION : Mishaps.Work.CHECK))
+        assertThat(failures(place == BuggyCheck.Place.IN_ANSWERING ? FailureLog.Work.QUESTION : FailureLog.Work.CHECK))
                 .isGreaterThanOrEqualTo(3);
         assertThat(cluster.decide(cluster.leader(), cluster.world.harmless()).decision())
                 .isEqualTo(Decision.APPROVE);
@@ -61,11 +61,11 @@ class BugsTest {
         cluster.runFor(ofSeconds(1));
 
         assertThat(answers).singleElement().isInstanceOf(Read.Unavailable.class);
-        assertThat(failures(Mishaps.Work.READ)).isOne();
+        assertThat(failures(FailureLog.Work.READ)).isOne();
         cluster.healAndCheck();
     }
 
-    private long failures(Mishaps.Work work) {
+    private long failures(FailureLog.Work work) {
         return cluster.hosts.stream().mapToLong(host -> host.failures(work)).sum();
     }
 }

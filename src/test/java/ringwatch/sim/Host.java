@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.mesh.NodeStatus;
-import ringwatch.cluster.reads.Mishaps;
+import ringwatch.cluster.reads.FailureLog;
 import ringwatch.node.Node;
 import ringwatch.serve.Service;
 import ringwatch.store.Damaged;
@@ -173,8 +173,8 @@ final class Host {
         return Optional.ofNullable(service).map(Service::status);
     }
 
-    long failures(Mishaps.Work work) {
-        return service == null ? 0 : service.mishaps().count(work);
+    long failures(FailureLog.Work work) {
+        return service == null ? 0 : service.failureLog().count(work);
     }
 
     boolean isReady() {

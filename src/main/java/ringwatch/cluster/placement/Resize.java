@@ -7,7 +7,7 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
 
-/** An operator's wish for one node more or fewer. It changes only the members, and the steward then moves the rest. */
+/** An operator's wish for one node more or fewer. It changes only the members, and the placement controller then moves the rest. */
 public sealed interface Resize {
     boolean isMetBy(Placement placement);
 

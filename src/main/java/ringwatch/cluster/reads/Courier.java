@@ -48,14 +48,14 @@ final class Courier {
     /** One message. A ping has no batch. */
     private static final class Attempt {
         final long id;
-        final @Nullable Batch batch;
+        final @Nullable QuestionBatch batch;
         final int node;
         final long index;
         final long sentNanos;
         int reminders;
         long remindedNanos;
 
-        Attempt(long id, @Nullable Batch batch, int node, long index, long sentNanos) {
+        Attempt(long id, @Nullable QuestionBatch batch, int node, long index, long sentNanos) {
             this.id = id;
             this.batch = batch;
             this.node = node;
@@ -78,15 +78,15 @@ final class Courier {
     private final int window;
 
     /** By group, the batch that still takes questions. */
-    private @Nullable Batch[] filling = new Batch[0];
+    private @Nullable QuestionBatch[] filling = new QuestionBatch[0];
 
-    private final ArrayDeque<Batch> unsent = new ArrayDeque<>();
+    private final ArrayDeque<QuestionBatch> unsent = new ArrayDeque<>();
     private final Long2ObjectLinkedOpenHashMap<Attempt> attempts = new Long2ObjectLinkedOpenHashMap<>();
 
     /** Those that all copies have handed back, or that have none to go to. */
-    private final List<Batch> resting = new ArrayList<>();
+    private final List<QuestionBatch> resting = new ArrayList<>();
 
-    /** For this loop's own desk. They are answered after the others have left, with no further wait in the loop's queue. */
+    /** For this loop's own responder. They are answered after the others have left, with no further wait in the loop's queue. */
     private final ArrayDeque<Asks> own = new ArrayDeque<>();
 
     private boolean sweeping;
@@ -109,11 +109,11 @@ final class Courier {
     void ask(Job job, Groups groups, int shard, Question<?> question, Consumer<?> taker) {
         var group = groups.of(shard);
         if (filling.length < groups.count()) {
-            filling = new Batch[groups.count()];
+            filling = new QuestionBatch[groups.count()];
         }
         var batch = filling[group.number()];
         if (batch == null || batch.version != groups.version() || batch.size() == batchSize) {
-            batch = new Batch(group, groups.version());
+            batch = new QuestionBatch(group, groups.version());
             filling[group.number()] = batch;
             unsent.add(batch);
             flushing.request();
@@ -126,7 +126,7 @@ final class Courier {
         var groups = shards.groups();
         var only = new BitSet();
         only.set(shard);
-        var batch = new Batch(groups.of(shard).only(only), groups.version());
+        var batch = new QuestionBatch(groups.of(shard).only(only), groups.version());
         batch.add(job, shard, shards.questions().kindOf(question), question, taker);
         batch.isAlone = true;
         unsent.add(batch);
@@ -151,7 +151,7 @@ final class Courier {
         var batch = attempt.batch;
         if (batch != null) {
             batch.heldBy.rem(attempt.node);
-            batch.take(replies.answers(), shards.mishaps());
+            batch.take(replies.answers(), shards.failureLog());
             if (batch.isWanted()) {
                 onHandedBack(batch, attempt.node, replies.behind(), now);
             }
@@ -186,7 +186,7 @@ final class Courier {
     }
 
     /** A copy that gets no questions is asked whether, and how soon, it could answer them. */
-    private void pingUnknown(Batch batch, long now) {
+    private void pingUnknown(QuestionBatch batch, long now) {
         for (int node : batch.group.copies()) {
             var peer = peers.get(node);
             boolean isUnknown = peer.stalled || (lane == Lane.QUICK && peers.timings.isStale(node, now));
@@ -196,7 +196,7 @@ final class Courier {
         }
     }
 
-    private void send(Batch batch, int node, Sent why, long now) {
+    private void send(QuestionBatch batch, int node, Sent why, long now) {
         batch.heldBy.add(node);
         batch.dueNanos = now;
         var label = labels.apply(begin(batch, node, batch.index(), now).id);
@@ -217,7 +217,7 @@ final class Courier {
         shards.send(attempt.node, asks);
     }
 
-    private Attempt begin(@Nullable Batch batch, int node, long index, long now) {
+    private Attempt begin(@Nullable QuestionBatch batch, int node, long index, long now) {
         var attempt = new Attempt(++lastId, batch, node, index, now);
         attempts.put(attempt.id, attempt);
         peers.get(node).open++;
@@ -225,7 +225,7 @@ final class Courier {
         return attempt;
     }
 
-    private void onHandedBack(Batch batch, int node, boolean behind, long now) {
+    private void onHandedBack(QuestionBatch batch, int node, boolean behind, long now) {
         for (int i = 0; i < batch.group.copies().length; i++) {
             batch.handedBack |= batch.group.copies()[i] == node ? 1 << i : 0;
         }
@@ -234,7 +234,7 @@ final class Courier {
     }
 
     /** Unless a node that is answering holds it, a batch goes to the next copy, or rests if there is none. */
-    private void moveOn(Batch batch, long now) {
+    private void moveOn(QuestionBatch batch, long now) {
         if (batch.isResting
                 || batch.heldBy
                         .intStream()
@@ -253,7 +253,7 @@ final class Courier {
     }
 
     /** Each copy may lack only some of the group's shards, or fail at one question. So a refused batch is taken apart. */
-    private void beginRound(Batch batch, long now) {
+    private void beginRound(QuestionBatch batch, long now) {
         batch.isResting = false;
         if (!batch.isWanted()) {
             return;
@@ -334,7 +334,7 @@ final class Courier {
     }
 
     /** Not to a copy that has a long queue itself, which would only feed an overload. */
-    private void hedge(Batch batch, long hedgeNanos, long now) {
+    private void hedge(QuestionBatch batch, long hedgeNanos, long now) {
         int next = credit >= HEDGE_COST ? peers.best(batch) : Peers.NONE;
         if (next != Peers.NONE
                 && peers.standing(next) != Standing.SILENT

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Some work that reads the shards as of an entry of the log, until it is done or any thread calls it off. */
 public final class Job {
     /** What follows from an exception in a job that the node can do without. */
-    record Fallback(Mishaps.Work work, Runnable onFailure) {}
+    record Fallback(FailureLog.Work work, Runnable onFailure) {}
 
     private final long index;
     private final @Nullable Fallback fallback;
@@ -35,7 +35,7 @@ public final class Job {
     }
 
     /** An exception calls this job off and then runs {@code onFailure}, on any thread. The node goes on. */
-    public static Job expendable(long index, Mishaps.Work work, Runnable onFailure) {
+    public static Job expendable(long index, FailureLog.Work work, Runnable onFailure) {
         return new Job(index, new Fallback(work, onFailure), new AtomicBoolean());
     }
 
@@ -86,18 +86,18 @@ public final class Job {
     }
 
     /** Runs the job's next step, unless it is called off. */
-    <T> void step(Consumer<T> step, T input, Mishaps mishaps) {
+    <T> void step(Consumer<T> step, T input, FailureLog failureLog) {
         try {
             if (!isCalledOff()) {
-                long beganNanos = mishaps.nowNanos();
+                long beganNanos = failureLog.nowNanos();
                 step.accept(input);
-                onStepped(beganNanos, mishaps.nowNanos());
+                onStepped(beganNanos, failureLog.nowNanos());
             }
         } catch (RuntimeException | StackOverflowError failure) {
             if (fallback == null) {
                 throw failure;
             }
-            mishaps.survive(fallback.work, failure);
+            failureLog.survive(fallback.work, failure);
             if (!calledOff.getAndSet(true)) {
                 fallback.onFailure.run();
             }

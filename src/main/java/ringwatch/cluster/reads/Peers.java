@@ -57,7 +57,7 @@ final class Peers {
     }
 
     /** For a check's first try: by timings, among the built copies that are ready. */
-    int steered(Batch batch, long now) {
+    int steered(QuestionBatch batch, long now) {
         int[] copies = batch.group.copies();
         boolean first = standing(copies[1]) == Standing.READY;
         boolean second = standing(copies[2]) == Standing.READY;
@@ -68,7 +68,7 @@ final class Peers {
     }
 
     /** Of the copies that neither hold the batch nor have handed it back, or {@link #NONE}. Home wins among equals. */
-    int best(Batch batch) {
+    int best(QuestionBatch batch) {
         int[] copies = batch.group.copies();
         int best = NONE;
         for (int i = 0; i < copies.length; i++) {

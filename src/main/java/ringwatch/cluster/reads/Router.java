@@ -15,15 +15,15 @@ public final class Router {
     private final long incarnation;
     private final int number;
     private final Shards shards;
-    private final Mishaps mishaps;
+    private final FailureLog failureLog;
     private final Map<Lane, Courier> couriers = new EnumMap<>(Lane.class);
 
-    Router(Loop loop, long incarnation, int number, Shards shards, Mishaps mishaps) {
+    Router(Loop loop, long incarnation, int number, Shards shards, FailureLog failureLog) {
         this.loop = loop;
         this.incarnation = incarnation;
         this.number = number;
         this.shards = shards;
-        this.mishaps = mishaps;
+        this.failureLog = failureLog;
     }
 
     public Loop loop() {
@@ -42,7 +42,7 @@ public final class Router {
 
     /** The same, for a caller on this router's loop. */
     public void runNow(Job job, Consumer<Reads> step) {
-        job.step(step, reads(job), mishaps);
+        job.step(step, reads(job), failureLog);
     }
 
     void onReplies(Questions.Replies replies, long arrivedNanos) {
@@ -93,7 +93,7 @@ public final class Router {
 
         @Override
         public void after(long delayNanos, Consumer<Reads> rest) {
-            loop.after(delayNanos, () -> job.step(rest, this, mishaps));
+            loop.after(delayNanos, () -> job.step(rest, this, failureLog));
         }
 
         @Override
@@ -112,7 +112,7 @@ public final class Router {
     }
 
     /** The items of {@link Reads#askGroups} that lie in one group. */
-    private final class Part<A> implements Batch.Divisible {
+    private final class Part<A> implements QuestionBatch.Divisible {
         private final Job job;
         private final int[] shardOf;
         private final int[] items;
@@ -137,7 +137,8 @@ public final class Router {
         public void divide(Courier courier) {
             for (int[] some : Groups.split(shardOf, items, shard -> shard)) {
                 Consumer<A> taker = answer -> then.accept(some, answer);
-                job.step(them -> courier.askAlone(job, shardOf[them[0]], question.apply(them), taker), some, mishaps);
+                job.step(
+                        them -> courier.askAlone(job, shardOf[them[0]], question.apply(them), taker), some, failureLog);
             }
         }
     }

@@ -17,7 +17,7 @@ import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.reads.Questions.Asks;
 import ringwatch.cluster.reads.Questions.Replies;
 
-/** This node's end of all reads across shards: a router and a desk on each loop that reads. */
+/** This node's end of all reads across shards: a router and a responder on each loop that reads. */
 public final class Shards {
     private static final long FREE_NANOS = Nanos.micros(400);
 
@@ -42,12 +42,12 @@ public final class Shards {
     private final int quickLoops;
     private final Map<Sent, LongAdder> sent = new EnumMap<>(Sent.class);
     private final LongAdder questionsSent = new LongAdder();
-    private final Mishaps mishaps;
+    private final FailureLog failureLog;
 
     /** Those of the quick loops, then of the slow one, the query one, the front one and the background one. */
     private final List<Router> routers = new ArrayList<>();
 
-    private final List<Desk> desks = new ArrayList<>();
+    private final List<Responder> responders = new ArrayList<>();
     private volatile Groups groups;
 
     public Shards(
@@ -62,15 +62,15 @@ public final class Shards {
         this.ledger = ledger;
         this.presence = presence;
         this.questions = questions;
-        this.mishaps = new Mishaps(loops.front::nowNanos);
+        this.failureLog = new FailureLog(loops.front::nowNanos);
         this.quickLoops = loops.quick.size();
         this.groups = new Groups(ledger.placement(), mesh.self());
         Arrays.stream(Sent.values()).forEach(why -> sent.put(why, new LongAdder()));
         for (var loop : Stream.concat(
                         loops.quick.stream(), Stream.of(loops.slow, loops.query, loops.front, loops.background))
                 .toList()) {
-            routers.add(new Router(loop, incarnation, routers.size(), this, mishaps));
-            desks.add(new Desk(loop, mesh, copies, mishaps));
+            routers.add(new Router(loop, incarnation, routers.size(), this, failureLog));
+            responders.add(new Responder(loop, mesh, copies, failureLog));
         }
         mesh.listen(Asks.class, questions.asksCodec(), this::onAsks);
         mesh.listen(Replies.class, questions.repliesCodec(), this::onReplies);
@@ -96,8 +96,8 @@ public final class Shards {
         return routers.get(quickLoops + 3);
     }
 
-    public Mishaps mishaps() {
-        return mishaps;
+    public FailureLog failureLog() {
+        return failureLog;
     }
 
     /** From any thread: how many messages this node has sent to copies, its own included. */
@@ -143,14 +143,14 @@ public final class Shards {
         try {
             mesh.send(node, asks, asks.label().way());
         } catch (RuntimeException unwritable) {
-            mishaps.survive(Mishaps.Work.QUESTION, unwritable);
+            failureLog.survive(FailureLog.Work.QUESTION, unwritable);
         }
     }
 
     /** A quick loop answers its own questions to this node, with no change of thread. */
-    Desk deskFor(int from, Asks asks) {
+    Responder deskFor(int from, Asks asks) {
         int router = asks.label().router();
-        return desks.get(
+        return responders.get(
                 switch (asks.label().lane()) {
                     case QUICK -> from == mesh.self() ? router % quickLoops : firstFree();
                     case SLOW -> quickLoops;
@@ -174,11 +174,13 @@ public final class Shards {
         return best;
     }
 
-    /** Any quick desk may hold what a reminder is about, so it must pass them all. */
+    /** Any quick responder may hold what a reminder is about, so it must pass them all. */
     private void onAsks(int from, Asks asks) {
         if (asks.isReminder() && asks.label().lane() == Question.Lane.QUICK) {
             var desksLeft = new AtomicInteger(quickLoops);
-            desks.subList(0, quickLoops).forEach(desk -> desk.take(from, asks, () -> desksLeft.decrementAndGet() == 0));
+            responders
+                    .subList(0, quickLoops)
+                    .forEach(responder -> responder.take(from, asks, () -> desksLeft.decrementAndGet() == 0));
         } else {
             deskFor(from, asks).take(from, asks, () -> true);
         }

@@ -180,10 +180,10 @@ public final class NodeProcess {
     }
 
     private void keepChronicle(Node node, CompletableFuture<?> until) {
-        var chronicle = new Chronicle(
+        var statusLog = new StatusLog(
                 config.rebuildAfter(), (level, text) -> LOG.atLevel(level).log(text));
         while (!until.isDone()) {
-            chronicle.note(node.status(), node.peers(), node.placement().staying());
+            statusLog.note(node.status(), node.peers(), node.placement().staying());
             LockSupport.parkNanos(WATCH_NANOS);
         }
     }

@@ -37,19 +37,19 @@ final class CheckLoop {
     private final Router router;
     private final Loop loop;
     private final List<Check> checks;
-    private final Consumer<Run> onEnded;
+    private final Consumer<CheckRun> onEnded;
 
     /** The ledger's owed checks bound it. */
-    private final ArrayDeque<Run> late = new ArrayDeque<>();
+    private final ArrayDeque<CheckRun> late = new ArrayDeque<>();
 
-    private final List<Run> lateUnderWay = new ArrayList<>();
+    private final List<CheckRun> lateUnderWay = new ArrayList<>();
     private final AtomicInteger waitingInTime = new AtomicInteger();
     private volatile long firstStepNanos;
     private volatile boolean hasLate;
     private long lateSinceNanos;
 
     /** {@code onEnded} is called from any thread. */
-    CheckLoop(Router router, List<Check> checks, Consumer<Run> onEnded) {
+    CheckLoop(Router router, List<Check> checks, Consumer<CheckRun> onEnded) {
         this.router = router;
         this.loop = router.loop();
         this.checks = checks;
@@ -74,7 +74,7 @@ final class CheckLoop {
         return hasLate;
     }
 
-    void addInTime(List<Run> runs) {
+    void addInTime(List<CheckRun> runs) {
         long addedNanos = loop.nowNanos();
         waitingInTime.addAndGet(runs.size());
         loop.execute(() -> {
@@ -87,11 +87,11 @@ final class CheckLoop {
         });
     }
 
-    void addLate(List<Run> runs) {
+    void addLate(List<CheckRun> runs) {
         loop.execute(() -> putOff(runs));
     }
 
-    private void putOff(List<Run> runs) {
+    private void putOff(List<CheckRun> runs) {
         late.addAll(runs);
         if (!hasLate) {
             hasLate = true;
@@ -122,7 +122,7 @@ final class CheckLoop {
         }
     }
 
-    private void begin(Run run) {
+    private void begin(CheckRun run) {
         run.begunNanos = loop.nowNanos();
         run.hasBegun = true;
         router.runNow(

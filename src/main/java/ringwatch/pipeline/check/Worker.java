@@ -71,9 +71,9 @@ public final class Worker {
     private final LongSupplier writerLagNanos;
 
     /** Until the ledger no longer owes them. */
-    private final Long2ObjectOpenHashMap<Run> runs = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<CheckRun> runs = new Long2ObjectOpenHashMap<>();
 
-    private final Queue<Run> ended = new ConcurrentLinkedQueue<>();
+    private final Queue<CheckRun> ended = new ConcurrentLinkedQueue<>();
 
     /** Assignments that came before their notice did. */
     private final ArrayDeque<Early> early = new ArrayDeque<>();
@@ -195,11 +195,11 @@ public final class Worker {
             early.add(new Early(asker, assigned));
             return;
         }
-        var fresh = new ArrayList<Run>(positions.length);
+        var fresh = new ArrayList<CheckRun>(positions.length);
         for (long position : positions) {
             var run = runs.get(position);
             if (run == null && ledger.owed().contains(position)) {
-                run = new Run(ledger.owed().subject(position), ledger.index(), asker, this::onFailed);
+                run = new CheckRun(ledger.owed().subject(position), ledger.index(), asker, this::onFailed);
                 runs.put(position, run);
                 fresh.add(run);
             } else if (run != null && asker == mesh.self() && run.asker != asker) {
@@ -234,14 +234,14 @@ public final class Worker {
     }
 
     /** From any thread. The check stays owed, so other nodes take it over, and later this one again. */
-    private void onFailed(Run run) {
+    private void onFailed(CheckRun run) {
         long position = run.subject.position();
         LOG.warn("The check of the transfer at position {} failed, and is still owed", position);
         loop.after(RETRY_NANOS, () -> runs.remove(position));
     }
 
     /** From any thread. */
-    private void onEnded(Run run) {
+    private void onEnded(CheckRun run) {
         ended.add(run);
         uplink.wake();
     }

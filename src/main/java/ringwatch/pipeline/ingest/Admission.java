@@ -8,7 +8,7 @@ import ringwatch.cluster.mesh.Mesh;
 
 /**
  * The rule for overload. While no queue {@linkplain StandingQueue stands}, all is let in, up to a hard bound. While one does,
- * and until nobody is refused any more, senders that are over their {@linkplain Shares share} get only the room that a {@link
+ * and until nobody is refused any more, senders that are over their {@linkplain FairShares share} get only the room that a {@link
  * Window} leaves.
  *
  * <p>Owned by the front loop. The threads that read requests apply the rule themselves, so a refusal costs that loop nothing.
@@ -45,7 +45,7 @@ public final class Admission {
     private final Mesh mesh;
     private final Ledger ledger;
     private final QueueDelay delay;
-    private final Shares shares = new Shares();
+    private final FairShares shares = new FairShares();
     private final AnswerTimes answers = new AnswerTimes();
     private final StandingQueue queue;
     private final Window window = new Window(FLOOR, MAX_UNDER_WAY);

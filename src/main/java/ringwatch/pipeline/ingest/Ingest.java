@@ -37,7 +37,7 @@ public final class Ingest implements Intake {
     private final SlowStart slowStart;
     private final Pacer pacer;
     private final Replies replies;
-    private final Importer importer;
+    private final ImportQueue importer;
     private final TransferLookup lookup;
 
     /** Admission bounds the small ones, and the HTTP server the large, by the bodies that it holds at once. */
@@ -59,7 +59,7 @@ public final class Ingest implements Intake {
                 submission -> refuse(submission, OVERLOADED));
         this.pacer = new Pacer(admission, loop.nowNanos());
         this.replies = new Replies(loop, ledger, lookup, this::onAnswered);
-        this.importer = new Importer(loop, ledger, outbox, headroom, lookup);
+        this.importer = new ImportQueue(loop, ledger, outbox, headroom, lookup);
         outbox.addSource(this::gather);
     }
 

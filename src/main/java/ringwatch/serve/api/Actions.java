@@ -69,7 +69,7 @@ final class Actions {
                 attempts.stream().mapToInt(attempt -> append(attempt, events)).toArray();
         var subjects =
                 attempts.stream().map(attempt -> attempt.action.subject()).toList();
-        return call.after(service.intake().save(events), Outcomes::firstPosition)
+        return call.after(service.intake().save(events), OutcomeViews::firstPosition)
                 .thenCompose(first -> call.after(
                         service.casework().histories(attempts.getFirst().action.target(), subjects), read -> {
                             if (!(read instanceof Read.Found<List<History>>(List<History> histories))) {

@@ -76,7 +76,7 @@ public final class ApiServer implements AutoCloseable {
         var server = new ApiServer();
         var shared = new Listener.Shared(
                 routes,
-                new Gate(service),
+                new Authenticator(service),
                 limits,
                 budget,
                 new Semaphore(limits.connections()),

@@ -62,7 +62,7 @@ final class Exchange {
             if (route.access() == Access.ANYONE) {
                 readBody(route, null);
             } else {
-                identify(route, Gate.tokenHash(request.getHeader(HttpHeaders.AUTHORIZATION)));
+                identify(route, Authenticator.tokenHash(request.getHeader(HttpHeaders.AUTHORIZATION)));
             }
         });
     }
@@ -77,7 +77,7 @@ final class Exchange {
     }
 
     private void identify(Routes.Route route, String tokenHash) {
-        if (shared.gate().known(tokenHash) instanceof Read.Found<Grant>(Grant grant)) {
+        if (shared.authenticator().known(tokenHash) instanceof Read.Found<Grant>(Grant grant)) {
             trustedTokenHash = tokenHash;
             admit(route, grant);
             return;
@@ -87,7 +87,7 @@ final class Exchange {
         claim(REQUEST_BYTES);
         request.handler(this::onPiece);
         request.endHandler(_ -> endedUnidentified = true);
-        var _ = shared.gate()
+        var _ = shared.authenticator()
                 .lookUp(tokenHash)
                 .thenAcceptAsync(read -> whileReading(() -> admit(route, inForce(read))), listener);
     }
@@ -232,14 +232,14 @@ final class Exchange {
 
     private void checkNotRevoked() {
         if (trustedTokenHash != null) {
-            var _ = inForce(shared.gate().known(trustedTokenHash));
+            var _ = inForce(shared.authenticator().known(trustedTokenHash));
         }
     }
 
     private Grant inForce(Read<Grant> read) {
         return switch (read) {
             case Read.Found<Grant>(Grant grant) -> grant;
-            case Read.Missing<Grant> _ -> throw Gate.unknownToken();
+            case Read.Missing<Grant> _ -> throw Authenticator.unknownToken();
             case Read.Unavailable<Grant>(String cause) -> throw notNow(cause);
         };
     }

@@ -43,7 +43,7 @@ final class ImportRoutes {
             } else if (receipt instanceof Receipt.NoRoom) {
                 throw new Problem(413, "digest: the cluster remembers as many imported files as it can");
             }
-            throw Outcomes.failure(receipt);
+            throw OutcomeViews.failure(receipt);
         });
     }
 

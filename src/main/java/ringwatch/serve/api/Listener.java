@@ -33,7 +33,7 @@ final class Listener extends VerticleBase implements Executor {
     /** What all listeners of a server have in common. */
     record Shared(
             Routes routes,
-            Gate gate,
+            Authenticator authenticator,
             Limits limits,
             Budget budget,
             Semaphore connections,

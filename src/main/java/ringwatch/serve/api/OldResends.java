@@ -47,7 +47,7 @@ final class OldResends {
 
     /** Goes on once the batch has no such transfer left that is not known to be a resend. */
     CompletionStage<Reply> sift(
-            Call call, Service service, Batch<Transfer> batch, Supplier<CompletionStage<Reply>> next) {
+            Call call, Service service, RequestRows<Transfer> batch, Supplier<CompletionStage<Reply>> next) {
         if (faults.isEmpty()) {
             return next.get();
         }

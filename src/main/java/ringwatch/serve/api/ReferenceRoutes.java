@@ -40,7 +40,7 @@ final class ReferenceRoutes {
     }
 
     private CompletionStage<Reply> save(Call call, Function<Fields, Event> parse) {
-        var batch = Batch.read(call.body().type(), call.body().take(), parse);
+        var batch = RequestRows.read(call.body().type(), call.body().take(), parse);
         return saveRest(call, batch.values(), new ArrayList<>()).thenApply(batch::reply);
     }
 
@@ -61,10 +61,11 @@ final class ReferenceRoutes {
                                 IntStream.range(0, part.size())
                                         .forEach(row -> answers.add(new Answer(200, Views.position(first + row))));
                             } else if (receipt instanceof Receipt.Refused && answers.isEmpty()) {
-                                throw Outcomes.failure(receipt);
+                                throw OutcomeViews.failure(receipt);
                             } else {
                                 answers.addAll(nCopies(
-                                        part.size(), Outcomes.failure(receipt).answer()));
+                                        part.size(),
+                                        OutcomeViews.failure(receipt).answer()));
                                 var notTried = Problem.refused("an earlier row may not be saved")
                                         .answer();
                                 answers.addAll(nCopies(events.size() - answers.size(), notTried));

@@ -68,7 +68,7 @@ final class RetentionRoutes {
                                     planned.after().alerts() - planned.before().alerts()));
         }
         return call.after(service.intake().save(List.of(new Event.RetentionChanged(planned.retention()))), receipt -> {
-            var position = Views.position(Outcomes.firstPosition(receipt));
+            var position = Views.position(OutcomeViews.firstPosition(receipt));
             return Reply.ok(json -> {
                 position.write(json);
                 view(planned).write(json);

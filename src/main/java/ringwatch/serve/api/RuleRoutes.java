@@ -41,7 +41,7 @@ final class RuleRoutes {
 
     /** The change is saved even if the rules cannot be read back, and then its position is the whole answer. */
     private CompletionStage<Reply> change(Call call) {
-        return call.after(service.intake().save(List.of(parse(call.json()))), Outcomes::firstPosition)
+        return call.after(service.intake().save(List.of(parse(call.json()))), OutcomeViews::firstPosition)
                 .thenCompose(position -> call.after(
                         service.results().policy(),
                         read -> Reply.ok(json -> {

@@ -39,7 +39,7 @@ final class TokenRoutes {
         var row = call.json();
         var token = Tokens.create();
         var grant = new Grant(Tokens.hash(token), name(row), role(row));
-        return call.after(service.intake().save(List.of(new Event.TokenGranted(grant))), Outcomes::firstPosition)
+        return call.after(service.intake().save(List.of(new Event.TokenGranted(grant))), OutcomeViews::firstPosition)
                 .thenApply(_ -> Reply.ok(json -> {
                     json.writeStringProperty("token", token);
                     view(grant).write(json);
@@ -57,7 +57,7 @@ final class TokenRoutes {
         return call.read(service.results().grants(), grants -> find(id, grants))
                 .thenCompose(grant -> call.after(
                                 service.intake().save(List.of(new Event.TokenRevoked(grant.tokenHash()))),
-                                Outcomes::firstPosition)
+                                OutcomeViews::firstPosition)
                         .thenCompose(position -> peersPass(position, System.nanoTime(), call))
                         .thenApply(_ -> Reply.ok(view(grant))));
     }

@@ -63,8 +63,8 @@ final class TransferRoutes {
         var xml = SAMPLE_XML.replace("EUR", currency.getCurrencyCode()).getBytes(UTF_8);
         List<Outcome> outcomes = List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0)));
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-            inJson(Batch.read(BodyType.JSON, json, parser::transfer), outcomes);
-            var _ = readXml(xml, Batch.of(parser::transfer)).apply(outcomes);
+            inJson(RequestRows.read(BodyType.JSON, json, parser::transfer), outcomes);
+            var _ = readXml(xml, RequestRows.of(parser::transfer)).apply(outcomes);
         }
     }
 
@@ -78,7 +78,7 @@ final class TransferRoutes {
         var resends = new OldResends(parser, call.idPrefix());
         Function<Fields, Transfer> parse = resends::parse;
         if (call.body().type() == BodyType.XML) {
-            var batch = Batch.of(parse);
+            var batch = RequestRows.of(parse);
             var inXml = readXml(call.body().take(), batch);
             return resends.sift(
                     call,
@@ -86,11 +86,12 @@ final class TransferRoutes {
                     batch,
                     () -> decide(call, batch, wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes)));
         }
-        var batch = Batch.read(call.body().type(), call.body().take(), parse);
+        var batch = RequestRows.read(call.body().type(), call.body().take(), parse);
         return resends.sift(call, service, batch, () -> decide(call, batch, outcomes -> inJson(batch, outcomes)));
     }
 
-    private CompletionStage<Reply> decide(Call call, Batch<Transfer> batch, Function<List<Outcome>, Reply> reply) {
+    private CompletionStage<Reply> decide(
+            Call call, RequestRows<Transfer> batch, Function<List<Outcome>, Reply> reply) {
         if (batch.values().isEmpty()) {
             return reply.apply(List.of()).now();
         }
@@ -132,14 +133,14 @@ final class TransferRoutes {
                 });
     }
 
-    private static Reply inJson(Batch<Transfer> batch, List<Outcome> outcomes) {
+    private static Reply inJson(RequestRows<Transfer> batch, List<Outcome> outcomes) {
         var answers = new ArrayList<Answer>(outcomes.size());
-        outcomes.forEach(outcome -> answers.add(Outcomes.answer(outcome)));
+        outcomes.forEach(outcome -> answers.add(OutcomeViews.answer(outcome)));
         return batch.reply(answers);
     }
 
     /** Adds the message's transactions to the batch, and returns the way to answer them with a pacs.002. */
-    private static Function<List<Outcome>, Reply> readXml(byte[] message, Batch<Transfer> batch) {
+    private static Function<List<Outcome>, Reply> readXml(byte[] message, RequestRows<Transfer> batch) {
         var transactions = new ArrayList<Transaction>();
         int version = Pacs008Reader.read(new ByteArrayInputStream(message), transaction -> {
             batch.add(transaction);
@@ -148,7 +149,8 @@ final class TransferRoutes {
         return outcomes -> {
             var id = UUID.randomUUID().toString().replace("-", "");
             long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-            var statuses = batch.results(outcomes.stream().map(Outcomes::status).toList(), Outcomes::invalid);
+            var statuses =
+                    batch.results(outcomes.stream().map(OutcomeViews::status).toList(), OutcomeViews::invalid);
             var out = new ByteArrayOutputStream();
             Pacs002Writer.write(new Pacs002Writer.Report(id, nowMicros, version, transactions), statuses, out);
             return Reply.ok(Reply.XML, out.toByteArray());

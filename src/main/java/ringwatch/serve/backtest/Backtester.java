@@ -21,7 +21,7 @@ public final class Backtester implements Backtests {
 
     private final Inquiries inquiries;
     private final Router router;
-    private final Archive archive;
+    private final SavedTransfers archive;
     private final Workshop workshop;
     private int openSteps;
 
@@ -29,7 +29,7 @@ public final class Backtester implements Backtests {
     public Backtester(Keys keys, Edges edges, Facts facts, Copies copies, Inquiries inquiries, Router router) {
         this.inquiries = inquiries;
         this.router = router;
-        this.archive = new Archive(keys, facts);
+        this.archive = new SavedTransfers(keys, facts);
         this.workshop = new Workshop(router, notice -> new Workbench(keys, edges, facts, copies, router, notice));
     }
 

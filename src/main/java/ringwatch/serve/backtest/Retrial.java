@@ -25,7 +25,7 @@ final class Retrial {
     }
 
     private final Workbench bench;
-    private final Archive.Entry entry;
+    private final SavedTransfers.Entry entry;
     private final Consumer<Judged> done;
     private final Job job;
     /** Both in the order of their reasons. */
@@ -34,7 +34,7 @@ final class Retrial {
     private final List<Search> underTried = new ArrayList<>();
     private int unended;
 
-    Retrial(Workbench bench, Archive.Entry entry, Consumer<Judged> done) {
+    Retrial(Workbench bench, SavedTransfers.Entry entry, Consumer<Judged> done) {
         this.bench = bench;
         this.entry = entry;
         this.done = done;

@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Rules;
+import ringwatch.cluster.reads.FailureLog;
 import ringwatch.cluster.reads.Job;
-import ringwatch.cluster.reads.Mishaps;
 import ringwatch.cluster.reads.Router;
 import ringwatch.serve.backtest.Backtests.Judged;
 import ringwatch.serve.backtest.Backtests.Result;
@@ -33,7 +33,7 @@ final class Step {
     private final Rules inForce;
     private final Rules tried;
     private final Consumer<Read<Result>> done;
-    private final ArrayDeque<Archive.Entry> waiting = new ArrayDeque<>();
+    private final ArrayDeque<SavedTransfers.Entry> waiting = new ArrayDeque<>();
     private final List<Judged> judged = new ArrayList<>();
     private long lastBeginNanos;
     private int underWay;
@@ -41,14 +41,14 @@ final class Step {
     Step(Router router, Notice notice, Workbench bench, Rules inForce, Rules tried, Consumer<Read<Result>> done) {
         this.router = router;
         this.finding = Job.expendable(
-                notice.index(), Mishaps.Work.READ, () -> done.accept(new Read.Unavailable<>(Inquiries.FAILED)));
+                notice.index(), FailureLog.Work.READ, () -> done.accept(new Read.Unavailable<>(Inquiries.FAILED)));
         this.bench = bench;
         this.inForce = inForce;
         this.tried = tried;
         this.done = done;
     }
 
-    void start(Archive archive, long[] positions, Cutoff cutoff) {
+    void start(SavedTransfers archive, long[] positions, Cutoff cutoff) {
         router.run(finding, reads -> archive.find(positions, cutoff, reads, this::onFound));
         router.loop().after(FINDING_NANOS, () -> {
             if (!finding.isCalledOff()) {
@@ -58,7 +58,7 @@ final class Step {
         });
     }
 
-    private void onFound(List<Archive.Entry> entries) {
+    private void onFound(List<SavedTransfers.Entry> entries) {
         finding.callOff();
         waiting.addAll(entries);
         lastBeginNanos = router.loop().nowNanos() + BEGINNING_NANOS;
@@ -78,7 +78,7 @@ final class Step {
         }
         if (underWay == 0) {
             judged.sort(Comparator.comparingLong(Judged::position));
-            var left = waiting.stream().map(Archive.Entry::position).toList();
+            var left = waiting.stream().map(SavedTransfers.Entry::position).toList();
             done.accept(new Read.Found<>(new Result(inForce, tried, judged, left)));
         }
     }

@@ -11,8 +11,8 @@ import ringwatch.base.wire.Codec;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Copies;
+import ringwatch.cluster.reads.FailureLog;
 import ringwatch.cluster.reads.Job;
-import ringwatch.cluster.reads.Mishaps;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.cluster.reads.Router;
@@ -78,7 +78,7 @@ final class Workbench {
 
     /** A job that reads as of this bench's notice. */
     Job newJob(Runnable onFailure) {
-        return Job.expendable(notice.index(), Mishaps.Work.READ, onFailure);
+        return Job.expendable(notice.index(), FailureLog.Work.READ, onFailure);
     }
 
     /** Runs work in a later turn of the background loop, with reads that stay on the background loops however they are used. */

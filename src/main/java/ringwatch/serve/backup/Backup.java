@@ -40,7 +40,7 @@ public final class Backup {
         Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
         var horizon = Horizon.of(snapshot.ledger());
         long needed = snapshot.ledger().erasable().since();
-        var digests = Crew.run(
+        var digests = JobPool.run(
                 snapshot.shards(),
                 SHARDS_AT_ONCE,
                 shard -> new ShardFile(folder, shard).write(horizon, cursor -> whole(parts.apply(cursor), needed)));
@@ -64,7 +64,7 @@ public final class Backup {
 
     /** Reads every byte, and fails unless all are as they were written. Gives their number. */
     public long verify() throws InterruptedException, ExecutionException {
-        var sizes = Crew.run(snapshot().shards(), SHARDS_AT_ONCE, shard -> {
+        var sizes = JobPool.run(snapshot().shards(), SHARDS_AT_ONCE, shard -> {
             var file = file(shard);
             if (!Arrays.equals(file.digest(), manifest.digests().get(shard))) {
                 throw file.damaged();

@@ -48,7 +48,7 @@ public final class Restore {
         var config = folder.prepare(blueprint, snapshot.keySeed(), snapshot.shards(), backup.id());
         var restore =
                 new Restore(snapshot, (shard, inOrder) -> backup.file(shard).read(inOrder), config);
-        Crew.run(config.members().size(), NODES_AT_ONCE, node -> {
+        JobPool.run(config.members().size(), NODES_AT_ONCE, node -> {
             var graph = new GraphFolder(folder.dataFolder(node).resolve(GraphFolder.NAME));
             var disk = new FolderDisk(graph.edges());
             try (var facts = RocksFactStore.open(graph.facts(), FACT_MEMORY_BYTES)) {

@@ -57,14 +57,14 @@ public final class CaseQueue {
     @WireId(700)
     record Scan(Filter filter, long through, Rank from, int wanted) implements Question.Query<Hits> {}
 
-    record Hit(Rank rank, String caseId, long number) implements Merge.Item {
+    record Hit(Rank rank, String caseId, long number) implements ListMerge.Item {
         @Override
         public Object identity() {
             return caseId;
         }
     }
 
-    record Hits(List<Hit> items, @Nullable Rank next) implements Merge.Part<Hit> {}
+    record Hits(List<Hit> items, @Nullable Rank next) implements ListMerge.Part<Hit> {}
 
     @WireId(701)
     record RowOf(String caseId, long number, boolean orLarger, long through) implements Question.Query<Row> {}
@@ -98,13 +98,14 @@ public final class CaseQueue {
         var filters = filter.view == View.LARGEST
                 ? filter.reasons.stream().map(one -> new Filter(filter.view, List.of(one), filter.minAmountMinor, ""))
                 : Stream.of(filter);
-        var sources = filters.flatMap(part ->
-                        Merge.<Hits>everyShard(archive.keys, (from, wanted) -> new Scan(part, through, from, wanted))
+        var sources = filters.flatMap(
+                        part -> ListMerge.<Hits>everyShard(
+                                archive.keys, (from, wanted) -> new Scan(part, through, from, wanted))
                                 .stream())
                 .toList();
         var search = waiting.new Search(reads, through);
         boolean byLargest = filter.view == View.MINE || filter.view == View.CLOSED;
-        new Merge<Hit, Hits>(
+        new ListMerge<Hit, Hits>(
                         reads,
                         limit,
                         filter.view == View.UNRESOLVED ? search::sift : (hits, then) -> then.accept(hits),
@@ -121,7 +122,7 @@ public final class CaseQueue {
     private final class Scanner {
         private final int shard;
         private final Scan scan;
-        private final Gleaner<Hit> gleaner;
+        private final BoundedScan<Hit> boundedScan;
 
         /** For each case met so far, the number up to which its alerts are passed over. */
         private final Map<String, Long> passedThrough = new HashMap<>();
@@ -129,7 +130,7 @@ public final class CaseQueue {
         Scanner(int shard, Scan scan) {
             this.shard = shard;
             this.scan = scan;
-            this.gleaner = new Gleaner<>(
+            this.boundedScan = new BoundedScan<>(
                     scan.filter.view == View.UNRESOLVED ? Math.max(scan.wanted, MIN_CLOSED_PER_QUESTION) : scan.wanted);
         }
 
@@ -145,7 +146,7 @@ public final class CaseQueue {
                 case NEWEST -> newest();
                 case MINE, CLOSED, UNRESOLVED -> worked();
             }
-            return new Hits(gleaner.items(), gleaner.next());
+            return new Hits(boundedScan.items(), boundedScan.next());
         }
 
         private void largest() {
@@ -154,7 +155,7 @@ public final class CaseQueue {
             archive.facts.scan(shard, Table.WORKLISTS, prefix, from, (key, value) -> {
                 var rank = new Rank(ByteBuffer.wrap(key).getLong(prefix.length), FactKey.number(key));
                 return Indexes.falling(rank.major()) >= scan.filter.minAmountMinor
-                        && gleaner.step(rank, () -> ifOpen(rank, new String(value, UTF_8), rank.minor()));
+                        && boundedScan.step(rank, () -> ifOpen(rank, new String(value, UTF_8), rank.minor()));
             });
         }
 
@@ -162,7 +163,7 @@ public final class CaseQueue {
             long stretch = (long) STRETCH_PER_SHARD * archive.keys.shards();
             long end = Math.min(scan.through, Indexes.falling(scan.from.major()));
             // Moving on to a stretch is a step too, so a shard with few alerts is not searched without end.
-            for (; end > 0 && gleaner.step(Rank.of(Indexes.falling(end)), Optional::empty); end -= stretch) {
+            for (; end > 0 && boundedScan.step(Rank.of(Indexes.falling(end)), Optional::empty); end -= stretch) {
                 var alerts = new ArrayList<Alert>();
                 archive.alerts(shard, Math.max(0, end - stretch), end, alerts::add);
                 for (var alert : alerts.reversed()) {
@@ -177,14 +178,15 @@ public final class CaseQueue {
             var prefix = new Indexes.Worklist.Worked().prefix();
             archive.facts.scan(shard, Table.WORKLISTS, prefix, FactKey.of(prefix, scan.from.major()), (key, value) -> {
                 var rank = Rank.of(FactKey.number(key));
-                return gleaner.step(rank, () -> ifInView(rank, new Name(value).toString()));
+                return boundedScan.step(rank, () -> ifInView(rank, new Name(value).toString()));
             });
         }
 
         private boolean step(Rank rank, Alert alert) {
             boolean passes = alert.amountMinor() >= scan.filter.minAmountMinor
                     && scan.filter.reasons.contains(alert.evidence().kind());
-            return gleaner.step(rank, () -> passes ? ifOpen(rank, alert.caseId(), alert.number()) : Optional.empty());
+            return boundedScan.step(
+                    rank, () -> passes ? ifOpen(rank, alert.caseId(), alert.number()) : Optional.empty());
         }
 
         private Optional<Hit> ifOpen(Rank rank, String caseId, long number) {

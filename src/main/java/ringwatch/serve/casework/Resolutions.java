@@ -19,14 +19,14 @@ final class Resolutions {
     @WireId(706)
     record Scan(String bank, long through, Rank from, int wanted) implements Question.Query<Hits> {}
 
-    record Hit(History.Entry entry) implements Merge.Item {
+    record Hit(History.Entry entry) implements ListMerge.Item {
         @Override
         public Rank rank() {
             return Rank.of(entry.position());
         }
     }
 
-    record Hits(List<Hit> items, @Nullable Rank next) implements Merge.Part<Hit> {}
+    record Hits(List<Hit> items, @Nullable Rank next) implements ListMerge.Part<Hit> {}
 
     private final Archive archive;
 
@@ -40,7 +40,7 @@ final class Resolutions {
 
     void page(
             Reads reads, String bank, long after, long through, int limit, Consumer<Results.Page<History.Entry>> done) {
-        new Merge<Hit, Hits>(reads, limit, hits -> {
+        new ListMerge<Hit, Hits>(reads, limit, hits -> {
                     var gaveUpAt = hits.gaveUpAt();
                     long sureThrough = gaveUpAt == null ? through : gaveUpAt.major() - 1;
                     var entries = hits.items().stream()
@@ -51,22 +51,22 @@ final class Resolutions {
                             entries, entries.size() == limit ? entries.getLast().position() : sureThrough));
                 })
                 .gather(
-                        Merge.everyShard(archive.keys, (from, wanted) -> new Scan(bank, through, from, wanted)),
+                        ListMerge.everyShard(archive.keys, (from, wanted) -> new Scan(bank, through, from, wanted)),
                         Rank.of(after + 1));
     }
 
     private Hits scan(int shard, Scan scan) {
-        var gleaner = new Gleaner<Hit>(scan.wanted);
+        var boundedScan = new BoundedScan<Hit>(scan.wanted);
         var prefix = new Indexes.Worklist.Resolved(scan.bank).prefix();
         archive.facts.scanNumbers(shard, Table.WORKLISTS, prefix, scan.from.major() - 1, scan.through, (key, value) -> {
             long position = FactKey.number(key);
-            return gleaner.step(
+            return boundedScan.step(
                     Rank.of(position),
                     () -> archive.history(Action.Target.TRANSFER, new Name(value))
                             .resolution()
                             .filter(entry -> entry.position() == position)
                             .map(Hit::new));
         });
-        return new Hits(gleaner.items(), gleaner.next());
+        return new Hits(boundedScan.items(), boundedScan.next());
     }
 }

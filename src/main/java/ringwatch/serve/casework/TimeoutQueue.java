@@ -37,9 +37,9 @@ public final class TimeoutQueue {
     record Scan(List<LateCheck> wantedChecks, long checkedThrough, Rank from, int wanted)
             implements Question.Query<Hits> {}
 
-    record Hit(Rank rank, Row row) implements Merge.Item {}
+    record Hit(Rank rank, Row row) implements ListMerge.Item {}
 
-    record Hits(List<Hit> items, @Nullable Rank next) implements Merge.Part<Hit> {}
+    record Hits(List<Hit> items, @Nullable Rank next) implements ListMerge.Part<Hit> {}
 
     private final Archive archive;
     private final List<ResolvedRuns> resolved;
@@ -64,7 +64,7 @@ public final class TimeoutQueue {
         var onShards = checks.stream()
                 .map(check -> check == LateCheck.FLAGGED ? LateCheck.CLEAN : check)
                 .toList();
-        new Merge<Hit, Hits>(
+        new ListMerge<Hit, Hits>(
                         reads,
                         limit,
                         (hits, then) -> markFlagged(
@@ -77,7 +77,7 @@ public final class TimeoutQueue {
                         hits -> done.accept(new Listing<>(
                                 hits.items().stream().map(Hit::row).toList(), hits.gaveUpAt() == null)))
                 .gather(
-                        Merge.everyShard(
+                        ListMerge.everyShard(
                                 archive.keys, (from, wanted) -> new Scan(onShards, checkedThrough, from, wanted)),
                         Rank.FIRST);
     }
@@ -98,14 +98,14 @@ public final class TimeoutQueue {
     /** Seeks again after each run that it can jump over. */
     private Hits scan(int shard, Scan scan) {
         var runs = resolved.get(shard);
-        var gleaner = new Gleaner<Hit>(scan.wanted);
+        var boundedScan = new BoundedScan<Hit>(scan.wanted);
         long[] after = {runs.skip(Math.max(0, scan.from.major() - 1))};
         boolean[] jumped = {true};
         while (jumped[0]) {
             jumped[0] = false;
             archive.facts.scanNumbers(shard, Table.TIMEOUTS, FactKey.NONE, after[0], Long.MAX_VALUE, (key, value) -> {
                 long number = FactKey.number(key);
-                boolean looked = gleaner.step(Rank.of(number), () -> {
+                boolean looked = boundedScan.step(Rank.of(number), () -> {
                     var file = archive.transfer(shard, FactKey.number(value));
                     boolean isResolved = file.history().resolution().isPresent();
                     runs.add(after[0], isResolved ? number : number - 1);
@@ -117,7 +117,7 @@ public final class TimeoutQueue {
                 return looked && !jumped[0];
             });
         }
-        return new Hits(gleaner.items(), gleaner.next());
+        return new Hits(boundedScan.items(), boundedScan.next());
     }
 
     private static LateCheck checkOf(TransferFile file, long checkedThrough) {

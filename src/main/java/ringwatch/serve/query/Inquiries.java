@@ -11,8 +11,8 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Cutoff;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.reads.FailureLog;
 import ringwatch.cluster.reads.Job;
-import ringwatch.cluster.reads.Mishaps;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.cluster.reads.Router;
 import ringwatch.cluster.uplink.Outbox;
@@ -89,7 +89,7 @@ public final class Inquiries {
                 first.complete(read);
             }
         };
-        var job = Job.expendable(0, Mishaps.Work.READ, () -> answer.accept(new Read.Unavailable<>(FAILED)));
+        var job = Job.expendable(0, FailureLog.Work.READ, () -> answer.accept(new Read.Unavailable<>(FAILED)));
         Consumer<Read<T>> done = read -> {
             job.callOff();
             answer.accept(read);

@@ -2,7 +2,7 @@ package ringwatch.store.disk;
 
 import ringwatch.base.wire.Codec;
 import ringwatch.store.Disk;
-import ringwatch.store.edges.Envelope;
+import ringwatch.store.edges.Checksummed;
 
 /**
  * Notes in a file of its own how far RocksDB has flushed. RocksDB takes a manifest that was cut short for a crash, and
@@ -18,7 +18,7 @@ final class FlushMark {
     FlushMark(Disk disk) {
         this.disk = disk;
         sequence = disk.read(FILE)
-                .map(bytes -> Envelope.open(SEQUENCE, bytes, "the mark of the flushed facts"))
+                .map(bytes -> Checksummed.open(SEQUENCE, bytes, "the mark of the flushed facts"))
                 .orElse(0L);
     }
 
@@ -29,7 +29,7 @@ final class FlushMark {
 
     synchronized void raise(long flushed) {
         if (flushed > sequence) {
-            disk.replace(FILE, Envelope.seal(SEQUENCE, flushed));
+            disk.replace(FILE, Checksummed.seal(SEQUENCE, flushed));
             sequence = flushed;
         }
     }

@@ -25,7 +25,7 @@ import ringwatch.store.Table;
  * The facts of {@link Table#IDS}, each a stem and a position. RocksDB has the stem as the key and appends the positions
  * to its value, so that finding them all is one {@code get}, which Bloom filters mostly answer.
  */
-final class IdIndex extends Stage<IdIndex.Buffer> {
+final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
     private static final Codec<Long> POSITION = Codec.of(Long.class);
     private static final long NONE = 0;
 
@@ -55,7 +55,7 @@ final class IdIndex extends Stage<IdIndex.Buffer> {
 
     private final Column column;
 
-    /** Guarded by the stage's lock. */
+    /** Guarded by the write buffer's lock. */
     private final @Nullable SeenIds seen;
 
     IdIndex(Column column, @Nullable SeenIds seen, int limit, Executor background) {
@@ -80,7 +80,7 @@ final class IdIndex extends Stage<IdIndex.Buffer> {
         column.db().merge(column.family(), column.unlogged(), storedKey(generation, place), POSITION.encode(position));
     }
 
-    /** Visits the facts of one stem, staged or stored. */
+    /** Visits the facts of one stem, buffered or stored. */
     void find(int shard, byte[] stem, Visitor visitor) throws RocksDBException {
         int generation = ByteBuffer.wrap(stem).getInt();
         long place = placeOf(shard, stem);
@@ -90,8 +90,8 @@ final class IdIndex extends Stage<IdIndex.Buffer> {
             if (seen != null && !seen.mayHave(place)) {
                 return;
             }
-            addStaged(filling(), generation, place, positions);
-            addStaged(draining(), generation, place, positions);
+            addBuffered(filling(), generation, place, positions);
+            addBuffered(draining(), generation, place, positions);
         }
         var stored = column.db().get(column.family(), storedKey(generation, place));
         if (stored != null || !positions.isEmpty()) {
@@ -137,7 +137,7 @@ final class IdIndex extends Stage<IdIndex.Buffer> {
                 .allMatch(position -> visitor.visit(FactKey.of(stem, position), FactKey.NONE));
     }
 
-    private static void addStaged(@Nullable Buffer buffer, int generation, long place, LongSet positions) {
+    private static void addBuffered(@Nullable Buffer buffer, int generation, long place, LongSet positions) {
         long position = buffer == null ? NONE : buffer.get(generation, place);
         if (position != NONE) {
             positions.add(position);

@@ -28,7 +28,7 @@ import ringwatch.store.Table;
 /** Facts in RocksDB, with no write-ahead log. Closing does not flush. Any call may throw {@link Damaged}. */
 public final class RocksFactStore implements FactStore, AutoCloseable {
     private final Database database;
-    private final Stages stages;
+    private final WriteBuffers writeBuffers;
     private final Deletions deletions;
     private final ExecutorService sorter = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("sort").daemon().factory());
@@ -36,7 +36,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     private RocksFactStore(Database database, long memoryBytes) {
         this.database = database;
         Executor background = task -> sorter.execute(() -> database.ifOpen(task));
-        stages = new Stages(database, memoryBytes, background);
+        writeBuffers = new WriteBuffers(database, memoryBytes, background);
         deletions = new Deletions(database);
     }
 
@@ -52,7 +52,8 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     @Override
     public byte @Nullable [] get(int shard, Table table, byte[] key) {
         Invariant.check(table != Table.IDS, "ids are scanned");
-        return database.<byte @Nullable []>call(() -> stages.of(table).get(shard, key, stored(shard, table, key)));
+        return database.<byte @Nullable []>call(
+                () -> writeBuffers.of(table).get(shard, key, stored(shard, table, key)));
     }
 
     @Override
@@ -63,7 +64,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         }
         Visitor onward = (key, value) -> Arrays.compareUnsigned(key, from) < 0 || visitor.visit(key, value);
         if (prefix.length == Ids.STEM_BYTES) {
-            database.step(() -> stages.ids().find(shard, prefix, onward));
+            database.step(() -> writeBuffers.ids().find(shard, prefix, onward));
         } else {
             var first = Arrays.copyOf(from, Math.min(from.length, Ids.STEM_BYTES));
             scanStored(shard, table, prefix, first, IdIndex.unpacking(onward));
@@ -74,7 +75,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
         var storedPrefix = stored(shard, table, prefix);
         var start = Arrays.compareUnsigned(from, prefix) > 0 ? stored(shard, table, from) : storedPrefix;
         database.step(() -> {
-            stages.drain(table);
+            writeBuffers.drain(table);
             try (var end = new Slice(afterAllWith(storedPrefix));
                     var options = new ReadOptions()
                             .setIterateUpperBound(end)
@@ -93,7 +94,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
 
     @Override
     public void write(List<Fact> batch) {
-        database.step(() -> stages.add(batch));
+        database.step(() -> writeBuffers.add(batch));
     }
 
     /** Also gives back the disk space of the shards that were dropped. */
@@ -101,7 +102,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     public void flush() {
         database.step(() -> {
             var dropped = deletions.takeDropped();
-            stages.drainAll();
+            writeBuffers.drainAll();
             database.flush();
             for (int shard : dropped) {
                 deletions.reclaim(shard);
@@ -111,7 +112,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
 
     @Override
     public void drop(int shard) {
-        // Looking also drains the stages, so nothing of the shard is written after the deletion.
+        // Looking also drains the write buffers, so nothing of the shard is written after the deletion.
         if (!isEmpty(shard)) {
             database.step(() -> deletions.drop(shard));
         }
@@ -123,7 +124,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
             try (var deletes = new WriteBatch()) {
                 for (var fact : gone) {
                     Invariant.check(fact.table() != Table.IDS, "ids are not erased one by one");
-                    stages.drain(fact.table());
+                    writeBuffers.drain(fact.table());
                     deletes.delete(database.familyOf(fact.table()), stored(fact.shard(), fact.table(), fact.key()));
                 }
                 database.db.write(database.unlogged, deletes);
@@ -134,7 +135,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     @Override
     public void eraseBelow(int shard, Table table, byte[] end) {
         database.step(() -> {
-            stages.drain(table);
+            writeBuffers.drain(table);
             deletions.eraseBelow(shard, table, end);
         });
     }

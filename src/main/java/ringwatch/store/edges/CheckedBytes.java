@@ -56,7 +56,7 @@ final class CheckedBytes {
     /** Verifies the blocks that start in a stretch, from a copy that begins there and reaches one word further. */
     void verify(long offset, long length, MemorySegment copy) {
         for (long at = 0; at < Math.min(length, copy.byteSize()); at += BLOCK_BYTES) {
-            if (Envelope.checksum(covered(copy, at).asByteBuffer())
+            if (Checksummed.checksum(covered(copy, at).asByteBuffer())
                     != checksums[(int) ((offset + at) >>> BLOCK_BITS)]) {
                 throw new Damaged("Wrong checksum in " + name + " at byte " + (offset + at));
             }

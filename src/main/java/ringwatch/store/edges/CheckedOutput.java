@@ -51,7 +51,7 @@ final class CheckedOutput {
     }
 
     private void flushBlock() {
-        checksums.add(Envelope.checksum(ByteBuffer.wrap(buffer, 0, Math.min(buffered, COVERED_BYTES))));
+        checksums.add(Checksummed.checksum(ByteBuffer.wrap(buffer, 0, Math.min(buffered, COVERED_BYTES))));
         int length = Math.min(buffered, BLOCK_BYTES);
         out.accept(MemorySegment.ofArray(buffer).asSlice(0, length));
         flushed += length;

@@ -17,7 +17,7 @@ final class EntryLayout {
     private final int refBits;
     private final int entryBytes;
 
-    EntryLayout(Bounds bounds) {
+    EntryLayout(EdgeBounds bounds) {
         minTime = bounds.minTime();
         minRef = bounds.minRef();
         amountBits = bitsFor(bounds.maxAmount());

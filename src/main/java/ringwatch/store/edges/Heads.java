@@ -16,7 +16,7 @@ final class Heads {
 
     private int accounts;
 
-    /** Gives {@link Arrivals#NONE} for a list with no edge. */
+    /** Gives {@link NewEdges#NONE} for a list with no edge. */
     int get(long account, Direction direction) {
         var table = cells;
         for (int at = home(table, account); ; at = next(table, at)) {

@@ -10,11 +10,11 @@ record Manifest(long position, int shards, long nextFileNumber, List<Entry> runs
     record Entry(int shard, String file, int fingerprint) {}
 
     static Manifest decode(byte[] bytes) {
-        return Envelope.open(CODEC, bytes, "the manifest of the edges");
+        return Checksummed.open(CODEC, bytes, "the manifest of the edges");
     }
 
     byte[] encode() {
-        return Envelope.seal(CODEC, this);
+        return Checksummed.seal(CODEC, this);
     }
 
     List<String> files() {

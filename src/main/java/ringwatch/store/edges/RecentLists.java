@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import ringwatch.store.Direction;
 
 /**
- * One shard's lists among some {@link Arrivals}. A short list is only a chain of links. A longer one also has {@link
- * Block}s for all but its newest few edges. One thread adds while any read.
+ * One shard's lists among some {@link NewEdges}. A short list is only a chain of links. A longer one also has {@link
+ * EdgeBlock}s for all but its newest few edges. One thread adds while any read.
  */
 final class RecentLists implements Source {
     private static final int CHAIN_EDGES = 16;
@@ -20,13 +20,13 @@ final class RecentLists implements Source {
     private record ListKey(long account, Direction direction) {}
 
     private final int shard;
-    private final Arrivals arrivals;
+    private final NewEdges arrivals;
     private final Heads heads = new Heads();
-    private final Map<ListKey, Block> blocks = new ConcurrentHashMap<>();
-    private final Bounds.Builder bounds = new Bounds.Builder();
+    private final Map<ListKey, EdgeBlock> blocks = new ConcurrentHashMap<>();
+    private final EdgeBounds.Builder bounds = new EdgeBounds.Builder();
     private final AtomicLong edges = new AtomicLong();
 
-    RecentLists(int shard, Arrivals arrivals) {
+    RecentLists(int shard, NewEdges arrivals) {
         this.shard = shard;
         this.arrivals = arrivals;
     }
@@ -38,7 +38,7 @@ final class RecentLists implements Source {
         edges.setRelease(edges.getPlain() + 1);
         if (arrivals.length(edge) % CHAIN_EDGES == 0) {
             blocks.compute(new ListKey(account, direction), (_, older) -> {
-                var top = Block.stack(arrivals, edge, older);
+                var top = EdgeBlock.stack(arrivals, edge, older);
                 return top == null ? null : top.settled();
             });
         }
@@ -56,7 +56,7 @@ final class RecentLists implements Source {
         return kept;
     }
 
-    boolean isAmong(Arrivals some) {
+    boolean isAmong(NewEdges some) {
         return arrivals == some;
     }
 
@@ -86,18 +86,18 @@ final class RecentLists implements Source {
     }
 
     @Override
-    public Bounds bounds() {
+    public EdgeBounds bounds() {
         return bounds.build();
     }
 
     private int lengthAt(int newest) {
-        return newest == Arrivals.NONE ? 0 : arrivals.length(newest);
+        return newest == NewEdges.NONE ? 0 : arrivals.length(newest);
     }
 
     /** The blocks may be newer than the head or lag behind it. Either way the chain gives just what they lack. */
     private void partsOf(long account, Direction direction, int newest, int length, Parts parts) {
         var indexed = length < CHAIN_EDGES ? null : blocks.get(new ListKey(account, direction));
-        for (var block = Block.stack(arrivals, newest, indexed); block != null; block = block.older()) {
+        for (var block = EdgeBlock.stack(arrivals, newest, indexed); block != null; block = block.older()) {
             parts.accept(block, 0, block.size());
         }
     }

@@ -11,20 +11,20 @@ import ringwatch.store.Ref;
 
 /** The writer's work: it indexes each edge as it comes, so that announcing and freezing have next to nothing to do. */
 final class RecentWriter {
-    private final Shards shards;
+    private final ShardStates shards;
     private final @Nullable RecentLists[] growingLists;
 
     /** For each shard, the last position that was added before it was dropped. */
     private final long[] droppedThrough;
 
     /** Earlier arrivals, some of which may still turn void. */
-    private final List<Arrivals> undecided = new ArrayList<>();
+    private final List<NewEdges> undecided = new ArrayList<>();
 
-    private Arrivals growing = new Arrivals();
+    private NewEdges growing = new NewEdges();
     private long added;
     private volatile long announced;
 
-    RecentWriter(Shards shards, long announced) {
+    RecentWriter(ShardStates shards, long announced) {
         this.shards = shards;
         this.announced = announced;
         growingLists = new RecentLists[shards.all().size()];
@@ -65,18 +65,18 @@ final class RecentWriter {
     }
 
     /** Stops adding to the arrivals that hold an announced edge. Gives those that it adds to from now on. */
-    Arrivals freeze() {
+    NewEdges freeze() {
         if (growing.hasAtOrBelow(announced)) {
             if (growing.hasAbove(announced)) {
                 undecided.add(growing.above(announced));
             }
-            growing = new Arrivals();
+            growing = new NewEdges();
             Arrays.fill(growingLists, null);
         }
         return growing;
     }
 
-    private void makeVoid(Arrivals arrivals, long position) {
+    private void makeVoid(NewEdges arrivals, long position) {
         arrivals.makeVoid(position, shard -> shards.countUnsealed(shard, position > droppedThrough[shard] ? -1 : 0));
     }
 

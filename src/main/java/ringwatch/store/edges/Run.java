@@ -19,8 +19,8 @@ final class Run extends SortedEdges implements Source {
      */
     record Footer(
             int edges,
-            Bounds room,
-            Bounds bounds,
+            EdgeBounds room,
+            EdgeBounds bounds,
             Directory.Shape directory,
             ListFilter filter,
             long firstKeysOffset,
@@ -32,7 +32,7 @@ final class Run extends SortedEdges implements Source {
     private final String name;
     private final Footer footer;
     private final CheckedBytes bytes;
-    private final Bounds bounds;
+    private final EdgeBounds bounds;
     private final EntryLayout layout;
     private final Directory directory;
     private final ListFilter filter;
@@ -56,7 +56,7 @@ final class Run extends SortedEdges implements Source {
             throw new Damaged("No footer in " + name);
         }
         var sealed = file.asSlice(end - length, length).toArray(ValueLayout.JAVA_BYTE);
-        var footer = Envelope.open(Footer.CODEC, sealed, name);
+        var footer = Checksummed.open(Footer.CODEC, sealed, name);
         if (end - length != footer.zonesOffset() + zoneOffset(Math.ceilDiv(footer.edges(), ZONE_EDGES))) {
             throw new Damaged("Wrong length of " + name);
         }
@@ -79,7 +79,7 @@ final class Run extends SortedEdges implements Source {
         bytes.verify(offset, length, copy);
     }
 
-    Bounds room() {
+    EdgeBounds room() {
         return footer.room();
     }
 
@@ -122,7 +122,7 @@ final class Run extends SortedEdges implements Source {
     }
 
     @Override
-    public Bounds bounds() {
+    public EdgeBounds bounds() {
         return bounds;
     }
 

@@ -14,7 +14,7 @@ import ringwatch.store.Scrub;
 public final class RunEdgeStore implements EdgeStore {
     private final Disk disk;
     private final Keys keys;
-    private final Shards shards;
+    private final ShardStates shards;
     private final RecentWriter writer;
     private final RunKeeper keeper;
 
@@ -22,7 +22,7 @@ public final class RunEdgeStore implements EdgeStore {
         Invariant.check(manifest.shards() == keys.shards(), "the number of shards is fixed", manifest.shards());
         this.disk = disk;
         this.keys = keys;
-        shards = new Shards(keys.shards());
+        shards = new ShardStates(keys.shards());
         writer = new RecentWriter(shards, manifest.position());
         keeper = new RunKeeper(disk, shards, manifest);
     }

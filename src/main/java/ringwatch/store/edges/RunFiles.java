@@ -17,7 +17,7 @@ final class RunFiles {
         private final Disk.NewFile file;
         private final RunWriter writer;
 
-        private Draft(int shard, Bounds room) {
+        private Draft(int shard, EdgeBounds room) {
             name = "edges-" + shard + "-" + nextNumber++ + SUFFIX;
             file = disk.create(name);
             writer = new RunWriter(file::append, room);
@@ -62,7 +62,7 @@ final class RunFiles {
         return run;
     }
 
-    Draft draft(int shard, Bounds room) {
+    Draft draft(int shard, EdgeBounds room) {
         return new Draft(shard, room);
     }
 

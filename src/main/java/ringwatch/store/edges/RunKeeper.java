@@ -19,9 +19,9 @@ final class RunKeeper {
      *
      * @param growing the arrivals that the writer goes on with. None of them is announced yet
      */
-    private record Frozen(long position, List<Shard> shards, Arrivals growing) {}
+    private record Frozen(long position, List<Shard> shards, NewEdges growing) {}
 
-    private final Shards shards;
+    private final ShardStates shards;
     private final RunFiles files;
     private final AtomicReference<@Nullable Frozen> frozen = new AtomicReference<>();
     private final List<Load> loads = new ArrayList<>();
@@ -36,7 +36,7 @@ final class RunKeeper {
     private long replacedBytes;
     private MergePolicy policy = MergePolicy.BUSY;
 
-    RunKeeper(Disk disk, Shards shards, Manifest manifest) {
+    RunKeeper(Disk disk, ShardStates shards, Manifest manifest) {
         this.shards = shards;
         files = new RunFiles(disk, manifest.nextFileNumber());
         latest = manifest;
@@ -49,7 +49,7 @@ final class RunKeeper {
     }
 
     /** Called by the writer. The lock keeps {@link #deleteUnneeded} from missing the runs that it sets aside. */
-    synchronized void freeze(long position, Arrivals growing) {
+    synchronized void freeze(long position, NewEdges growing) {
         boolean first = frozen.compareAndSet(null, new Frozen(position, shards.all(), growing));
         Invariant.check(first, "the last freeze was sealed", position);
     }

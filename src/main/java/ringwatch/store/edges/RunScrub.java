@@ -11,14 +11,14 @@ final class RunScrub implements Scrub {
     private static final int STEP_BYTES = 1 << 20;
 
     private final Disk disk;
-    private final Shards shards;
+    private final ShardStates shards;
 
     /** Only names, so that a run that is merged away can leave memory. */
     private final Queue<String> names;
 
     private long offset;
 
-    RunScrub(Disk disk, Shards shards) {
+    RunScrub(Disk disk, ShardStates shards) {
         this.disk = disk;
         this.shards = shards;
         this.names = new ArrayDeque<>(shards.runs().map(Run::name).toList());

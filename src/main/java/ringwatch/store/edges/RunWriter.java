@@ -10,9 +10,9 @@ import ringwatch.store.Direction;
 final class RunWriter {
     private final Consumer<MemorySegment> file;
     private final CheckedOutput out;
-    private final Bounds room;
+    private final EdgeBounds room;
     private final EntryLayout layout;
-    private final Bounds.Builder bounds = new Bounds.Builder();
+    private final EdgeBounds.Builder bounds = new EdgeBounds.Builder();
     private final LongArrayList keys = new LongArrayList();
     private final LongArrayList starts = new LongArrayList();
     private final LongArrayList firstKeys = new LongArrayList();
@@ -28,7 +28,7 @@ final class RunWriter {
     private long zoneMax;
 
     /** Every edge to come must lie within {@code room}. */
-    RunWriter(Consumer<MemorySegment> file, Bounds room) {
+    RunWriter(Consumer<MemorySegment> file, EdgeBounds room) {
         this.file = file;
         this.room = room;
         out = new CheckedOutput(file);
@@ -62,7 +62,7 @@ final class RunWriter {
         zones.forEach(out::write);
         var footer = new Run.Footer(
                 edges, room, bounds.build(), directory, filter, firstKeysOffset, zonesOffset, out.finish());
-        var sealed = Envelope.seal(Run.Footer.CODEC, footer);
+        var sealed = Checksummed.seal(Run.Footer.CODEC, footer);
         var length = MemorySegment.ofArray(new byte[Long.BYTES]);
         length.set(CheckedBytes.WORD, 0, sealed.length);
         file.accept(MemorySegment.ofArray(sealed));

@@ -50,7 +50,7 @@ public final class ShardEdit {
     }
 
     public void finish() {
-        var scratch = new Shards(1);
+        var scratch = new ShardStates(1);
         var writer = new RecentWriter(scratch, 0);
         added.sort(Comparator.comparingLong(Edge::ref));
         added.forEach(

@@ -1,7 +1,7 @@
 package ringwatch.store.edges;
 
 /** Numbered edges that never change. Those of one list stand together, in the order of their {@link SortKey}. */
-abstract sealed class SortedEdges permits Run, Block {
+abstract sealed class SortedEdges permits Run, EdgeBlock {
     /** Each group of this many edges has its lowest and highest amount noted, so that a slice can step over it. */
     static final int ZONE_EDGES = 64;
 

@@ -26,9 +26,9 @@ sealed interface Source permits Run, RecentLists {
 
     Accounts accountsFrom(long account);
 
-    Bounds bounds();
+    EdgeBounds bounds();
 
-    static Bounds boundsOf(List<? extends Source> sources) {
-        return sources.stream().map(Source::bounds).reduce(Bounds.EMPTY, Bounds::union);
+    static EdgeBounds boundsOf(List<? extends Source> sources) {
+        return sources.stream().map(Source::bounds).reduce(EdgeBounds.EMPTY, EdgeBounds::union);
     }
 }

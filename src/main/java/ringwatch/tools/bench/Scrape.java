@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import ringwatch.base.config.ClusterFolder;
-import ringwatch.tools.command.Survey;
+import ringwatch.tools.command.StatusPoll;
 
 /**
  * Every node's metrics at one moment.
@@ -16,7 +16,7 @@ record Scrape(long nanos, long clientCpuNanos, List<Map<String, Double>> nodes) 
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     static Scrape of(ClusterFolder folder) {
-        var survey = new Survey(folder);
+        var survey = new StatusPoll(folder);
         var cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
         return new Scrape(
                 System.nanoTime(),

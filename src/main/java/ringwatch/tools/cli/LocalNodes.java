@@ -21,7 +21,7 @@ import ringwatch.base.config.ClusterFolder;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.NodeClaim;
 import ringwatch.tools.command.NodeReport;
-import ringwatch.tools.command.Survey;
+import ringwatch.tools.command.StatusPoll;
 
 /** Starts and stops the nodes of a cluster as processes of this machine. */
 public final class LocalNodes {
@@ -106,7 +106,7 @@ public final class LocalNodes {
     }
 
     private void awaitReady(List<Started> started, Duration patience) throws IOException, InterruptedException {
-        var survey = new Survey(folder);
+        var survey = new StatusPoll(folder);
         long startNanos = System.nanoTime();
         for (var remindAt = REMIND_EVERY; ; Thread.sleep(POLL)) {
             for (var node : started) {

@@ -21,7 +21,7 @@ import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.NodeReport;
 import ringwatch.tools.command.Printing;
-import ringwatch.tools.command.Survey;
+import ringwatch.tools.command.StatusPoll;
 
 @Command(name = "nodes", description = "Lists, adds and removes nodes, and declares one lost.")
 final class NodesCommand extends Printing {
@@ -118,7 +118,7 @@ final class NodesCommand extends Printing {
                         .filter(node -> ids.contains(node.path("id").asInt()))
                         .mapToInt(node -> node.path("shards").asInt())
                         .sum();
-                var progress = progress(ids, left, new Survey(dir.folder()).take(PATIENCE));
+                var progress = progress(ids, left, new StatusPoll(dir.folder()).take(PATIENCE));
                 if (!progress.equals(shown)) {
                     err().println(progress);
                     shown = progress;
@@ -147,7 +147,7 @@ final class NodesCommand extends Printing {
                     "Declares a node's disk gone for good, so that nothing waits for it. Works while the log is down.")
     void lost(@Mixin DirOption dir, @Parameters(paramLabel = "I", description = "The node's number.") int id) {
         var folder = dir.folder();
-        var nodes = new Survey(folder).take(PATIENCE);
+        var nodes = new StatusPoll(folder).take(PATIENCE);
         var lost = nodes.stream()
                 .filter(node -> node.id() == id)
                 .findAny()

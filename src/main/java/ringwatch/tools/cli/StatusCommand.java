@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.NodeReport;
 import ringwatch.tools.command.Printing;
-import ringwatch.tools.command.Survey;
+import ringwatch.tools.command.StatusPoll;
 import tools.jackson.databind.json.JsonMapper;
 
 @Command(name = "status", description = "Shows each node's process, readiness, part in the log and size.")
@@ -29,7 +29,7 @@ final class StatusCommand extends Printing implements Runnable {
 
     @Override
     public void run() {
-        var nodes = new Survey(dir.folder()).take(PATIENCE);
+        var nodes = new StatusPoll(dir.folder()).take(PATIENCE);
         if (json) {
             out().println(JsonMapper.shared().writeValueAsString(Map.of("nodes", nodes)));
         } else {

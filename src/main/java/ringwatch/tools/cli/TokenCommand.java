@@ -16,7 +16,7 @@ import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
-import ringwatch.tools.command.Survey;
+import ringwatch.tools.command.StatusPoll;
 import tools.jackson.databind.json.JsonMapper;
 
 @Command(name = "token", description = "Creates, lists and revokes tokens, and replaces the admin token.")
@@ -61,7 +61,7 @@ final class TokenCommand extends Printing {
         var folder = dir.folder();
         folder.replaceAdminToken();
         out().println("The new admin token is in " + folder.tokenFile());
-        var survey = new Survey(folder);
+        var survey = new StatusPoll(folder);
         if (!LocalNodes.await(() -> survey.unanswering(PATIENCE).isEmpty(), PATIENCE)) {
             err().println("Nodes " + survey.unanswering(PATIENCE) + " have not taken it yet. A node on another machine"
                     + " honours the old token until you copy cluster.json there. `status` shows which have taken it");

@@ -28,7 +28,7 @@ public final class DirOption {
         var folder = folder();
         boolean runsHere = folder.members().stream()
                 .anyMatch(member -> new NodeClaim(folder, member.id()).process().isPresent());
-        if (!runsHere && new Survey(folder).take(PATIENCE).stream().allMatch(node -> node.pid() == null)) {
+        if (!runsHere && new StatusPoll(folder).take(PATIENCE).stream().allMatch(node -> node.pid() == null)) {
             throw new Failure("No node of " + folder.dir() + " answers. Start the cluster with `up` or `node`");
         }
         return ClientSettings.of(folder);

@@ -9,9 +9,9 @@ final class Account {
     final Name name;
     final LegsByAmount paid = new LegsByAmount();
     final LegsByAmount received = new LegsByAmount();
-    final Timeline<Event.Account> row = new Timeline<>();
-    final Timeline<Boolean> mule = new Timeline<>();
-    final Timeline<Boolean> exempt = new Timeline<>();
+    final Versioned<Event.Account> row = new Versioned<>();
+    final Versioned<Boolean> mule = new Versioned<>();
+    final Versioned<Boolean> exempt = new Versioned<>();
 
     Account(Name name) {
         this.name = name;

@@ -13,8 +13,8 @@ import ringwatch.base.model.Name;
 final class Customers {
     private final Map<Name, Set<Account>> everOwned = new HashMap<>();
     private final Map<Name, Set<Name>> everHolders = new HashMap<>();
-    private final Map<Name, Map<Name, Timeline<Boolean>>> identifiers = new HashMap<>();
-    private final Map<Name, Timeline<Boolean>> exemptIdentifiers = new HashMap<>();
+    private final Map<Name, Map<Name, Versioned<Boolean>>> identifiers = new HashMap<>();
+    private final Map<Name, Versioned<Boolean>> exemptIdentifiers = new HashMap<>();
 
     void addOwner(Name customer, Account account) {
         everOwned.computeIfAbsent(customer, _ -> new HashSet<>()).add(account);
@@ -24,12 +24,12 @@ final class Customers {
         everHolders.computeIfAbsent(event.identifier(), _ -> new HashSet<>()).add(event.customer());
         identifiers
                 .computeIfAbsent(event.customer(), _ -> new HashMap<>())
-                .computeIfAbsent(event.identifier(), _ -> new Timeline<>())
+                .computeIfAbsent(event.identifier(), _ -> new Versioned<>())
                 .set(position, !event.remove());
     }
 
     void exempt(long position, Name identifier, boolean exempt) {
-        exemptIdentifiers.computeIfAbsent(identifier, _ -> new Timeline<>()).set(position, exempt);
+        exemptIdentifiers.computeIfAbsent(identifier, _ -> new Versioned<>()).set(position, exempt);
     }
 
     /** Every link that puts two accounts one step apart, spelled as an alert spells it. */
@@ -71,7 +71,7 @@ final class Customers {
         return isSet(identifiers.getOrDefault(customer, Map.of()), identifier, position);
     }
 
-    private static boolean isSet(Map<Name, Timeline<Boolean>> switches, Name name, long position) {
+    private static boolean isSet(Map<Name, Versioned<Boolean>> switches, Name name, long position) {
         var timeline = switches.get(name);
         return timeline != null && timeline.at(position).orElse(false);
     }

@@ -25,7 +25,7 @@ public final class Oracle {
 
     private final Map<Name, Account> accounts = new HashMap<>();
     /** An id has a further leg for each time that it was forgotten and used again. */
-    private final Map<Name, Timeline<Leg>> legs = new HashMap<>();
+    private final Map<Name, Versioned<Leg>> legs = new HashMap<>();
 
     private final Map<Long, Entry> entries = new HashMap<>();
     private final Customers customers = new Customers();
@@ -168,7 +168,7 @@ public final class Oracle {
                         .isEmpty(),
                 "an id has one transfer",
                 position);
-        legs.computeIfAbsent(transfer.id(), _ -> new Timeline<>()).set(position, leg);
+        legs.computeIfAbsent(transfer.id(), _ -> new Versioned<>()).set(position, leg);
         entries.put(position, new Entry(leg, transfer, policy));
         if (transfer.isLeg()) {
             payer.paid.add(leg);

@@ -33,7 +33,7 @@ import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Member;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
-import ringwatch.cluster.log.ratis.Drill;
+import ringwatch.cluster.log.ratis.ElectionDrill;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Node;
 import ringwatch.node.machine.RealMachine;
@@ -88,7 +88,7 @@ public final class Rehearsal {
 
     private final String token = UUID.randomUUID().toString();
     private final Meridian data = new Meridian(1, SCALE);
-    private final StageLog log = new StageLog();
+    private final InProcessLog log = new InProcessLog();
     private final Map<Integer, Transport.Receiver> receivers = new ConcurrentHashMap<>();
     private final ClusterConfig config;
     private final Optional<Credentials> tls;
@@ -149,7 +149,7 @@ public final class Rehearsal {
             return 0;
         }
         try {
-            return Drill.run(cast(real, DRILL_PORT_OFFSET, 1), tls, folder.resolve("drill"));
+            return ElectionDrill.run(cast(real, DRILL_PORT_OFFSET, 1), tls, folder.resolve("drill"));
         } catch (IOException | RuntimeException e) {
             LOG.warn("The drill of elections failed, so this node may be slow to take the lead", e);
             return 0;
@@ -174,12 +174,12 @@ public final class Rehearsal {
                         .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
                         .join();
                 Invariant.check(loaded instanceof Receipt.Loaded, "the made-up data is loaded: " + loaded);
-                return submit(client, new Extras(plainClient));
+                return submit(client, new ExtraTraffic(plainClient));
             }
         }
     }
 
-    private int submit(RingwatchClient client, Extras extras) {
+    private int submit(RingwatchClient client, ExtraTraffic extras) {
         long startNanos = System.nanoTime();
         var slots = new Semaphore(FIRST_AT_ONCE);
         var story = extras.scrape().thenCompose(_ -> extras.play(0));
@@ -220,6 +220,7 @@ public final class Rehearsal {
 
     private RealMachine machine(int id) {
         Consumer<Throwable> onFailure = failure -> LOG.warn("The warm-up failed", failure);
-        return new RealMachine(folder.resolve("node-" + id), new StageWire(id, receivers), log, () -> true, onFailure);
+        return new RealMachine(
+                folder.resolve("node-" + id), new InProcessTransport(id, receivers), log, () -> true, onFailure);
     }
 }

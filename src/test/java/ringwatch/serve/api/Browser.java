@@ -130,9 +130,9 @@ final class Browser implements AutoCloseable {
     /** Holds back every answer to the page's calls until {@link #letAnswersThrough}. The calls do reach the node. */
     void holdAnswers() {
         driver.executeScript("""
-                const [plain, gate] = [window.fetch, Promise.withResolvers()];
-                window.fetch = (...call) => plain(...call).then(answer => gate.promise.then(() => answer));
-                window.letThrough = gate.resolve;""");
+                const [plain, authenticator] = [window.fetch, Promise.withResolvers()];
+                window.fetch = (...call) => plain(...call).then(answer => authenticator.promise.then(() => answer));
+                window.letThrough = authenticator.resolve;""");
     }
 
     void letAnswersThrough() {

@@ -69,10 +69,11 @@ class TokensTest {
             queries.add(new CompletableFuture<>());
             return queries.getLast();
         };
-        var gate = new Gate(node);
+        var authenticator = new Authenticator(node);
         var grant = new Grant("hash", "north", Grant.Role.BANK);
-        var early = gate.lookUp("hash");
-        var late = Stream.generate(() -> gate.lookUp("hash")).limit(100).toList();
+        var early = authenticator.lookUp("hash");
+        var late =
+                Stream.generate(() -> authenticator.lookUp("hash")).limit(100).toList();
 
         queries.getFirst().complete(new Read.Found<>(List.of()));
         queries.getLast().complete(new Read.Found<>(List.of(grant)));

@@ -92,7 +92,7 @@ class DamagedRunsTest {
     void anotherFormatIsRefusedButNotCalledDamage() {
         addRun(disk, 20);
         int end = manifest.length - Integer.BYTES;
-        ByteBuffer.wrap(manifest).putInt(0, 2).putInt(end, Envelope.checksum(ByteBuffer.wrap(manifest, 0, end)));
+        ByteBuffer.wrap(manifest).putInt(0, 2).putInt(end, Checksummed.checksum(ByteBuffer.wrap(manifest, 0, end)));
 
         assertThatThrownBy(() -> readAll(disk))
                 .isInstanceOf(IllegalStateException.class)

@@ -21,7 +21,7 @@ import ringwatch.base.config.Tokens;
 import ringwatch.client.ClientSettings;
 import ringwatch.serve.backup.Backup;
 import ringwatch.tools.command.NodeReport;
-import ringwatch.tools.command.Survey;
+import ringwatch.tools.command.StatusPoll;
 import tools.jackson.databind.JsonNode;
 
 /** The commands, as a user runs them, on one cluster. Each test has ids of its own. */
@@ -220,7 +220,7 @@ class CommandsIT {
     }
 
     private static long edges() {
-        return new Survey(cluster.folder())
+        return new StatusPoll(cluster.folder())
                 .take(Duration.ofSeconds(30)).stream()
                         .mapToLong(NodeReport::edges)
                         .sum();

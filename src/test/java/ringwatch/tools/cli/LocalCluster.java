@@ -21,7 +21,7 @@ import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.NodeClaim;
 import ringwatch.tools.command.NodeReport;
-import ringwatch.tools.command.Survey;
+import ringwatch.tools.command.StatusPoll;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -164,7 +164,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public List<NodeReport> status() {
-        return new Survey(folder).take(Duration.ofSeconds(1));
+        return new StatusPoll(folder).take(Duration.ofSeconds(1));
     }
 
     /** Waits until the log has a leader. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * the stream goes on from there.
  */
 final class Appender extends LogAppenderBase {
-    /** A follower that has said nothing for this long is sent a heartbeat. Its {@link Vigil} must hear two before it gives up. */
+    /** A follower that has said nothing for this long is sent a heartbeat. Its {@link FailureDetector} must hear two before it gives up. */
     private static final Duration QUIET = Duration.ofMillis(30);
 
     /** An entry weighs this much more than its bytes, so that the limits below also bound their number. */
@@ -39,7 +39,7 @@ final class Appender extends LogAppenderBase {
     private static final int WINDOW_WEIGHT = 8 << 20;
 
     private final Context context;
-    private final Peers peers;
+    private final Links peers;
     private final Appenders all;
     private final Seat seat;
     private final long term;
@@ -63,7 +63,7 @@ final class Appender extends LogAppenderBase {
     /** Ratis calls this under its lock, so the term is the one that it leads in. */
     Appender(
             Context context,
-            Peers peers,
+            Links peers,
             Appenders all,
             RaftServer.Division division,
             LeaderState leader,

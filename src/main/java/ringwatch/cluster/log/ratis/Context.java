@@ -23,7 +23,7 @@ record Context(
         LogLoop loop,
         Founding founding,
         Hazards hazards,
-        Vigil vigil,
+        FailureDetector detector,
         Logger logger,
         Runnable changed,
         IntConsumer handOver,

@@ -9,13 +9,13 @@ import org.apache.ratis.server.protocol.TermIndex;
  * acknowledges. Any thread may call.
  */
 final class Gate {
-    private static final Survey.Floor SHUT =
-            new Survey.Floor(Long.MAX_VALUE, new Place(Long.MAX_VALUE, Long.MAX_VALUE));
+    private static final GuardRule.Floor SHUT =
+            new GuardRule.Floor(Long.MAX_VALUE, new Place(Long.MAX_VALUE, Long.MAX_VALUE));
 
-    private volatile Survey.Floor floor = SHUT;
+    private volatile GuardRule.Floor floor = SHUT;
     private volatile boolean counts;
 
-    synchronized void open(Survey.Floor learned) {
+    synchronized void open(GuardRule.Floor learned) {
         floor = learned;
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.log.ReplicatedLog;
 
 /**
- * Opens the {@link Gate} once a {@link Survey} of the other members allows it, and finds out whether this node has a
+ * Opens the {@link Gate} once a {@link GuardRule} of the other members allows it, and finds out whether this node has a
  * seat. One thread takes the steps, which wait for the network. Any thread may call the rest.
  */
 final class Guard {
@@ -34,7 +34,7 @@ final class Guard {
 
     private final Context context;
     private final Gate gate;
-    private final Peers peers;
+    private final Links peers;
     private final Set<Integer> lost = ConcurrentHashMap.newKeySet();
     private final Stopwatch sinceRound = new Stopwatch();
     private final Stopwatch sinceLeader = new Stopwatch();
@@ -43,9 +43,9 @@ final class Guard {
     private volatile boolean unseated;
     private Seating seating;
     private @Nullable Stopwatch fenceWanted;
-    private Survey.@Nullable Ruling complainedOf;
+    private GuardRule.@Nullable Ruling complainedOf;
 
-    Guard(Context context, Gate gate, Peers peers) {
+    Guard(Context context, Gate gate, Links peers) {
         this.context = context;
         this.gate = gate;
         this.peers = peers;
@@ -80,8 +80,8 @@ final class Guard {
         if (unseated || !sinceRound.passed(LEADERLESS)) {
             return Optional.empty();
         }
-        var nothing = new Report(context.node(), 0, Place.NOWHERE, seating, false, false, false);
-        noteSeat(survey(nothing, Seat.of(context.config().members()), Survey.NO_FENCE));
+        var nothing = new GuardReport(context.node(), 0, Place.NOWHERE, seating, false, false, false);
+        noteSeat(survey(nothing, Seat.of(context.config().members()), GuardRule.NO_FENCE));
         sinceRound.reset();
         return Seat.find(seating.everyone(), context.node());
     }
@@ -111,14 +111,14 @@ final class Guard {
 
     private void round(Replica replica, List<Seat> named, boolean isNamed) throws IOException, InterruptedException {
         var inbox = replica.rpc().inbox();
-        var survey = survey(inbox.report(), named, Survey.NO_FENCE);
+        var survey = survey(inbox.report(), named, GuardRule.NO_FENCE);
         var ruling = survey.rule(seating);
         noteSeat(survey);
         if (gate.counts() || (!seating.holds(context.node()) && !isNamed)) {
             waitingFor = List.of();
             return;
         }
-        if (!(ruling instanceof Survey.Fence(long term))) {
+        if (!(ruling instanceof GuardRule.Fence(long term))) {
             fenceWanted = null;
         } else if (fenceWanted == null) {
             fenceWanted = new Stopwatch();
@@ -127,17 +127,17 @@ final class Guard {
             ruling = survey(inbox.report(), named, term).rule(seating);
         }
         switch (ruling) {
-            case Survey.Floor floor -> {
+            case GuardRule.Floor floor -> {
                 inbox.moveToTerm(floor.term());
                 open(floor);
             }
-            case Survey.Fence _ -> {}
-            case Survey.Unheard(var nodes) ->
+            case GuardRule.Fence _ -> {}
+            case GuardRule.Unheard(var nodes) ->
                 waitFor(
                         nodes,
                         ruling,
                         "The log waits to hear from nodes {}, since this disk may be older than theirs. Start them, or declare them lost");
-            case Survey.Emptied(var nodes) ->
+            case GuardRule.Emptied(var nodes) ->
                 waitFor(
                         nodes,
                         ruling,
@@ -146,12 +146,12 @@ final class Guard {
     }
 
     /** Without a leader's word a move may yet be undone, and this member be needed. */
-    private void noteSeat(Survey survey) {
+    private void noteSeat(GuardRule survey) {
         unseated = !seating.holds(context.node())
-                && survey.others().values().stream().anyMatch(Report::leads);
+                && survey.others().values().stream().anyMatch(GuardReport::leads);
     }
 
-    private void open(Survey.Floor floor) {
+    private void open(GuardRule.Floor floor) {
         if (!gate.isOpen()) {
             context.logger()
                     .info(
@@ -165,7 +165,7 @@ final class Guard {
         sinceLeader.reset();
     }
 
-    private void waitFor(List<Integer> nodes, Survey.Ruling ruling, String complaint) {
+    private void waitFor(List<Integer> nodes, GuardRule.Ruling ruling, String complaint) {
         waitingFor = nodes;
         if (sinceStart.passed(COMPLAIN_AFTER) && !ruling.equals(complainedOf)) {
             complainedOf = ruling;
@@ -174,13 +174,13 @@ final class Guard {
     }
 
     /** Asks the members, and any further ones that their answers name, until all have answered or enough have. */
-    private Survey survey(Report own, List<Seat> also, long fence) throws InterruptedException {
+    private GuardRule survey(GuardReport own, List<Seat> also, long fence) throws InterruptedException {
         var began = new Stopwatch();
         var asked = new HashSet<>(Set.of(context.node()));
-        var reports = new HashMap<Integer, Report>();
-        var answers = new LinkedBlockingQueue<Optional<Report>>();
+        var reports = new HashMap<Integer, GuardReport>();
+        var answers = new LinkedBlockingQueue<Optional<GuardReport>>();
         for (int answered = 1; ; ) {
-            var survey = new Survey(own, Map.copyOf(reports), Set.copyOf(lost), fence);
+            var survey = new GuardRule(own, Map.copyOf(reports), Set.copyOf(lost), fence);
             var known = seating;
             seating = survey.seating().orElse(known);
             Stream.of(known.everyone(), seating.everyone(), also)
@@ -192,7 +192,7 @@ final class Guard {
                                             answers.add(Objects.requireNonNullElse(report, Optional.empty())));
                         }
                     });
-            if (answered == asked.size() || (began.passed(GRACE) && survey.rule(seating) instanceof Survey.Floor)) {
+            if (answered == asked.size() || (began.passed(GRACE) && survey.rule(seating) instanceof GuardRule.Floor)) {
                 return survey;
             }
             var answer = answers.poll(RETRY.toMillis(), TimeUnit.MILLISECONDS);

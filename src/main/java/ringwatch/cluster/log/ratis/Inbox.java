@@ -91,7 +91,7 @@ final class Inbox {
         var commit = append.commit();
         var log = division().getRaftLog();
         gate.admitLeader(commit.term(), division().getInfo().getCurrentTerm());
-        if (!entries.isEmpty() && context.vigil().shuns(commit.term(), System.nanoTime())) {
+        if (!entries.isEmpty() && context.detector().shuns(commit.term(), System.nanoTime())) {
             throw new RaftException("This member backs another for the lead");
         }
         var request = request(from, append, entries);
@@ -178,7 +178,7 @@ final class Inbox {
      * commit index here saves waking two of Ratis's threads, which have nothing to do with it.
      */
     private void onCommit(Message.Commit commit) throws IOException {
-        context.vigil().onWord(commit.term(), commit.index(), commit.idle(), System.nanoTime());
+        context.detector().onWord(commit.term(), commit.index(), commit.idle(), System.nanoTime());
         var log = division().getRaftLog();
         if (commit.sent().index() > committed.get()
                 && log.contains(commit.sent().toTermIndex())) {
@@ -294,18 +294,18 @@ final class Inbox {
         return gate.counts()
                 && division.getInfo().getCurrentTerm() == bid.term()
                 && (last.isBelow(bid) || (last.equals(bid) && bidder < context.node()))
-                && context.vigil().back(bidder, System.nanoTime());
+                && context.detector().back(bidder, System.nanoTime());
     }
 
     /** Answers another member's guard. */
-    private Report report(long fence) throws IOException {
+    private GuardReport report(long fence) throws IOException {
         if (gate.counts()) {
             moveToTerm(fence);
         }
         return report();
     }
 
-    Report report() throws IOException {
+    GuardReport report() throws IOException {
         var division = division();
         boolean founder = context.founding().permitted();
         boolean counts = gate.counts();
@@ -313,7 +313,7 @@ final class Inbox {
             // Ratis changes term and role under this lock.
             synchronized (division) {
                 var info = division.getInfo();
-                return new Report(
+                return new GuardReport(
                         context.node(),
                         info.getCurrentTerm(),
                         Replica.last(division),

@@ -45,7 +45,7 @@ sealed interface Message {
     /** Asks for a report, from a member that has first moved to the term {@code fence} if it counts. */
     record Ask(long fence) implements Message {}
 
-    record Reported(Report report) implements Message {}
+    record Reported(GuardReport report) implements Message {}
 
     /** Asks a member to back the sender, whose log ends at an entry of the term that it would end. */
     record Bid(Place last) implements Message {}

@@ -21,7 +21,7 @@ import ringwatch.base.tls.MutualTls;
 import ringwatch.cluster.log.ReplicatedLog;
 
 /**
- * The log of a real node. Beside Ratis's threads it runs two: the {@link Keeper} does what may wait for a disk or the
+ * The log of a real node. Beside Ratis's threads it runs two: the {@link ReplicaKeeper} does what may wait for a disk or the
  * network (starting, the guard, trimming), and the {@link LogLoop} all else.
  */
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
@@ -31,10 +31,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final Context context;
     private final Consumer<Throwable> fatal;
     private final Gate gate = new Gate();
-    private final Peers peers;
+    private final Links peers;
     private final Guard guard;
-    private final Keeper keeper;
-    private final Leadership leadership;
+    private final ReplicaKeeper keeper;
+    private final LeaderDuties leadership;
     private final Succession succession;
     private final Proposals proposals;
     private final DiskLag diskLag = new DiskLag();
@@ -66,15 +66,15 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 new LogLoop(this::fail),
                 founding,
                 hazards,
-                new Vigil(System.nanoTime()),
+                new FailureDetector(System.nanoTime()),
                 logger,
                 this::show,
                 this::passTheLead,
                 this::fail);
-        peers = new Peers(context);
+        peers = new Links(context);
         guard = new Guard(context, gate, peers);
-        keeper = new Keeper(context, gate, peers, guard);
-        leadership = new Leadership(node, logger);
+        keeper = new ReplicaKeeper(context, gate, peers, guard);
+        leadership = new LeaderDuties(node, logger);
         succession = new Succession(context, gate, peers);
         proposals = new Proposals(context);
         keeping = Thread.ofPlatform()

@@ -9,7 +9,7 @@ import ringwatch.base.config.ClusterConfig;
 
 /**
  * Replaces a failed leader sooner than Ratis, which looks at the clock only once in each of its time-outs. A follower
- * whose {@link Vigil} suspects the leader bids for the lead, and stands at once when two others back it. If that
+ * whose {@link FailureDetector} suspects the leader bids for the lead, and stands at once when two others back it. If that
  * election fails, Ratis's timers take over. Owned by the loop.
  */
 final class Succession {
@@ -21,17 +21,17 @@ final class Succession {
 
     private final Context context;
     private final Gate gate;
-    private final Peers peers;
-    private final Vigil vigil;
+    private final Links peers;
+    private final FailureDetector detector;
     private final Stopwatch sinceTick = new Stopwatch();
     private final Stopwatch sinceRound = new Stopwatch();
 
     /** The members that have yet to answer a bid, and get no second one meanwhile. */
     private final Set<Seat> asked = new HashSet<>();
 
-    Succession(Context context, Gate gate, Peers peers) {
+    Succession(Context context, Gate gate, Links peers) {
         this.context = context;
-        this.vigil = context.vigil();
+        this.detector = context.detector();
         this.gate = gate;
         this.peers = peers;
     }
@@ -41,7 +41,7 @@ final class Succession {
         if (sinceTick.passed(HELD_UP)
                 || diskLagNanos >= HELD_UP.toNanos()
                 || replica.info().isLeader()) {
-            vigil.onSignOfLife(now);
+            detector.onSignOfLife(now);
         }
         sinceTick.reset();
         if (sinceRound.passed(ROUND)) {
@@ -50,10 +50,10 @@ final class Succession {
         }
         long term = replica.info().getCurrentTerm();
         int leader = replica.leader();
-        if (vigil.isQuiet(now)) {
+        if (detector.isQuiet(now)) {
             Seat.find(others(replica), leader).ifPresent(seat -> lookFor(peers.link(seat), term));
         }
-        if (vigil.shouldBid(now) && gate.counts() && replica.info().isFollower()) {
+        if (detector.shouldBid(now) && gate.counts() && replica.info().isFollower()) {
             // Ratis lets a member stand out of turn only if it holds an entry of the current term.
             replica.lastIfOpen().filter(last -> last.term() == term).ifPresent(last -> bid(replica, leader, last));
         }
@@ -68,7 +68,7 @@ final class Succession {
         if (!leader.isDialled()) {
             var _ = leader.call(new Message.Ping()).thenRun(() -> {
                 if (leader.isRefused()) {
-                    vigil.onGone(term);
+                    detector.onGone(term);
                 }
             });
         }

@@ -13,8 +13,8 @@ import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Filters;
-import ringwatch.pipeline.check.mule.filter.Limits;
 import ringwatch.pipeline.check.mule.filter.LoadServer;
+import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.pipeline.check.mule.hubs.Probe;
 import ringwatch.pipeline.check.mule.hubs.Prober;
 import ringwatch.pipeline.check.mule.search.MuleSearch;
@@ -35,7 +35,7 @@ public final class MuleCheck implements Check {
 
     /** One with no deadline to meet, which stores nothing and loads only what it cannot do without. */
     public MuleCheck(Keys keys, Edges edges, Facts facts, Supplier<Object> holdings) {
-        this(keys, edges, facts, holdings, Limits.DEFAULT, Optional.empty());
+        this(keys, edges, facts, holdings, Thresholds.DEFAULT, Optional.empty());
     }
 
     /** {@code holdings} gives another object whenever the shards that this node holds have changed. */
@@ -44,7 +44,7 @@ public final class MuleCheck implements Check {
             Edges edges,
             Facts facts,
             Supplier<Object> holdings,
-            Limits limits,
+            Thresholds limits,
             Optional<FilterFiles> files) {
         this.keys = keys;
         this.facts = facts;

@@ -19,7 +19,7 @@ import ringwatch.store.Facts;
 /** Tells whether a transfer ends a chain at a payee in a high-risk country. */
 public final class FlowCheck implements Check {
     private final Keys keys;
-    private final Shards shards;
+    private final ShardQuestions shards;
     private final HardSearches hard;
     private final Predicate<Subject> rowMayBeHighRisk;
 
@@ -32,7 +32,7 @@ public final class FlowCheck implements Check {
     public FlowCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, Predicate<Subject> rowMayBeHighRisk) {
         this.rowMayBeHighRisk = rowMayBeHighRisk;
         this.keys = keys;
-        this.shards = new Shards(keys, edges, facts);
+        this.shards = new ShardQuestions(keys, edges, facts);
         this.hard = hard;
     }
 

@@ -20,9 +20,9 @@ import ringwatch.cluster.reads.Reads;
 /**
  * Gives a node's hard searches a fixed share of its processor, memory and network, and divides that fairly among senders.
  *
- * <p>A search that outgrows the checks' loops forgets its trails, and waits for a <em>seat</em> at the lowest <em>level</em>
- * that allows it more work. Only seated searches hold trails, so seats bound the memory. One that outgrows its level moves
- * up, and forgets again unless a seat is free there. It never loses a seat in any other way, so every search ends. Seated
+ * <p>A search that outgrows the checks' loops forgets its trails, and waits for a <em>lease</em> at the lowest <em>level</em>
+ * that allows it more work. Only searches with a lease hold trails, so leases bound the memory. One that outgrows its level moves
+ * up, and forgets again unless a lease is free there. It never loses a lease in any other way, so every search ends. Leased
  * searches take one step at a time at a fixed pace: first the sender that has had least, and of its searches the one that
  * has done least. A sender's {@link Prover} gets more of its share the more searches it has.
  *
@@ -50,8 +50,8 @@ public final class HardSearches {
 
     private static final int MOST_COUNTED_SENDERS = 256;
 
-    /** One sender gets at most half of a level's seats. */
-    record Level(long mostWork, int seats) {}
+    /** One sender gets at most half of a level's leases. */
+    record Level(long mostWork, int leases) {}
 
     /**
      * @param freeWork how much any search may do beside the ordinary checks
@@ -59,7 +59,7 @@ public final class HardSearches {
      * @param maxTrails how many one search may remember, at 120 bytes each. One that reaches it may hold twice as many
      */
     record Limits(long freeWork, long quickWork, List<Level> levels, long maxTrails) {
-        /** All seats together hold at most what eight of the largest searches do, and get a quarter of the heap. */
+        /** All leases together hold at most what eight of the largest searches do, and get a quarter of the heap. */
         static Limits forHeap(long heapBytes) {
             var levels = List.of(
                     new Level(16_384, 8), new Level(262_144, 4), new Level(2_097_152, 2), new Level(Long.MAX_VALUE, 2));
@@ -72,7 +72,7 @@ public final class HardSearches {
     private final Keys keys;
     private final Loop loop;
     private final Coalescer stepping;
-    private final Map<String, Share> shares = new LinkedHashMap<>();
+    private final Map<String, SenderShare> shares = new LinkedHashMap<>();
     private final Map<String, Long> totals = new TreeMap<>();
     private @Nullable Notice latest;
     private int quickClaims;
@@ -115,10 +115,10 @@ public final class HardSearches {
     }
 
     /** For a search that has done its {@code freeWork}. Neither of its two ways on may refer to its trails. */
-    synchronized Claim open(String sender, Reader reader, @Nullable Ends ends, Runnable afresh, Runnable nothing) {
+    synchronized HardSearch open(String sender, Reader reader, @Nullable Ends ends, Runnable afresh, Runnable nothing) {
         var share = shares.computeIfAbsent(
-                nameIn(shares, sender, HardChecks.MOST_SENDERS), name -> new Share(name, limits.levels.size()));
-        var claim = new Claim(share, reader, ends, afresh, nothing);
+                nameIn(shares, sender, HardChecks.MOST_SENDERS), name -> new SenderShare(name, limits.levels.size()));
+        var claim = new HardSearch(share, reader, ends, afresh, nothing);
         share.claims.add(claim);
         quickClaims++;
         if (!reviewing) {
@@ -129,7 +129,7 @@ public final class HardSearches {
     }
 
     /** Whether a search that awaits no answer may come to this much work. If not, it must drop all that it holds. */
-    boolean mayGoOn(Claim claim, long work) {
+    boolean mayGoOn(HardSearch claim, long work) {
         synchronized (this) {
             claim.work = work;
             if (!claim.share.claims.contains(claim)) {
@@ -143,17 +143,17 @@ public final class HardSearches {
         return false;
     }
 
-    /** Runs a seated search's next step when its turn comes. */
-    synchronized void inTurn(Claim claim, Runnable step) {
+    /** Runs a leased search's next step when its turn comes. */
+    synchronized void inTurn(HardSearch claim, Runnable step) {
         claim.nextStep = step;
         stepping.request();
     }
 
-    synchronized void close(Claim claim) {
+    synchronized void close(HardSearch claim) {
         if (claim.share.claims.remove(claim) && !claim.isHard()) {
             quickClaims--;
         } else {
-            claim.share.unseat(claim);
+            claim.share.endLease(claim);
             stepping.request();
         }
     }
@@ -182,7 +182,7 @@ public final class HardSearches {
         return false;
     }
 
-    private long mostWork(Claim claim) {
+    private long mostWork(HardSearch claim) {
         if (claim.isHard()) {
             return limits.levels.get(claim.level).mostWork;
         }
@@ -192,28 +192,28 @@ public final class HardSearches {
         return Math.max(limits.freeWork, Math.min(limits.quickWork, shared));
     }
 
-    /** Returns whether it has a seat, and so keeps its trails. */
-    private boolean moveUp(Claim claim) {
+    /** Returns whether it has a lease, and so keeps its trails. */
+    private boolean moveUp(HardSearch claim) {
         var share = claim.share;
-        boolean wasSeated = claim.seated;
+        boolean wasLeased = claim.leased;
         if (!claim.isHard()) {
             onProvedHard(claim);
         }
-        share.unseat(claim);
+        share.endLease(claim);
         do {
             claim.level++;
         } while (mostWork(claim) / 2 < claim.work);
         int level = claim.level;
-        if (wasSeated && nextToSeat(level) == null && hasSeat(share, level)) {
-            claim.seated = share.seated.add(claim);
+        if (wasLeased && nextToLease(level) == null && hasLease(share, level)) {
+            claim.leased = share.leased.add(claim);
         } else {
             share.waiting.get(level).add(claim);
         }
         stepping.request();
-        return claim.seated;
+        return claim.leased;
     }
 
-    private void onProvedHard(Claim claim) {
+    private void onProvedHard(HardSearch claim) {
         var share = claim.share;
         quickClaims--;
         claim.hardSinceNanos = loop.nowNanos();
@@ -221,7 +221,7 @@ public final class HardSearches {
     }
 
     /** If all provers are taken, one whose sender has no hard search now must go. */
-    private void giveProver(Share share) {
+    private void giveProver(SenderShare share) {
         var owners =
                 shares.values().stream().filter(other -> other.prover != null).toList();
         var idle = owners.stream().filter(other -> !other.hasHardSearches()).findFirst();
@@ -233,30 +233,30 @@ public final class HardSearches {
         }
     }
 
-    private boolean hasSeat(Share share, int level) {
+    private boolean hasLease(SenderShare share, int level) {
         int taken = 0;
         for (var other : shares.values()) {
-            taken += other.seatedAt(level);
+            taken += other.leasedAt(level);
         }
-        int seats = limits.levels.get(level).seats;
-        return taken < seats && share.seatedAt(level) < seats / 2;
+        int leases = limits.levels.get(level).leases;
+        return taken < leases && share.leasedAt(level) < leases / 2;
     }
 
-    private @Nullable Share nextToSeat(int level) {
-        Share next = null;
+    private @Nullable SenderShare nextToLease(int level) {
+        SenderShare next = null;
         for (var share : shares.values()) {
-            if (!share.waiting.get(level).isEmpty() && hasSeat(share, level)) {
+            if (!share.waiting.get(level).isEmpty() && hasLease(share, level)) {
                 next = lessServed(next, share);
             }
         }
         return next;
     }
 
-    private void fillSeats() {
+    private void grantLeases() {
         for (int level = 0; level < limits.levels.size(); level++) {
-            for (var share = nextToSeat(level); share != null; share = nextToSeat(level)) {
+            for (var share = nextToLease(level); share != null; share = nextToLease(level)) {
                 var claim = share.waiting.get(level).removeFirst();
-                claim.seated = share.seated.add(claim);
+                claim.leased = share.leased.add(claim);
                 claim.nextStep = claim.startAfresh;
                 claim.work = claim.chargedWork = 0;
             }
@@ -264,13 +264,13 @@ public final class HardSearches {
     }
 
     private synchronized void step() {
-        fillSeats();
+        grantLeases();
         long restNanos = busyUntilNanos - loop.nowNanos() - BURST_NANOS;
         if (restNanos > 0) {
             rest(restNanos);
             return;
         }
-        Share next = null;
+        SenderShare next = null;
         for (var share : shares.values()) {
             next = share.nextReady() != null || canProve(share) ? lessServed(next, share) : next;
         }
@@ -293,11 +293,11 @@ public final class HardSearches {
         }
     }
 
-    private boolean canProve(Share share) {
+    private boolean canProve(SenderShare share) {
         return share.prover != null && latest != null && share.prover.hasWork(share, latest.through());
     }
 
-    private void stepOf(Share share) {
+    private void stepOf(SenderShare share) {
         var claim = share.nextReady();
         var prover = share.prover;
         if (prover != null && latest != null && (claim == null || share.isProversTurn()) && canProve(share)) {
@@ -310,7 +310,7 @@ public final class HardSearches {
         }
     }
 
-    private void run(Claim claim) {
+    private void run(HardSearch claim) {
         var step = Objects.requireNonNull(claim.nextStep);
         claim.nextStep = null;
         claim.reader.slowly(() -> {
@@ -324,7 +324,7 @@ public final class HardSearches {
         });
     }
 
-    private long charge(Share share, long work, long tookNanos) {
+    private long charge(SenderShare share, long work, long tookNanos) {
         long costNanos = Math.max(work * NANOS_PER_WORK, REST_FACTOR * tookNanos);
         busyUntilNanos = Math.max(busyUntilNanos, loop.nowNanos() - tookNanos) + costNanos;
         share.servedNanos += costNanos;
@@ -364,7 +364,7 @@ public final class HardSearches {
         }
     }
 
-    private static Share lessServed(@Nullable Share best, Share other) {
+    private static SenderShare lessServed(@Nullable SenderShare best, SenderShare other) {
         return best == null || other.servedNanos < best.servedNanos ? other : best;
     }
 

@@ -67,7 +67,7 @@ final class Prover {
     }
 
     /** Whether it can take a step for the share's hard searches. The position is that of the last notice. */
-    boolean hasWork(Share share, long position) {
+    boolean hasWork(SenderShare share, long position) {
         announced = position;
         if (asking || !share.hasHardSearches()) {
             return false;
@@ -96,7 +96,7 @@ final class Prover {
         });
     }
 
-    private void begin(Claim claim) {
+    private void begin(HardSearch claim) {
         var ends = claim.ends;
         if (ends == null || !claim.isHard() || ends.payer() == ends.payee() || rulesOut(ends)) {
             return;

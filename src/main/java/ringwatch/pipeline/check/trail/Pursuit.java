@@ -26,7 +26,7 @@ final class Pursuit {
     private final HardSearches hard;
     private final Function<Graph, Search> searchIn;
     private final Consumer<Optional<Witness>> done;
-    private @Nullable Claim claim;
+    private @Nullable HardSearch claim;
     private long workBefore;
 
     Pursuit(

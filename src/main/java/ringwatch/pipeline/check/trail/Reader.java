@@ -87,11 +87,11 @@ final class Reader {
 
     void transfers(long[] refs, Consumer<List<Transfer>> then) {
         var boxed = LongStream.of(refs).boxed().toList();
-        reads.askAll(boxed, Ref::idShard, ref -> new Shards.TransferAt(Ref.position(ref), lane), then);
+        reads.askAll(boxed, Ref::idShard, ref -> new ShardQuestions.TransferAt(Ref.position(ref), lane), then);
     }
 
-    void describe(List<Name> accounts, Consumer<List<Shards.Description>> then) {
-        reads.askAll(accounts, keys::shard, account -> new Shards.Describe(account, position), then);
+    void describe(List<Name> accounts, Consumer<List<ShardQuestions.Description>> then) {
+        reads.askAll(accounts, keys::shard, account -> new ShardQuestions.Describe(account, position), then);
     }
 
     private Question<Listed> listingOf(List<Wanted> wanted, int[] slots, boolean skipExempt) {

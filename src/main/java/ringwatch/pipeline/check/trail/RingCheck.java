@@ -26,7 +26,7 @@ public final class RingCheck implements Check {
     final DeadEnds deadEnds;
 
     private final Keys keys;
-    private final Shards shards;
+    private final ShardQuestions shards;
     private final HardSearches hard;
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
@@ -36,7 +36,7 @@ public final class RingCheck implements Check {
 
     RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, DeadEnds.Limits limits) {
         this.keys = keys;
-        this.shards = new Shards(keys, edges, facts);
+        this.shards = new ShardQuestions(keys, edges, facts);
         this.hard = hard;
         this.deadEnds = new DeadEnds(keys, edges, limits);
     }

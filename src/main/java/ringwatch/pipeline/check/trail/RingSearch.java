@@ -25,7 +25,7 @@ final class RingSearch implements Search {
     private final long maxTrails;
     private final Side forward;
     private final Side backward;
-    private final Schedule schedule = new Schedule();
+    private final ProbeOrder schedule = new ProbeOrder();
     private @Nullable Shortcuts shortcuts;
     private @Nullable Overflow overflow;
     private int refusalsLeft = MOST_REFUSALS;

@@ -17,7 +17,7 @@ import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.CountedStores;
 import ringwatch.pipeline.check.OneProcessGraph;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
-import ringwatch.pipeline.check.mule.filter.Limits;
+import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.store.Direction;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.Ref;
@@ -83,7 +83,7 @@ class ManyNodesTest {
     private void startNodes() {
         for (int i = 0; i < NODES; i++) {
             var files = Optional.of(new FilterFiles(new MemoryDisk(), "cluster"));
-            var node = new MuleCheck(graph.keys(), stores, stores, () -> graph, Limits.DEFAULT, files);
+            var node = new MuleCheck(graph.keys(), stores, stores, () -> graph, Thresholds.DEFAULT, files);
             nodes.add(i < COPIES ? graph.start(node) : graph.startWithoutShards(node));
         }
     }

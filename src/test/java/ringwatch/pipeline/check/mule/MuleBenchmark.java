@@ -22,7 +22,7 @@ import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.CountedStores;
 import ringwatch.pipeline.check.OneProcessGraph;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
-import ringwatch.pipeline.check.mule.filter.Limits;
+import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.RocksFactStore;
@@ -298,7 +298,7 @@ public final class MuleBenchmark {
                 stores,
                 stores,
                 () -> graph,
-                Limits.DEFAULT,
+                Thresholds.DEFAULT,
                 Optional.of(new FilterFiles(disk, "benchmark"))));
     }
 

@@ -23,12 +23,12 @@ import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.CountedStores;
 import ringwatch.pipeline.check.OneProcessGraph;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
-import ringwatch.pipeline.check.mule.filter.Limits;
+import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.store.Edges;
 import ringwatch.store.MemoryDisk;
 
 class MuleCheckTest {
-    private static final Limits LIMITS = new Limits(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 2, 10);
+    private static final Thresholds LIMITS = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 2, 10);
     private static final int MANY = 5_000;
 
     private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8), 1);

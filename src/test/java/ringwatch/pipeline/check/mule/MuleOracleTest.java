@@ -22,7 +22,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.OneProcessGraph;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
-import ringwatch.pipeline.check.mule.filter.Limits;
+import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.reference.ReferenceData;
 import ringwatch.tools.oracle.Oracle;
@@ -71,7 +71,7 @@ class MuleOracleTest {
         private final int accounts;
         private final int transferPercent;
         private final int backgroundPercent;
-        private final Limits limits;
+        private final Thresholds limits;
         private final OneProcessGraph graph;
         private final Oracle oracle = new Oracle();
         private final List<Node> nodes = new ArrayList<>();
@@ -90,7 +90,7 @@ class MuleOracleTest {
             accounts = oneOf(12, 40, 120);
             transferPercent = oneOf(10, 30, 60);
             backgroundPercent = oneOf(10, 50, 100);
-            limits = new Limits(
+            limits = new Thresholds(
                     oneOf(1, 4, 1_000),
                     oneOf(1, 1_000),
                     oneOf(2, 8, 1_000),

@@ -54,13 +54,15 @@ final class Meter implements Reads {
         nodesAsked |= 1 << node;
         var asked = question instanceof Listing.Onward(var listing) ? listing : question;
         cost.probesByNode[node] += asked instanceof Listing listing ? listing.size() : 0;
-        cost.transfersRead += asked instanceof Shards.TransferAt ? 1 : 0;
+        cost.transfersRead += asked instanceof ShardQuestions.TransferAt ? 1 : 0;
         reads.ask(shard, question, answer -> {
             if (answer instanceof Listed listed) {
                 listed.forEach((_, slice) -> cost.edgesByNode[node] += slice.edges().length / Edges.Slice.STRIDE);
             }
             then.accept(
-                    answer instanceof Shards.Description ? (A) new Shards.Description(false, payeeCountry) : answer);
+                    answer instanceof ShardQuestions.Description
+                            ? (A) new ShardQuestions.Description(false, payeeCountry)
+                            : answer);
         });
     }
 

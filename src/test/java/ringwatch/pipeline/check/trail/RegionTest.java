@@ -51,7 +51,7 @@ final class RegionTest {
         var keys = new Keys(seed, 4);
         var bank = new Bank(keys, 1, 1, Bank.LIMITS, DeadEnds.Limits.DEFAULT);
         var prover = new Prover(keys, random.nextInt(8) == 0 ? 20 : 1000);
-        var share = new Share("", 1);
+        var share = new SenderShare("", 1);
         var open = new ArrayList<Ends>();
         var closed = new ArrayList<Ends>();
         var legs = new ArrayList<Subject>();
@@ -66,7 +66,7 @@ final class RegionTest {
             bank.graph.announce();
             prover.onAnnounced(
                     ends.position(), List.of(new Saved(ends.position(), new Event.Live(subject.transfer()))));
-            var claim = new Claim(share, new Reader(keys, subject, bank.graph.reads()), ends, () -> {}, () -> {});
+            var claim = new HardSearch(share, new Reader(keys, subject, bank.graph.reads()), ends, () -> {}, () -> {});
             claim.level = 0;
             share.claims.add(claim);
             share.waiting.getFirst().add(claim);

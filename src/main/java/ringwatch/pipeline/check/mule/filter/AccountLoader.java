@@ -39,8 +39,8 @@ final class AccountLoader {
                 onMules.run();
             };
             unfinished = keys.shards() + 1;
-            notices.ask(Countries.SHARD, new Load.CountryChanges(notices.through), page -> onPage(page, done));
-            loadAll(from -> new Load.MuleFlags(from, notices.through), done);
+            notices.ask(Countries.SHARD, new LoadQuestions.CountryChanges(notices.through), page -> onPage(page, done));
+            loadAll(from -> new LoadQuestions.MuleFlags(from, notices.through), done);
         } else if (scans
                 && !(table.has(AccountTable.EXEMPTIONS)
                         && table.unloadedCountries().isEmpty())) {
@@ -48,7 +48,7 @@ final class AccountLoader {
             boolean exemptions = !table.has(AccountTable.EXEMPTIONS);
             long since = notices.lastReference;
             unfinished = keys.shards();
-            loadAll(from -> new Load.AccountFacts(from, exemptions, countries, since, notices.through), () -> {
+            loadAll(from -> new LoadQuestions.AccountFacts(from, exemptions, countries, since, notices.through), () -> {
                 countries.forEach(table::onLoaded);
                 table.onLoaded(AccountTable.EXEMPTIONS);
             });

@@ -42,13 +42,13 @@ public final class AccountTable {
     static final String EXEMPTIONS = "exemptions";
 
     private final Keys keys;
-    private final Limits limits;
+    private final Thresholds limits;
     private final EntryLog log;
     private final IntArrayList muleEntries = new IntArrayList();
     private final Set<String> tracked = new TreeSet<>();
     private volatile Set<String> loaded = Set.of();
 
-    AccountTable(Keys keys, Limits limits, EntryLog.Image image) {
+    AccountTable(Keys keys, Thresholds limits, EntryLog.Image image) {
         this.keys = keys;
         this.limits = limits;
         log = new EntryLog(KINDS, image);

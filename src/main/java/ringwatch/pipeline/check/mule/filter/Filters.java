@@ -30,7 +30,7 @@ public final class Filters {
     private static final int MOST_LIVE_EVENTS = 1_000;
 
     private final Keys keys;
-    private final Limits limits;
+    private final Thresholds limits;
     private final Optional<FilterFiles> files;
     private final Notices notices = new Notices(this);
     private final SavedEvents.Sieve touchesMule = (_, payer, payee) -> watches(payer) || watches(payee);
@@ -45,7 +45,7 @@ public final class Filters {
     private volatile long start = -1;
 
     /** With no files, nothing is stored, and exemptions and countries are left on the shards. Indexing files takes seconds. */
-    public Filters(Keys keys, Limits limits, Optional<FilterFiles> files) {
+    public Filters(Keys keys, Thresholds limits, Optional<FilterFiles> files) {
         this.keys = keys;
         this.limits = limits;
         this.files = files;
@@ -76,7 +76,7 @@ public final class Filters {
     }
 
     /** Null until a filter covers the neighbours at the position. If none ever would, one is built. */
-    public @Nullable Neighbours neighboursAt(long position) {
+    public @Nullable MuleNeighbours neighboursAt(long position) {
         if (!hasFlags(position)) {
             return null;
         }
@@ -95,7 +95,7 @@ public final class Filters {
             best.graph.lastUsedNotice = notices.count;
             best.graph.isAwaited = true;
         }
-        return Neighbours.at(table(), best, position);
+        return MuleNeighbours.at(table(), best, position);
     }
 
     /** These are not announced yet, and some may prove void. It changes nothing but speed. */
@@ -273,7 +273,7 @@ public final class Filters {
 
     private LinkGraph.Context newContext(EntryLog.Image table) {
         return new LinkGraph.Context(
-                keys, limits, notices, new AccountTable(keys, limits, table), new Prefetch(keys, notices));
+                keys, limits, notices, new AccountTable(keys, limits, table), new ReadAhead(keys, notices));
     }
 
     private AccountLoader newLoader() {

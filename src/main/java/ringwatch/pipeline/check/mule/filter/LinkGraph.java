@@ -32,7 +32,7 @@ public final class LinkGraph {
     private static final List<Level> STEP_STARTS = List.of(Level.MULE, Level.NEIGHBOUR);
 
     /** What all graphs of a node share. */
-    record Context(Keys keys, Limits limits, Notices notices, AccountTable table, Prefetch prefetch) {}
+    record Context(Keys keys, Thresholds limits, Notices notices, AccountTable table, ReadAhead prefetch) {}
 
     /** An entry's kind is its level, and its names are its own and then the inner one, if any. */
     public final EntryLog log;
@@ -49,7 +49,7 @@ public final class LinkGraph {
     private final Keys keys;
     private final Level first;
     private final Level last;
-    private final Stage[] stages = new Stage[Level.LINKED.ordinal()];
+    private final LevelReads[] stages = new LevelReads[Level.LINKED.ordinal()];
     private final IntConsumer planRoot;
 
     /** {@code planRoot} may add more reads for an entry of the first level. */
@@ -65,7 +65,7 @@ public final class LinkGraph {
         lastUsedNotice = context.notices.count;
         Arrays.setAll(
                 stages,
-                i -> new Stage(
+                i -> new LevelReads(
                         context.notices,
                         context.limits,
                         i < doneBelow.length ? doneBelow[i] : 0,
@@ -163,7 +163,7 @@ public final class LinkGraph {
         }
     }
 
-    Stage rootStage() {
+    LevelReads rootStage() {
         return stages[first.ordinal()];
     }
 
@@ -264,14 +264,14 @@ public final class LinkGraph {
         if (known == null) {
             stage.add(
                     keys.shard(name),
-                    lane -> new Load.Related(level.kind(), name, from, span(stage), lane, true),
+                    lane -> new LoadQuestions.Related(level.kind(), name, from, span(stage), lane, true),
                     found -> take(level, name, found));
         } else {
             take(level, name, known);
         }
     }
 
-    private void take(Level level, Name name, Load.Relatives found) {
+    private void take(Level level, Name name, LoadQuestions.Relatives found) {
         var flag = level.kind() == Level.Kind.ACCOUNT ? Flag.EXEMPT_ACCOUNT : Flag.EXEMPT_IDENTIFIER;
         context.table.add(flag, name, found.exempt());
         found.page().names().forEach(relative -> link(level, name, relative));
@@ -282,7 +282,7 @@ public final class LinkGraph {
     }
 
     /** Positions that are covered already cannot need what is read now. */
-    private Span span(Stage stage) {
+    private Span span(LevelReads stage) {
         long through = context.notices.lastReference;
         return new Span(Math.min(through, Math.max(floor, stage.covered + 1)), through);
     }

@@ -21,7 +21,7 @@ import ringwatch.store.reference.FlagState;
 import ringwatch.store.reference.Names;
 import ringwatch.store.reference.ReferenceData;
 
-/** Answers the questions of {@link Load}. What all nodes ask is worked out once. Safe from any thread. */
+/** Answers the questions of {@link LoadQuestions}. What all nodes ask is worked out once. Safe from any thread. */
 public final class LoadServer {
     private record Page(int shard, ByteBuffer from, boolean exemptions, List<String> countries) {}
 
@@ -30,11 +30,11 @@ public final class LoadServer {
     private final Edges edges;
     private final Facts facts;
     private final ReferenceData reference;
-    private final Limits limits;
+    private final Thresholds limits;
     private final SharedAnswers shared;
 
     /** {@code holdings} gives another object whenever the shards that this node holds have changed. */
-    public LoadServer(Keys keys, Edges edges, Facts facts, Limits limits, Supplier<Object> holdings) {
+    public LoadServer(Keys keys, Edges edges, Facts facts, Thresholds limits, Supplier<Object> holdings) {
         this.edges = edges;
         this.facts = facts;
         this.reference = new ReferenceData(keys, facts);
@@ -44,23 +44,23 @@ public final class LoadServer {
 
     public void serve(Answers answers) {
         answers.serve(
-                Load.CountryChanges.class,
+                LoadQuestions.CountryChanges.class,
                 EventPage.class,
                 (_, q) -> new EventPage(Countries.changesThrough(facts, q.position()), FactKey.NONE));
         answers.serve(
-                Load.MuleFlags.class,
+                LoadQuestions.MuleFlags.class,
                 EventPage.class,
                 (shard, q) -> reference.muleFlags(shard, q.from(), q.position(), pageNames(Question.Lane.SLOW)));
-        answers.serve(Load.AccountFacts.class, EventPage.class, this::accountFacts);
+        answers.serve(LoadQuestions.AccountFacts.class, EventPage.class, this::accountFacts);
         answers.serve(
-                Load.Related.class,
-                Load.Relatives.class,
+                LoadQuestions.Related.class,
+                LoadQuestions.Relatives.class,
                 (_, q) -> q.shared() ? shared.get(q, 0, 0, () -> relatives(q), LoadServer::weight) : relatives(q));
-        answers.serve(Load.MuleEdges.class, Load.Refs.class, (_, q) -> edgesOf(q));
-        answers.serve(Load.SketchPage.class, Load.Words.class, (_, q) -> sketchPage(q));
+        answers.serve(LoadQuestions.MuleEdges.class, LoadQuestions.Refs.class, (_, q) -> edgesOf(q));
+        answers.serve(LoadQuestions.SketchPage.class, LoadQuestions.Words.class, (_, q) -> sketchPage(q));
         answers.serve(
-                Load.MuleLeg.class,
-                Load.KeptLeg.class,
+                LoadQuestions.MuleLeg.class,
+                LoadQuestions.KeptLeg.class,
                 (shard, q) -> shared.get(q, 0, 0, () -> legAt(shard, q.position()), _ -> 0));
     }
 
@@ -69,7 +69,7 @@ public final class LoadServer {
         shared.onNotice();
     }
 
-    private EventPage accountFacts(int shard, Load.AccountFacts q) {
+    private EventPage accountFacts(int shard, LoadQuestions.AccountFacts q) {
         Predicate<Event> wanted = event -> event instanceof Event.Account row
                 ? AccountTable.matters(row, q.countries()::contains)
                 : q.exemptions();
@@ -81,64 +81,67 @@ public final class LoadServer {
                 page -> page.events().size());
     }
 
-    private Load.Relatives relatives(Load.Related q) {
+    private LoadQuestions.Relatives relatives(LoadQuestions.Related q) {
         var name = q.name();
         return switch (q.kind()) {
             case ACCOUNT -> {
                 var state = reference.account(name, q.span());
-                yield new Load.Relatives(new Names(state.customers(), null), state.exempt());
+                yield new LoadQuestions.Relatives(new Names(state.customers(), null), state.exempt());
             }
-            case CUSTOMER -> new Load.Relatives(reference.identifiersOf(name, q.from(), q.span()), FlagState.NEVER_SET);
+            case CUSTOMER ->
+                new LoadQuestions.Relatives(reference.identifiersOf(name, q.from(), q.span()), FlagState.NEVER_SET);
             case IDENTIFIER -> {
                 var exempt = reference.exemption(name, q.span().through());
-                yield new Load.Relatives(
+                yield new LoadQuestions.Relatives(
                         exempt.isSetFrom(q.span().from())
                                 ? new Names(List.of(), null)
                                 : reference.holdersOf(name, q.from(), q.span(), pageNames(q.lane())),
                         exempt);
             }
             case HOLDER ->
-                new Load.Relatives(reference.accountsOf(name, q.from(), q.span().through()), FlagState.NEVER_SET);
+                new LoadQuestions.Relatives(
+                        reference.accountsOf(name, q.from(), q.span().through()), FlagState.NEVER_SET);
         };
     }
 
-    private Load.Refs edgesOf(Load.MuleEdges q) {
+    private LoadQuestions.Refs edgesOf(LoadQuestions.MuleEdges q) {
         long degree = edges.degree(q.mule(), Direction.IN) + edges.degree(q.mule(), Direction.OUT);
         if (degree > limits.muleEdges()) {
-            return new Load.Refs(new long[0], Sketch.wordsFor(degree));
+            return new LoadQuestions.Refs(new long[0], Sketch.wordsFor(degree));
         }
         var refs = new LongArrayList();
         for (var direction : Direction.values()) {
             edges.scan(q.mule(), direction, q.position(), (_, _, _, ref) -> refs.add(ref));
         }
-        return new Load.Refs(refs.toLongArray(), 0);
+        return new LoadQuestions.Refs(refs.toLongArray(), 0);
     }
 
-    private Load.Words sketchPage(Load.SketchPage q) {
+    private LoadQuestions.Words sketchPage(LoadQuestions.SketchPage q) {
         var scan = shared.get(
                 new Scan(q.hub(), q.words()),
                 q.since(),
                 q.position(),
                 () -> new SketchScan(edges.open(q.hub(), q.position()), q.words()),
                 _ -> q.words() / Long.SIZE);
-        return new Load.Words(scan.advance(Limits.LONG_STEP * limits.sliceEdges())
+        return new LoadQuestions.Words(scan.advance(Thresholds.LONG_STEP * limits.sliceEdges())
                 .map(sketch -> sketch.page(q.page(), limits))
                 .orElse(new long[0]));
     }
 
-    private Load.KeptLeg legAt(int shard, long position) {
+    private LoadQuestions.KeptLeg legAt(int shard, long position) {
         try {
-            return new Load.KeptLeg(Leg.of(Transfers.at(facts, shard, position).transfer(), position));
+            return new LoadQuestions.KeptLeg(
+                    Leg.of(Transfers.at(facts, shard, position).transfer(), position));
         } catch (Erased _) {
-            return new Load.KeptLeg(null);
+            return new LoadQuestions.KeptLeg(null);
         }
     }
 
     private int pageNames(Question.Lane lane) {
-        return lane == Question.Lane.QUICK ? limits.pageNames() : Limits.LONG_STEP * limits.pageNames();
+        return lane == Question.Lane.QUICK ? limits.pageNames() : Thresholds.LONG_STEP * limits.pageNames();
     }
 
-    private static int weight(Load.Relatives relatives) {
+    private static int weight(LoadQuestions.Relatives relatives) {
         return relatives.page().names().size();
     }
 }

@@ -121,11 +121,11 @@ public final class MuleLegs {
         var mule = log.name(entry, 0);
         long key = log.key(entry);
         var stage = graph.rootStage();
-        stage.add(keys.shard(key), lane -> new Load.MuleEdges(key, context.notices().through, lane), found -> {
+        stage.add(keys.shard(key), lane -> new LoadQuestions.MuleEdges(key, context.notices().through, lane), found -> {
             for (long ref : found.refs()) {
                 stage.add(
                         Ref.idShard(ref),
-                        lane -> new Load.MuleLeg(Ref.position(ref), lane),
+                        lane -> new LoadQuestions.MuleLeg(Ref.position(ref), lane),
                         kept -> add(mule, kept.leg()));
             }
             if (found.sketchWords() > 0) {
@@ -159,7 +159,7 @@ public final class MuleLegs {
         graph.rootStage()
                 .add(
                         keys.shard(hub.key),
-                        lane -> new Load.SketchPage(
+                        lane -> new LoadQuestions.SketchPage(
                                 hub.key,
                                 sketch.words(),
                                 page,

@@ -37,16 +37,16 @@ final class Sketch {
         return words.length;
     }
 
-    int pages(Limits limits) {
+    int pages(Thresholds limits) {
         return Math.ceilDiv(words.length, pageWords(limits));
     }
 
-    long[] page(int page, Limits limits) {
+    long[] page(int page, Thresholds limits) {
         int from = page * pageWords(limits);
         return Arrays.copyOfRange(words, from, Math.min(words.length, from + pageWords(limits)));
     }
 
-    void setPage(int page, long[] pageWords, Limits limits) {
+    void setPage(int page, long[] pageWords, Thresholds limits) {
         System.arraycopy(pageWords, 0, words, page * pageWords(limits), pageWords.length);
     }
 
@@ -86,8 +86,8 @@ final class Sketch {
         return lacking == 0;
     }
 
-    private static int pageWords(Limits limits) {
-        return Limits.LONG_STEP * limits.sliceEdges();
+    private static int pageWords(Thresholds limits) {
+        return Thresholds.LONG_STEP * limits.sliceEdges();
     }
 
     private int blockOf(long key) {

@@ -17,7 +17,7 @@ import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.check.mule.filter.Filters;
-import ringwatch.pipeline.check.mule.filter.Limits;
+import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.pipeline.check.mule.filter.WantedKeys;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges;
@@ -34,7 +34,7 @@ public final class Prober {
     private final Keys keys;
     private final Edges edges;
     private final Filters filters;
-    private final Limits limits;
+    private final Thresholds limits;
     private final Supplier<Object> holdings;
     private final SavedEvents.Sieve touchesHub = (_, payer, payee) -> isKept(payer) || isKept(payee);
     private final Consumer<Saved> follow = this::follow;
@@ -47,7 +47,7 @@ public final class Prober {
     private long announced;
 
     /** {@code holdings} gives another object whenever the shards that this node holds have changed. */
-    public Prober(Keys keys, Edges edges, Filters filters, Limits limits, Supplier<Object> holdings) {
+    public Prober(Keys keys, Edges edges, Filters filters, Thresholds limits, Supplier<Object> holdings) {
         this.keys = keys;
         this.edges = edges;
         this.filters = filters;
@@ -86,7 +86,7 @@ public final class Prober {
         var hub = kept(probe.account());
         hub.lastUsedNotice = notices;
         boolean isSlow = probe.lane() == Question.Lane.SLOW;
-        int steps = isSlow ? Limits.LONG_STEP * limits.sliceEdges() : limits.sliceEdges();
+        int steps = isSlow ? Thresholds.LONG_STEP * limits.sliceEdges() : limits.sliceEdges();
         var leads = hub.leads(probe, wanted, steps);
         // Only a search that has run out of leads reads on, so a hub that is near a mule is seldom read whole.
         if (hub.isWhole() || (leads.refs().length > 0 && probe.attempt() == 0)) {

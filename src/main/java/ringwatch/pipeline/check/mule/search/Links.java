@@ -8,8 +8,8 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.check.mule.filter.EntryLog;
 import ringwatch.pipeline.check.mule.filter.Level;
 import ringwatch.pipeline.check.mule.filter.LinkGraph;
-import ringwatch.pipeline.check.mule.filter.Load;
-import ringwatch.pipeline.check.mule.filter.Neighbours;
+import ringwatch.pipeline.check.mule.filter.LoadQuestions;
+import ringwatch.pipeline.check.mule.filter.MuleNeighbours;
 import ringwatch.store.reference.Span;
 
 /**
@@ -23,13 +23,13 @@ final class Links {
     private final MuleSearch search;
     private final Keys keys;
     private final Agenda agenda;
-    private final Neighbours neighbours;
+    private final MuleNeighbours neighbours;
     private final LinkGraph graph;
     private final long position;
     private final boolean lists;
 
     /** Unless it {@code lists}, it follows only the links that the filter has. */
-    Links(MuleSearch search, Keys keys, Agenda agenda, Neighbours neighbours, long position, boolean lists) {
+    Links(MuleSearch search, Keys keys, Agenda agenda, MuleNeighbours neighbours, long position, boolean lists) {
         this.search = search;
         this.keys = keys;
         this.agenda = agenda;
@@ -40,7 +40,7 @@ final class Links {
     }
 
     /** The links of a hub's neighbours are never read, as they are millions. */
-    static boolean areKnown(Neighbours neighbours, Level level, long position) {
+    static boolean areKnown(MuleNeighbours neighbours, Level level, long position) {
         return !level.isOptional()
                 || (neighbours.hubs().isEmpty() && neighbours.filter().graph.covers(level, position));
     }
@@ -77,7 +77,8 @@ final class Links {
     }
 
     private void list(Path path, Level level, Name name, @Nullable Name outer, @Nullable Name from) {
-        var question = new Load.Related(level.kindInwards(), name, from, Span.at(position), Question.Lane.QUICK, false);
+        var question = new LoadQuestions.Related(
+                level.kindInwards(), name, from, Span.at(position), Question.Lane.QUICK, false);
         agenda.ask(keys.shard(name), question, found -> {
             var next = found.page().next();
             if (next != null && level.kind() == Level.Kind.IDENTIFIER) {

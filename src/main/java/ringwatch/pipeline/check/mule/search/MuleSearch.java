@@ -20,7 +20,7 @@ import ringwatch.pipeline.check.mule.filter.AccountTable;
 import ringwatch.pipeline.check.mule.filter.Filters;
 import ringwatch.pipeline.check.mule.filter.Leg;
 import ringwatch.pipeline.check.mule.filter.Level;
-import ringwatch.pipeline.check.mule.filter.Neighbours;
+import ringwatch.pipeline.check.mule.filter.MuleNeighbours;
 import ringwatch.pipeline.check.mule.hubs.Probe;
 import ringwatch.store.Facts;
 import ringwatch.store.Ref;
@@ -53,7 +53,7 @@ public final class MuleSearch {
     /** The leads that were read, and the accounts that they led to. */
     private final Set<Record> tried = new HashSet<>(0);
 
-    private @Nullable Neighbours neighbours;
+    private @Nullable MuleNeighbours neighbours;
     private boolean hasListed;
 
     private record Lead(Name from, long ref) {}
@@ -258,7 +258,7 @@ public final class MuleSearch {
         return new Links(this, keys, agenda, neighbours(), position, lists);
     }
 
-    private Neighbours neighbours() {
+    private MuleNeighbours neighbours() {
         return Objects.requireNonNull(neighbours);
     }
 

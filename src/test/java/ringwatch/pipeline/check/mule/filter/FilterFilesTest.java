@@ -157,7 +157,7 @@ class FilterFilesTest {
         var log = new EntryLog(MuleLegs.KINDS, 10);
         log.add(Level.NEIGHBOUR.ordinal(), 7, 1, Name.of("N"), Name.of("C"));
         log.add(MuleLegs.HUB_EDGE, 8, 9);
-        var table = new AccountTable(graph.keys(), Limits.DEFAULT, EntryLog.Image.empty(10));
+        var table = new AccountTable(graph.keys(), Thresholds.DEFAULT, EntryLog.Image.empty(10));
         table.add(new Saved(3, new Event.Flagged(Name.of("A"), Flag.EXEMPT_ACCOUNT, false)));
         table.add(new Saved(4, new Event.HighRisk("IR", false)));
         table.add(new Saved(5, new Event.Account(Name.of("A"), null, null, "IR")));
@@ -186,7 +186,7 @@ class FilterFilesTest {
 
     private MuleCheck newCheck(MemoryDisk from, String cluster) {
         var files = Optional.of(new FilterFiles(from, cluster));
-        var limits = new Limits(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 2, 10);
+        var limits = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 2, 10);
         return new MuleCheck(graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files);
     }
 

@@ -1,0 +1,68 @@
+package ringwatch.client;
+
+import java.time.Duration;
+import java.util.Arrays;
+
+/**
+ * How much of its turn each node gets, steered by how long its answers to transfers take beside the others'. Weights move
+ * in small steps, so that many clients do not all turn to one node at once. Shared by a client's lanes.
+ */
+final class NodeWeights {
+    private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+    /** A refusal counts as an answer this slow, and no answer counts as slower. */
+    static final long SLOWEST_NANOS = Duration.ofMillis(300).toNanos();
+    /** A node is slow if it takes a quarter longer than the median node, and this much more. */
+    private static final long SLACK_NANOS = Duration.ofMillis(5).toNanos();
+
+    private static final double STEP_DOWN = 0.7;
+    private static final double STEP_UP = 1.2;
+    /** A slow node keeps a trickle, which shows when it has recovered. */
+    private static final double LEAST = 0.002;
+
+    private final long[] sumNanos;
+    private final int[] answers;
+    private final long[] meanNanos;
+    private long periodStartNanos;
+    private volatile double[] shares;
+
+    NodeWeights(int nodes, long nowNanos) {
+        sumNanos = new long[nodes];
+        answers = new int[nodes];
+        meanNanos = new long[nodes];
+        periodStartNanos = nowNanos;
+        var even = new double[nodes];
+        Arrays.fill(even, 1);
+        shares = even;
+    }
+
+    /** From {@link #LEAST} to 1. */
+    double of(int node) {
+        return shares[node];
+    }
+
+    synchronized void onAnswer(int node, long tookNanos, long nowNanos) {
+        sumNanos[node] += Math.min(tookNanos, SLOWEST_NANOS);
+        answers[node]++;
+        if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
+            periodStartNanos = nowNanos;
+            steer();
+        }
+    }
+
+    /** Only a node that answered in this period is judged, against what each took when it last did. */
+    private void steer() {
+        Arrays.setAll(meanNanos, node -> answers[node] == 0 ? meanNanos[node] : sumNanos[node] / answers[node]);
+        var known = Arrays.stream(meanNanos).filter(nanos -> nanos > 0).sorted().toArray();
+        long median = known.length == 0 ? 0 : known[(known.length - 1) / 2];
+        var next = shares.clone();
+        for (int node = 0; node < next.length; node++) {
+            if (answers[node] > 0) {
+                boolean isSlow = meanNanos[node] > median + median / 4 + SLACK_NANOS;
+                next[node] = Math.clamp(next[node] * (isSlow ? STEP_DOWN : STEP_UP), LEAST, 1);
+            }
+        }
+        shares = next;
+        Arrays.fill(sumNanos, 0);
+        Arrays.fill(answers, 0);
+    }
+}

@@ -1,0 +1,111 @@
+package ringwatch.cluster.log.ratis;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import ringwatch.base.config.ClusterConfig;
+
+/**
+ * The guard's rule, applied to one round of reports. A member that starts may have forgotten entries that it
+ * acknowledged. Each committed one is on two other members, and at most one of those has forgotten it too. So it shows
+ * in the reports of all four others, or of any three that count.
+ *
+ * <p>With three, the silent member may be a leader that still holds a forgotten acknowledgement and needs just one more.
+ * So the three must have left its term: they are <em>fenced</em> to a higher one, unless they already follow a leader
+ * that has itself reported.
+ *
+ * @param others the reports that came, by node
+ * @param lost the members whose disks an operator has given up
+ * @param fence the term that this round asked the others to move to, or {@link #NO_FENCE}
+ */
+record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer> lost, long fence) {
+    static final long NO_FENCE = 0;
+
+    private static final int MAJORITY = ClusterConfig.LOG_SEATS / 2 + 1;
+
+    sealed interface Ruling {}
+
+    /** Take no leader below the term, cast no vote up to it, and help elect nobody whose log ends below the entry. */
+    record Floor(long term, Place last) implements Ruling {}
+
+    /** Ask again, moving the others to this term. */
+    record Fence(long term) implements Ruling {}
+
+    record Unheard(List<Integer> nodes) implements Ruling {}
+
+    /** More disks are empty than a committed entry is sure to survive. */
+    record Emptied(List<Integer> nodes) implements Ruling {}
+
+    /** The seats according to the most advanced log. Were there later ones, those logs would show the move begin. */
+    Optional<Seating> seating() {
+        return reports()
+                .filter(report -> !report.seating().current().isEmpty())
+                .max(Comparator.comparing(GuardReport::last)
+                        .thenComparingLong(report -> report.seating().index()))
+                .map(GuardReport::seating);
+    }
+
+    Ruling rule(Seating seating) {
+        long term = reports()
+                .mapToLong(report -> Math.max(report.term(), report.last().term()))
+                .max()
+                .orElseThrow();
+        for (var seats : seating.electorates()) {
+            if (!allAnswered(seats) && counting(seats, 0) < MAJORITY) {
+                return new Unheard(nodes(seats, node -> !answered(node) && !lost.contains(node)));
+            }
+            var emptied = nodes(seats, node -> !lost.contains(node) && lostItsDisk(node));
+            if (emptied.size() >= MAJORITY) {
+                return new Emptied(emptied);
+            }
+            if (!allAnswered(seats) && counting(seats, settledTerm(term)) < MAJORITY) {
+                return new Fence(term + 1);
+            }
+        }
+        if (!own.founder() && reports().allMatch(GuardReport::isEmpty)) {
+            return new Emptied(nodes(seating.current(), this::lostItsDisk));
+        }
+        return new Floor(
+                term,
+                reports().map(GuardReport::last).max(Comparator.naturalOrder()).orElseThrow());
+    }
+
+    /** A term in which the silent members cannot have led before this start. */
+    private long settledTerm(long highest) {
+        if (others.values().stream().anyMatch(report -> report.leads() && report.term() == highest)) {
+            return highest;
+        }
+        return fence == NO_FENCE ? Long.MAX_VALUE : fence;
+    }
+
+    private boolean allAnswered(List<Seat> seats) {
+        return nodes(seats, this::answered).size() >= MAJORITY
+                && nodes(seats, node -> !answered(node) && !lost.contains(node)).isEmpty();
+    }
+
+    private long counting(List<Seat> seats, long fromTerm) {
+        return others.values().stream()
+                .filter(report -> report.counts() && report.term() >= fromTerm && Seat.among(seats, report.node()))
+                .count();
+    }
+
+    private boolean answered(int node) {
+        return node == own.node() || others.containsKey(node);
+    }
+
+    private boolean lostItsDisk(int node) {
+        return reports().anyMatch(report -> report.node() == node && report.lostItsDisk());
+    }
+
+    private Stream<GuardReport> reports() {
+        return Stream.concat(Stream.of(own), others.values().stream());
+    }
+
+    private static List<Integer> nodes(List<Seat> seats, Predicate<Integer> which) {
+        return seats.stream().map(Seat::node).filter(which).toList();
+    }
+}

@@ -1,0 +1,54 @@
+package ringwatch.cluster.log.ratis;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import ringwatch.base.tls.MutualTls;
+
+/** A {@link Link} to each member that this one has called. */
+final class Links {
+    private final Context context;
+
+    /** Owned by the loop. */
+    private final Map<Seat, Link> links = new HashMap<>();
+
+    Links(Context context) {
+        this.context = context;
+    }
+
+    /** On the loop. */
+    Link link(Seat seat) {
+        return links.computeIfAbsent(
+                seat,
+                _ -> new Link(
+                        context.loop(),
+                        seat,
+                        new Message.Hello(context.config().id().toString(), context.node(), seat.node()),
+                        context.tls().map(MutualTls::connecting)));
+    }
+
+    /** On the loop. */
+    void tick() {
+        links.values().forEach(Link::tick);
+    }
+
+    /** From any thread. The answer is a refusal if none comes in time. */
+    CompletableFuture<Message> call(Seat seat, Message message, Duration patience) {
+        var answer = new CompletableFuture<Message>();
+        context.loop().execute(() -> {
+            var _ = link(seat).call(message).thenAccept(answer::complete);
+        });
+        return answer.completeOnTimeout(
+                new Message.Refused("No answer in time"), patience.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** From any thread. Completes with nothing if the member does not answer. */
+    CompletableFuture<Optional<GuardReport>> ask(Seat seat, long fence) {
+        return call(seat, new Message.Ask(fence), Settings.CALL_TIMEOUT)
+                .thenApply(answer ->
+                        answer instanceof Message.Reported(var report) ? Optional.of(report) : Optional.empty());
+    }
+}

@@ -1,0 +1,98 @@
+package ringwatch.cluster.log.ratis;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.protocol.exceptions.RaftException;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Invariant;
+
+/**
+ * Keeps a {@link Replica} running while this node has a seat, guards it and trims it. One thread takes the steps, which
+ * may wait for a disk or the network. Any thread may call the rest.
+ */
+final class ReplicaKeeper {
+    private static final Duration PAUSE = Duration.ofMillis(50);
+
+    private final Context context;
+    private final Gate gate;
+    private final Links peers;
+    private final Guard guard;
+    private final AtomicLong trimAsked = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
+    private volatile @Nullable Replica replica;
+    private boolean founded;
+
+    ReplicaKeeper(Context context, Gate gate, Links peers, Guard guard) {
+        this.context = context;
+        this.gate = gate;
+        this.peers = peers;
+        this.guard = guard;
+    }
+
+    @Nullable
+    Replica replica() {
+        return replica;
+    }
+
+    void trim(long throughIndex) {
+        trimAsked.accumulateAndGet(throughIndex, Math::max);
+    }
+
+    void step(List<Seat> named) throws IOException, InterruptedException {
+        var running = replica;
+        if (running == null) {
+            startIfNeeded(named);
+        } else if (running.info().getLifeCycleState() == LifeCycle.State.CLOSED) {
+            // Ratis also closes a leader that has moved its own seat away.
+            Invariant.check(
+                    !Seat.among(running.seating().current(), context.node()),
+                    "Ratis runs until it is closed; its own log lines say why it stopped");
+            replica = null;
+            running.close();
+        } else {
+            tend(running, named);
+        }
+        Thread.sleep(PAUSE);
+    }
+
+    private void tend(Replica running, List<Seat> named) throws IOException, InterruptedException {
+        try {
+            guard.step(running, named);
+            endFounding(running);
+            long through = trimAsked.get();
+            if (through > running.log().getSnapshotIndex()
+                    && through <= running.info().getLastAppliedIndex()) {
+                running.rpc().inbox().trim(through);
+            }
+        } catch (IllegalStateException | RaftException e) {
+            // A server that is closing refuses these, and is dealt with once it has closed.
+            if (running.info().isAlive()) {
+                throw e;
+            }
+        }
+    }
+
+    private void startIfNeeded(List<Seat> named) throws IOException, InterruptedException {
+        var expected = context.folder().holdsLog()
+                ? context.config().members()
+                : context.config().firstSeats();
+        var self = Seat.find(named, context.node()).or(() -> Seat.find(Seat.of(expected), context.node()));
+        if (self.isEmpty()) {
+            self = guard.findOwnSeat();
+        }
+        if (self.isPresent()) {
+            guard.onStart();
+            replica = Replica.start(context, self.get(), gate, peers);
+        }
+    }
+
+    private void endFounding(Replica running) throws IOException {
+        if (!founded && running.log().getLastCommittedIndex() >= 0) {
+            context.founding().end();
+            founded = true;
+        }
+    }
+}

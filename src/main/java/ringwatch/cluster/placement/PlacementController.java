@@ -1,0 +1,140 @@
+package ringwatch.cluster.placement;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.leader.HandOver;
+import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.ledger.Proposal;
+import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.cluster.mesh.Presence;
+
+/** On the leader, trims the log behind the checkpoints and has lost copies rebuilt. Owned by the front loop. */
+public final class PlacementController {
+    private static final Logger LOG = LoggerFactory.getLogger(PlacementController.class);
+    private static final long ROUND_NANOS = Nanos.seconds(1);
+
+    /** A new leader may have been cut off itself, so it listens this many rounds before it calls anyone gone. */
+    private static final int ROUNDS_TO_SETTLE = 2;
+
+    /** A node that is away pins the log. When this much has piled up behind it, it is not waited for any longer. */
+    private static final long MAX_PINNED_BYTES = 2L << 30;
+
+    private final Loop loop;
+    private final Ledger ledger;
+    private final Presence presence;
+    private final BooleanSupplier leads;
+    private final Consumer<Proposal> propose;
+    private final HandOver handOver;
+    private final long rebuildAfterNanos;
+    private final Map<Integer, Long> logBytesWhenHeard = new HashMap<>();
+    private final Set<Integer> declaredLost = ConcurrentHashMap.newKeySet();
+    private long logBytes;
+    private int roundsLed;
+
+    public PlacementController(
+            Loop loop,
+            Ledger ledger,
+            Presence presence,
+            BooleanSupplier leads,
+            Consumer<Proposal> propose,
+            HandOver handOver,
+            Duration rebuildAfter) {
+        this.loop = loop;
+        this.ledger = ledger;
+        this.presence = presence;
+        this.leads = leads;
+        this.propose = propose;
+        this.handOver = handOver;
+        this.rebuildAfterNanos = rebuildAfter.toNanos();
+    }
+
+    public void start() {
+        loop.every(ROUND_NANOS, this::round);
+    }
+
+    public void onApplied(Envelope.Opened entry) {
+        logBytes += entry.bytes();
+    }
+
+    /** From any thread: the node is not waited for, until it is heard from again. */
+    public void declareLost(int node) {
+        declaredLost.add(node);
+    }
+
+    private void round() {
+        presence.statuses().forEach(status -> declaredLost.remove(status.id()));
+        presence.statuses().forEach(status -> logBytesWhenHeard.put(status.id(), logBytes));
+        roundsLed = leads.getAsBoolean() ? roundsLed + 1 : 0;
+        // A leader that moved its own seat away would leave the log without one until the next election.
+        if (roundsLed <= ROUNDS_TO_SETTLE || handOver.isOwed()) {
+            return;
+        }
+        long trimPoint = trimPoint();
+        if (trimPoint > ledger.trimmedThrough()) {
+            propose.accept(new Proposal.Trim(trimPoint));
+        }
+        new Rebalance(ledger.placement(), this::isGone, presence::isUp, this::hasSeat, this::hasOnDisk)
+                .next()
+                .ifPresent(next -> {
+                    LOG.info(
+                            "Placement {}: {} shards are moving, and the log's seats are {}",
+                            next.version(),
+                            next.moving(),
+                            next.seats());
+                    propose.accept(new Proposal.Place(next));
+                });
+    }
+
+    /** Three disks hold every shard through it, and no node that is in touch would have to start afresh. */
+    private long trimPoint() {
+        long point =
+                presence.statuses().mapToLong(NodeStatus::checkpointIndex).min().orElse(0);
+        var copies = ledger.placement().copies();
+        for (int shard = 0; shard < copies.size(); shard++) {
+            point = Math.min(point, onThreeDisksThrough(shard, copies.get(shard)));
+        }
+        return point;
+    }
+
+    private long onThreeDisksThrough(int shard, List<Integer> nodes) {
+        return nodes.stream()
+                .filter(node -> hasOnDisk(node, shard))
+                .map(node -> presence.lastStatus(node).orElseThrow().checkpointIndex())
+                .sorted(Comparator.reverseOrder())
+                .skip(Placement.COPIES - 1)
+                .findFirst()
+                .orElse(0L);
+    }
+
+    /** A status from before the placement may speak of a copy that has been dropped since. */
+    private boolean hasOnDisk(int node, int shard) {
+        return presence.lastStatus(node)
+                .filter(status -> status.writtenIndex() >= ledger.placementIndex())
+                .filter(status -> Arrays.binarySearch(status.durableShards(), shard) >= 0)
+                .isPresent();
+    }
+
+    private boolean hasSeat(int node) {
+        return presence.lastStatus(node).filter(NodeStatus::seated).isPresent();
+    }
+
+    private boolean isGone(int node) {
+        return declaredLost.contains(node)
+                || presence.awayNanos(node) > rebuildAfterNanos
+                || logBytes - logBytesWhenHeard.computeIfAbsent(node, _ -> logBytes) > MAX_PINNED_BYTES;
+    }
+}

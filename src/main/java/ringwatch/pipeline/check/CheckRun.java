@@ -1,0 +1,28 @@
+package ringwatch.pipeline.check;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Subject;
+import ringwatch.cluster.ledger.Verdict;
+import ringwatch.cluster.reads.FailureLog;
+import ringwatch.cluster.reads.Job;
+
+/** One transfer's checks on this node. The front loop makes it, and a check loop fills in the rest. */
+final class CheckRun {
+    final Subject subject;
+    final Job job;
+
+    /** The node that gets the verdict. Only the front loop uses it. */
+    int asker;
+
+    long begunNanos;
+    volatile boolean hasBegun;
+    volatile @Nullable Verdict verdict;
+
+    /** It reads as of the log's entry at this index. {@code onFailure} is called from any thread. */
+    CheckRun(Subject subject, long index, int asker, Consumer<CheckRun> onFailure) {
+        this.subject = subject;
+        this.asker = asker;
+        this.job = Job.expendable(index, FailureLog.Work.CHECK, () -> onFailure.accept(this));
+    }
+}

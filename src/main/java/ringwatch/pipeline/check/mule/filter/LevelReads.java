@@ -1,0 +1,125 @@
+package ringwatch.pipeline.check.mule.filter;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.Reads;
+
+/**
+ * The reads that find the relatives of one level's names. Used under the lock, but for its volatile fields.
+ *
+ * <p>It works in passes. A pass takes all the entries that are queued, and sends their reads in waves. When it ends, the
+ * next level is complete as far as this one was when it began.
+ */
+final class LevelReads {
+    /** A question, which is made when it is sent, for the lane that it is given. */
+    record Read<A>(int shard, Function<Question.Lane, Question<A>> question, Consumer<A> then) {}
+
+    /** A pass with more reads than this is long, and keeps out of the quick lane. */
+    private static final int QUICK_READS = 64;
+
+    /** Waves that no check waits for are this many times smaller. */
+    private static final int BACKGROUND_DIVISOR = 8;
+
+    /** The next level is complete through this position. */
+    volatile long covered = -1;
+
+    volatile boolean isLong;
+
+    /** No entry below this address still needs its reads. */
+    int doneBelow;
+
+    private final Notices notices;
+    private final Thresholds limits;
+    private final IntConsumer plan;
+    private final Runnable onWaveEnded;
+    private final Queue<Read<?>> ready = new ArrayDeque<>();
+    private IntArrayList queued = new IntArrayList(0);
+    private IntArrayList pass = new IntArrayList(0);
+    private int taken;
+    private int unanswered;
+    private int reads;
+    private long target = -1;
+    private int passEnd;
+
+    /** {@code plan} gives {@link #add} the reads for an entry. */
+    LevelReads(Notices notices, Thresholds limits, int doneBelow, IntConsumer plan, Runnable onWaveEnded) {
+        this.notices = notices;
+        this.limits = limits;
+        this.doneBelow = doneBelow;
+        this.passEnd = doneBelow;
+        this.plan = plan;
+        this.onWaveEnded = onWaveEnded;
+    }
+
+    void queue(int entry) {
+        queued.add(entry);
+    }
+
+    /** The read joins the pass that is under way. */
+    <A> void add(int shard, Function<Question.Lane, Question<A>> question, Consumer<A> then) {
+        ready.add(new Read<>(shard, question, then));
+        isLong |= ++reads > QUICK_READS;
+    }
+
+    /** Says that the rest of the pass is long work. */
+    void slowDown() {
+        isLong = true;
+    }
+
+    /** Goes on with its pass, or begins another, unless a wave is under way. */
+    void advance(long levelCovered, int logEnd, boolean isAwaited) {
+        if (unanswered > 0 || sendWave(isAwaited)) {
+            return;
+        }
+        target = levelCovered;
+        passEnd = logEnd;
+        if (!queued.isEmpty()) {
+            pass = queued;
+            queued = new IntArrayList(0);
+            taken = 0;
+        }
+        sendWave(isAwaited);
+    }
+
+    /** Returns false if the pass has ended instead. */
+    private boolean sendWave(boolean isAwaited) {
+        int most = isAwaited ? limits.waveReads() : Math.ceilDiv(limits.waveReads(), BACKGROUND_DIVISOR);
+        while (ready.size() < most && taken < pass.size()) {
+            plan.accept(pass.getInt(taken++));
+        }
+        if (ready.isEmpty()) {
+            covered = Math.max(covered, target);
+            doneBelow = passEnd;
+            reads = 0;
+            isLong = false;
+            return false;
+        }
+        var longLane = isAwaited ? Question.Lane.SLOW : Question.Lane.BACKGROUND;
+        var wave = new ArrayList<Consumer<Reads>>();
+        while (wave.size() < most && !ready.isEmpty()) {
+            wave.add(sender(ready.remove(), isLong ? longLane : Question.Lane.QUICK));
+        }
+        unanswered = wave.size();
+        notices.send(isLong, via -> wave.forEach(send -> send.accept(via)));
+        return true;
+    }
+
+    private <A> Consumer<Reads> sender(Read<A> read, Question.Lane lane) {
+        var question = read.question.apply(lane);
+        return via -> via.ask(
+                read.shard,
+                question,
+                answer -> notices.change(() -> {
+                    read.then.accept(answer);
+                    if (--unanswered == 0) {
+                        onWaveEnded.run();
+                    }
+                }));
+    }
+}

@@ -1,0 +1,82 @@
+package ringwatch.pipeline.check.mule.filter;
+
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Name;
+
+/** The keys of the accounts that may be one step from a mule, by a filter and those of its hubs that are flagged. */
+public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hub> hubs) implements WantedKeys {
+    /** Null until the filter covers the position. */
+    static @Nullable MuleNeighbours at(AccountTable table, Filter filter, long position) {
+        return filter.graph.covers(Level.NEIGHBOUR, position)
+                ? new MuleNeighbours(table, filter, filter.legs.hubsAt(position))
+                : null;
+    }
+
+    @Override
+    public boolean everHas(long key) {
+        return filter.graph.log.newest(Level.NEIGHBOUR.ordinal(), key) != EntryLog.NONE || mayTouchHub(key);
+    }
+
+    /** It leaves out exempt accounts and the neighbours of former mules, which are known by name. */
+    @Override
+    public boolean has(long key, long forgottenThrough, long position) {
+        var log = filter.graph.log;
+        for (int entry = log.newest(Level.NEIGHBOUR.ordinal(), key); entry != EntryLog.NONE; entry = log.older(entry)) {
+            var account = log.name(entry, 0);
+            if (table.isExempt(account, key, position) != AccountTable.Known.YES
+                    && (filter.legs.toMule(account, key, forgottenThrough, position) != null
+                            || leadsToMule(Level.MULE_HOLDER, filter.graph.inner(entry), position))) {
+                return true;
+            }
+        }
+        return mayTouchHub(key);
+    }
+
+    @Override
+    public int end() {
+        return filter.graph.log.end();
+    }
+
+    @Override
+    public int visitArrivals(int from, int most, LongConsumer visitor) {
+        var log = filter.graph.log;
+        int entry = from;
+        for (int left = most; left > 0 && entry < log.end(); left--, entry = log.after(entry)) {
+            if (log.kind(entry) == Level.NEIGHBOUR.ordinal() || log.kind(entry) == MuleLegs.HUB_EDGE) {
+                visitor.accept(log.key(entry));
+            }
+        }
+        return entry;
+    }
+
+    @Override
+    public boolean isClosed() {
+        return filter.isClosed();
+    }
+
+    private boolean mayTouchHub(long key) {
+        for (int i = 0; i < hubs.size(); i++) {
+            if (filter.legs.mayTouch(hubs.get(i), key)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean leadsToMule(Level level, @Nullable Name name, long position) {
+        if (name == null || level == Level.MULE) {
+            return name != null && table.isMule(name, position);
+        } else if (level == Level.MULE_IDENTIFIER && table.isExemptIdentifier(name, position)) {
+            return false;
+        }
+        var graph = filter.graph;
+        for (int entry = graph.newest(level, name); entry != EntryLog.NONE; entry = graph.log.older(entry, name)) {
+            if (leadsToMule(level.inner(), graph.inner(entry), position)) {
+                return true;
+            }
+        }
+        return level == Level.MULE_HOLDER && leadsToMule(Level.MULE_CUSTOMER, name, position);
+    }
+}

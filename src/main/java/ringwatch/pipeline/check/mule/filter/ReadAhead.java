@@ -1,0 +1,101 @@
+package ringwatch.pipeline.check.mule.filter;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.cluster.reads.Question;
+import ringwatch.store.reference.Span;
+
+/**
+ * Reads the links of a new mule, or of a mule's new neighbour, when the event is saved: one trip through the log before it is
+ * announced. Every check above that event needs them, and they take up to four rounds. An answer is kept until an event names its
+ * subject. Used under the lock.
+ */
+final class ReadAhead {
+    private static final int MAX_ANSWERS = 1_024;
+
+    /** Longer lists are left to the filter, whose reads are paced. */
+    private static final int MAX_RELATIVES = 32;
+
+    private record Topic(Level.Kind kind, Name name) {}
+
+    private static final class Slot {
+        final long readAt;
+        LoadQuestions.@Nullable Relatives answer;
+
+        Slot(long readAt) {
+            this.readAt = readAt;
+        }
+    }
+
+    private final Keys keys;
+    private final Notices notices;
+    private final Map<Topic, Slot> slots = new HashMap<>();
+
+    ReadAhead(Keys keys, Notices notices) {
+        this.keys = keys;
+        this.notices = notices;
+    }
+
+    /** For an account that is about to enter as a mule or as a neighbour. */
+    void start(LinkGraph graph, Level level, Name account) {
+        if (slots.size() >= MAX_ANSWERS) {
+            slots.clear();
+        }
+        if (notices.isCurrent && (level == Level.MULE || !graph.hasLeg(account))) {
+            read(graph, level, account);
+        }
+    }
+
+    /** The first page of a name's relatives over a span that ends now, if it is here. */
+    LoadQuestions.@Nullable Relatives find(Level.Kind kind, Name name, Span span) {
+        var slot = slots.isEmpty() ? null : slots.get(new Topic(kind, name));
+        return slot != null && slot.readAt <= span.from() ? slot.answer : null;
+    }
+
+    void follow(Event event) {
+        switch (event) {
+            case Event.Account row -> forget(row.account(), row.customer());
+            case Event.Identifier given -> forget(given.customer(), given.identifier());
+            case Event.Flagged flagged when flagged.flag() != Flag.MULE -> forget(flagged.subject(), null);
+            default -> {}
+        }
+    }
+
+    private void read(LinkGraph graph, Level level, Name name) {
+        var slot = new Slot(notices.lastReference);
+        if (slots.size() >= MAX_ANSWERS || slots.putIfAbsent(new Topic(level.kind(), name), slot) != null) {
+            return;
+        }
+        var question =
+                new LoadQuestions.Related(level.kind(), name, null, Span.at(slot.readAt), Question.Lane.QUICK, true);
+        notices.ask(keys.shard(name), question, found -> {
+            slot.answer = found;
+            if (found.page().names().size() <= MAX_RELATIVES) {
+                found.page().names().forEach(relative -> readOn(graph, level.outer(), relative));
+            }
+        });
+    }
+
+    private void readOn(LinkGraph graph, Level level, Name name) {
+        if (level.kind() != Level.Kind.ACCOUNT && graph.newest(level, name) == EntryLog.NONE) {
+            read(graph, level, name);
+        }
+        if (level.kind() == Level.Kind.CUSTOMER) {
+            readOn(graph, level.outer().outer(), name);
+        }
+    }
+
+    private void forget(Name one, @Nullable Name other) {
+        if (!slots.isEmpty()) {
+            for (var kind : Level.Kind.values()) {
+                slots.remove(new Topic(kind, one));
+                slots.remove(new Topic(kind, other == null ? one : other));
+            }
+        }
+    }
+}

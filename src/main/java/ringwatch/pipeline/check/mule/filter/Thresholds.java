@@ -1,0 +1,40 @@
+package ringwatch.pipeline.check.mule.filter;
+
+/**
+ * The sizes at which the check changes its method. None affects a verdict.
+ *
+ * @param scanEdges an account with more edges is a hub: they are kept in memory, and not scanned for each check
+ * @param keptEdges of all hubs together. One that finds no room is scanned for each check
+ * @param muleEdges the neighbours of a mule with more edges are known only by a sketch of their keys
+ * @param pageNames the most names that a quick question lists. An identifier with more holders is wide
+ * @param sliceEdges the most edges in one quick slice of long work
+ * @param waveReads the most reads that one level has under way
+ * @param lateness how many positions a filter reaches back before the first that it is needed for
+ * @param slackBytes so much that is stale is never worth building a new filter
+ * @param maxBytes past this size, the account table and a filter take only what a verdict cannot do without
+ * @param idleNotices what no check has needed for this many notices may go
+ * @param chunkBits a chunk of entries is full at 2 to this power of bytes
+ */
+public record Thresholds(
+        int scanEdges,
+        long keptEdges,
+        int muleEdges,
+        int pageNames,
+        int sliceEdges,
+        int waveReads,
+        long lateness,
+        long slackBytes,
+        int maxBytes,
+        int idleNotices,
+        int chunkBits) {
+    public static final Thresholds DEFAULT =
+            new Thresholds(2_048, 6_000_000, 20_000, 512, 4_096, 2_048, 1_000_000, 1 << 20, sixthOfHeap(), 2_000, 19);
+
+    /** Outside the quick lane, a page or a slice is this many times larger. */
+    public static final int LONG_STEP = 8;
+
+    /** Addresses of entries end at 2 GiB. */
+    private static int sixthOfHeap() {
+        return (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 6);
+    }
+}

@@ -1,0 +1,54 @@
+package ringwatch.pipeline.check.trail;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search's place among the {@link HardSearches}, whose lock guards it. While the search waits for a lease, this and
+ * its {@link Pursuit} are all that is left of it.
+ */
+final class HardSearch {
+    /** The level of a search that still runs beside the ordinary checks. */
+    static final int QUICK = -1;
+
+    final SenderShare share;
+    final Reader reader;
+
+    /** Null unless a {@link Prover} can end the search. */
+    final @Nullable Ends ends;
+
+    final Runnable startAfresh;
+    final Runnable endWithNothing;
+
+    int level = QUICK;
+    boolean leased;
+    long hardSinceNanos;
+
+    /** Since the search last started. */
+    long work;
+
+    /** How much of that its sender has been charged for. */
+    long chargedWork;
+
+    /** Null unless it is leased and has its answers. */
+    @Nullable
+    Runnable nextStep;
+
+    boolean triedToProve;
+
+    HardSearch(SenderShare share, Reader reader, @Nullable Ends ends, Runnable startAfresh, Runnable endWithNothing) {
+        this.share = share;
+        this.reader = reader;
+        this.ends = ends;
+        this.startAfresh = startAfresh;
+        this.endWithNothing = endWithNothing;
+    }
+
+    boolean isHard() {
+        return level != QUICK;
+    }
+
+    /** Nothing of it runs, and it awaits no answer. */
+    boolean isAtRest() {
+        return isHard() && (!leased || nextStep != null);
+    }
+}

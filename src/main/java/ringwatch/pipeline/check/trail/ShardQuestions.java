@@ -1,0 +1,90 @@
+package ringwatch.pipeline.check.trail;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Question;
+import ringwatch.store.Edges;
+import ringwatch.store.Facts;
+import ringwatch.store.Transfers;
+import ringwatch.store.reference.ReferenceData;
+import ringwatch.store.reference.Span;
+
+/** The questions that searches ask of a shard, and this node's answers. Shards keep nothing between questions. */
+final class ShardQuestions {
+    /** Once an answer has this many edges, its other probes get short slices. The first is for searches with a deadline. */
+    private static final int QUICK_ANSWER_EDGES = 16_384;
+
+    private static final int SLOW_ANSWER_EDGES = 4096;
+
+    /** The cache misses of this many probes overlap, and what they load is still in the cache when it is read. */
+    private static final int PREFETCHED = 32;
+
+    @WireId(405)
+    record TransferAt(long position, Question.Lane lane) implements Question<Transfer> {}
+
+    @WireId(406)
+    record Describe(Name account, long position) implements Question<Description> {}
+
+    record Description(boolean exempt, @Nullable String country) {}
+
+    private final Edges edges;
+    private final Facts facts;
+    private final ReferenceData reference;
+
+    ShardQuestions(Keys keys, Edges edges, Facts facts) {
+        this.edges = edges;
+        this.facts = facts;
+        this.reference = new ReferenceData(keys, facts);
+    }
+
+    /** Both checks serve these, in the same way. */
+    void serve(Answers answers) {
+        answers.serve(Listing.class, Listed.class, (_, listing) -> list(listing, null));
+        answers.serve(
+                TransferAt.class,
+                Transfer.class,
+                (shard, question) ->
+                        Transfers.at(facts, shard, question.position).transfer());
+        answers.serve(Describe.class, Description.class, (_, question) -> describe(question));
+    }
+
+    void serveOnward(Answers answers, DeadEnds deadEnds) {
+        answers.serve(Listing.Onward.class, Listed.class, (_, onward) -> list(onward.listing(), deadEnds));
+    }
+
+    private Listed list(Listing listing, @Nullable DeadEnds deadEnds) {
+        var bands = new Edges.Band[listing.size()];
+        Arrays.setAll(bands, listing::band);
+        var slices = new Edges.Slice[bands.length];
+        long room = listing.lane() == Question.Lane.QUICK ? QUICK_ANSWER_EDGES : SLOW_ANSWER_EDGES;
+        for (int i = 0; i < bands.length; i++) {
+            if (i % PREFETCHED == 0) {
+                edges.prefetch(Arrays.asList(bands).subList(i, Math.min(i + PREFETCHED, bands.length)));
+            }
+            int limit = room > 0 ? listing.limit(i) : Math.min(listing.limit(i), Probe.FIRST_LIMIT);
+            var slice = listing.followedBy(i) != 0 && deadEnds != null
+                    ? deadEnds.slice(new Wanted(bands[i], limit, listing.followedBy(i)), listing.position())
+                    : edges.slice(bands[i], limit, listing.position());
+            boolean skip = listing.skipExempt()
+                    && !Listed.isNothing(slice)
+                    && !reference
+                            .exemptAccounts(bands[i].account(), listing.position())
+                            .isEmpty();
+            slices[i] = skip ? Listed.NOTHING : slice;
+            room -= slices[i].edges().length / Edges.Slice.STRIDE;
+        }
+        return Listed.of(slices);
+    }
+
+    private Description describe(Describe question) {
+        var state = reference.account(question.account, Span.at(question.position));
+        return new Description(
+                state.exempt().set(),
+                state.rows().isEmpty() ? null : state.rows().getFirst().country());
+    }
+}

@@ -1,0 +1,218 @@
+package ringwatch.pipeline.ingest;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Saved;
+import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.reads.Job;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.uplink.Outbox;
+import ringwatch.pipeline.sink.TransferLookup;
+
+/** Saves the chunks of imports in the order that they came, as fast as the slowest writer takes them. Owned by the front loop. */
+final class ImportQueue {
+    private static final int MAX_WAITING = 64;
+    private static final int MAX_UNDER_WAY = 16;
+
+    /** Beside live traffic, one chunk goes at a time, and then the writers rest this many times as long as it took. */
+    private static final int REST_FACTOR = 2;
+
+    /** All nodes together keep about this much on its way into the log. More would only queue at the leader. */
+    private static final long UNSAVED_BYTES_OF_ALL = 8 << 20;
+
+    /** No chunk follows one that has been unsaved for this long, so that the leader's queue is short on slow machines too. */
+    private static final long SLOW_SAVE_NANOS = Nanos.millis(150);
+
+    /** Nor one that is this old, which keeps notices well within the time after which transfers are refused. */
+    private static final long SLOW_NOTICE_NANOS = Nanos.millis(500);
+
+    /** Beside live traffic, chunks wait for a writer that is this far behind. */
+    private static final long LIVE_LAG_NANOS = Nanos.millis(100);
+
+    private static final long MAX_WAIT_NANOS = Nanos.seconds(10);
+    private static final long GIVE_UP_NANOS = Nanos.seconds(20);
+
+    private static final class Load {
+        final Chunk chunk;
+        final List<Event> events;
+        final CompletableFuture<Receipt> result;
+        final long cameNanos;
+        final Job job = new Job(0);
+
+        /** The rows that may have lost their ids to other transfers. */
+        final List<Integer> doubtful = new ArrayList<>();
+
+        long sentNanos;
+        long firstPosition;
+        boolean isSaved;
+
+        Load(Chunk chunk, List<Event> events, CompletableFuture<Receipt> result, long cameNanos) {
+            this.chunk = chunk;
+            this.events = events;
+            this.result = result;
+            this.cameNanos = cameNanos;
+        }
+
+        long lastPosition() {
+            return firstPosition + events.size() - 1;
+        }
+    }
+
+    private final Loop loop;
+    private final Ledger ledger;
+    private final Outbox outbox;
+    private final Headroom headroom;
+    private final TransferLookup lookup;
+    private final ArrayDeque<Load> waiting = new ArrayDeque<>();
+    private final List<Load> underWay = new ArrayList<>();
+    private long restUntilNanos;
+    private long busyNanos;
+
+    /** Kept up only while chunks come. */
+    private @Nullable WriterBacklogs backlogs;
+
+    ImportQueue(Loop loop, Ledger ledger, Outbox outbox, Headroom headroom, TransferLookup lookup) {
+        this.loop = loop;
+        this.ledger = ledger;
+        this.outbox = outbox;
+        this.headroom = headroom;
+        this.lookup = lookup;
+        this.restUntilNanos = loop.nowNanos();
+    }
+
+    void add(Chunk chunk, List<Event> events, CompletableFuture<Receipt> result) {
+        if (waiting.size() == MAX_WAITING) {
+            result.complete(new Receipt.Refused("Too many chunks are waiting"));
+        } else {
+            waiting.add(new Load(chunk, events, result, loop.nowNanos()));
+            sendMore();
+        }
+    }
+
+    void onAnnounced(Change.Announced notice) {
+        for (var load : List.copyOf(underWay)) {
+            if (load.firstPosition > 0) {
+                Arrays.stream(notice.voids())
+                        .filter(position -> position >= load.firstPosition && position <= load.lastPosition())
+                        .forEach(position -> load.doubtful.add((int) (position - load.firstPosition)));
+                if (load.lastPosition() <= notice.through()) {
+                    load.firstPosition = 0;
+                    findConflicts(load);
+                }
+            }
+        }
+    }
+
+    void tick() {
+        long now = loop.nowNanos();
+        while (!waiting.isEmpty() && now - waiting.element().cameNanos > MAX_WAIT_NANOS) {
+            waiting.remove()
+                    .result
+                    .complete(new Receipt.Refused(headroom.refusal().orElse("The writers are behind")));
+        }
+        if (!underWay.isEmpty() && now - underWay.getFirst().sentNanos > GIVE_UP_NANOS) {
+            finish(underWay.getFirst(), new Receipt.Unknown());
+        }
+        watchWriters(now);
+        sendMore();
+    }
+
+    private void watchWriters(long now) {
+        if (!waiting.isEmpty() || !underWay.isEmpty()) {
+            busyNanos = now;
+            backlogs = backlogs != null
+                    ? backlogs
+                    : new WriterBacklogs(headroom.loneImportLagNanos(), ledger.lastPosition());
+        } else if (now - busyNanos > MAX_WAIT_NANOS) {
+            backlogs = null;
+        }
+        if (backlogs != null) {
+            backlogs.tick(now, ledger.index(), ledger.lastPosition(), headroom.statuses());
+        }
+    }
+
+    private void sendMore() {
+        while (!waiting.isEmpty() && hasRoom()) {
+            var load = waiting.remove();
+            load.sentNanos = loop.nowNanos();
+            underWay.add(load);
+            outbox.send(load.chunk, load.events, saved -> onSaved(load, saved));
+        }
+    }
+
+    private boolean hasRoom() {
+        boolean isTurn = headroom.hasLiveTraffic()
+                ? underWay.isEmpty() && loop.nowNanos() - restUntilNanos >= 0 && writersAreCurrent()
+                : underWay.isEmpty() || keepsUp();
+        return isTurn
+                && (backlogs == null || !backlogs.anyTooLong())
+                && headroom.refusal().isEmpty();
+    }
+
+    private boolean writersAreCurrent() {
+        return headroom.statuses().noneMatch(status -> status.ready() && status.writerLagNanos() > LIVE_LAG_NANOS);
+    }
+
+    private boolean keepsUp() {
+        long now = loop.nowNanos();
+        return underWay.size() < MAX_UNDER_WAY
+                && outbox.unsavedBytes()
+                        < UNSAVED_BYTES_OF_ALL / ledger.placement().members().size()
+                && underWay.stream()
+                        .allMatch(load -> now - load.sentNanos < (load.isSaved ? SLOW_NOTICE_NANOS : SLOW_SAVE_NANOS));
+    }
+
+    private void onSaved(Load load, List<Saved> saved) {
+        load.isSaved = true;
+        if (!saved.isEmpty()) {
+            load.firstPosition = saved.getFirst().position();
+            sendMore();
+            return;
+        }
+        // It was saved before, and its sender may never have heard which rows were void.
+        IntStream.range(0, load.events.size())
+                .filter(row -> load.events.get(row) instanceof Event.Payment)
+                .forEach(load.doubtful::add);
+        findConflicts(load);
+    }
+
+    private void findConflicts(Load load) {
+        var conflicts = new TreeSet<Integer>();
+        int[] missing = {load.doubtful.size()};
+        for (int row : load.doubtful) {
+            var transfer = ((Event.Payment) load.events.get(row)).transfer();
+            lookup.find(transfer.id(), Question.Lane.QUERY, load.job, first -> {
+                if (first.filter(stored -> !transfer.repeats(stored.payment().transfer()))
+                        .isPresent()) {
+                    conflicts.add(row);
+                }
+                if (--missing[0] == 0) {
+                    finish(load, new Receipt.Loaded(List.copyOf(conflicts)));
+                }
+            });
+        }
+        if (load.doubtful.isEmpty()) {
+            finish(load, new Receipt.Loaded(List.of()));
+        }
+    }
+
+    private void finish(Load load, Receipt receipt) {
+        long now = loop.nowNanos();
+        restUntilNanos = now + Math.min(REST_FACTOR * (now - load.sentNanos), Nanos.seconds(1));
+        underWay.remove(load);
+        load.job.callOff();
+        load.result.complete(receipt);
+        sendMore();
+    }
+}

@@ -1,0 +1,85 @@
+package ringwatch.serve.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.Tokens;
+import ringwatch.base.model.Grant;
+import ringwatch.serve.Service;
+import ringwatch.serve.query.Read;
+
+/** Finds out whose a token is. Any thread may call. */
+final class Authenticator {
+    private static final String SCHEME = "Bearer ";
+
+    private final Service service;
+
+    private boolean asking;
+
+    /** Shared by all who missed since the running query began: that one may be older than their tokens. */
+    private @Nullable CompletableFuture<Read<List<Grant>>> nextQuery;
+
+    Authenticator(Service service) {
+        this.service = service;
+    }
+
+    static String tokenHash(@Nullable String authorization) {
+        if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            throw unauthorized("missing, expected Bearer and a token");
+        }
+        return Tokens.hash(authorization.substring(SCHEME.length()).strip());
+    }
+
+    static Problem unknownToken() {
+        return unauthorized("the token is unknown or revoked");
+    }
+
+    /** As of a moment ago. */
+    Read<Grant> known(String tokenHash) {
+        return service.grant(tokenHash);
+    }
+
+    /** Asks the cluster, for a token that may be newer than this node knows. Any flood of these runs one query at a time. */
+    CompletableFuture<Read<Grant>> lookUp(String tokenHash) {
+        var status = service.status();
+        if (!status.ready()) {
+            return CompletableFuture.completedFuture(new Read.Unavailable<>(status.problem()));
+        }
+        return freshGrants().thenApply(read -> switch (read) {
+            case Read.Found<List<Grant>>(List<Grant> grants) ->
+                grants.stream()
+                        .filter(grant -> grant.tokenHash().equals(tokenHash))
+                        .findFirst()
+                        .<Read<Grant>>map(Read.Found::new)
+                        .orElseGet(Read.Missing::new);
+            case Read.Missing<List<Grant>> _ -> new Read.Missing<>();
+            case Read.Unavailable<List<Grant>>(String cause) -> new Read.Unavailable<>(cause);
+        });
+    }
+
+    private synchronized CompletableFuture<Read<List<Grant>>> freshGrants() {
+        var query = nextQuery == null ? new CompletableFuture<Read<List<Grant>>>() : nextQuery;
+        nextQuery = query;
+        if (!asking) {
+            askNext();
+        }
+        return query;
+    }
+
+    private synchronized void askNext() {
+        var query = nextQuery;
+        nextQuery = null;
+        asking = query != null;
+        if (query != null) {
+            var _ = service.results().grants().thenAccept(read -> {
+                askNext();
+                query.complete(read);
+            });
+        }
+    }
+
+    private static Problem unauthorized(String cause) {
+        return new Problem(401, "Authorization: " + cause, Map.of("www-authenticate", "Bearer"));
+    }
+}

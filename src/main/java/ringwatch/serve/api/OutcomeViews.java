@@ -1,0 +1,62 @@
+package ringwatch.serve.api;
+
+import java.util.stream.Collectors;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.iso.Status;
+
+/** What a sender is told of each outcome, in JSON and in a pacs.002. */
+final class OutcomeViews {
+    private OutcomeViews() {}
+
+    static Answer answer(Outcome outcome) {
+        return switch (outcome) {
+            case Outcome.Decided(Row row) -> new Answer(200, Views.row(row));
+            case Outcome.Undecided(long position) -> new Answer(202, Views.position(position));
+            case Outcome.Conflict conflict -> new Problem(409, detail(conflict)).answer();
+            case Outcome.Refused(String cause) -> Problem.refused(cause).answer();
+            case Outcome.Unknown _ -> Problem.unknown().answer();
+        };
+    }
+
+    /** A hold is pending, not rejected: that is for an analyst to say. */
+    static Status status(Outcome outcome) {
+        return switch (outcome) {
+            case Outcome.Decided(Row row) ->
+                new Status(
+                        row.decision() == Decision.APPROVE ? Status.Code.ACCP : Status.Code.PDNG,
+                        row.decision().label(),
+                        row.reasons().stream().map(Reason::label).collect(Collectors.joining(" ")));
+            case Outcome.Undecided _ -> new Status(Status.Code.PDNG, "undecided", "Saved, and not decided yet.");
+            case Outcome.Conflict conflict -> new Status(Status.Code.RJCT, "conflict", detail(conflict));
+            case Outcome.Refused(String cause) -> new Status(Status.Code.RJCT, "refused", "Send it again: " + cause);
+            case Outcome.Unknown _ -> new Status(Status.Code.PDNG, "unknown", "Perhaps not saved. Send it again.");
+        };
+    }
+
+    static Status invalid(String fault) {
+        return new Status(Status.Code.RJCT, "invalid", fault);
+    }
+
+    /** The position of the first event, or else throws the 429 or the 504. */
+    static long firstPosition(Receipt receipt) {
+        if (receipt instanceof Receipt.Stored(long firstPosition)) {
+            return firstPosition;
+        }
+        throw failure(receipt);
+    }
+
+    /** For a receipt that is not the success which was hoped for. */
+    static Problem failure(Receipt receipt) {
+        return receipt instanceof Receipt.Refused(String cause) ? Problem.refused(cause) : Problem.unknown();
+    }
+
+    private static String detail(Outcome.Conflict conflict) {
+        return conflict.withHistory()
+                ? "id: taken by a transfer in the imported history"
+                : "id: taken by a transfer with other content, which stands";
+    }
+}

@@ -1,0 +1,124 @@
+package ringwatch.serve.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.Fields;
+import ringwatch.pipeline.ingest.Intake;
+
+/** The rows of one request, each either a value or a fault, so that a bad one spoils no other. */
+final class RequestRows<T> {
+    private static final int MAX_ECHOED_ID_CHARS = 256;
+
+    private record Line(@Nullable String id, @Nullable String fault) {}
+
+    private final Function<Fields, T> parser;
+    private final boolean single;
+    private final List<Line> lines = new ArrayList<>();
+    private final List<T> values = new ArrayList<>();
+
+    private RequestRows(Function<Fields, T> parser, boolean single) {
+        this.parser = parser;
+        this.single = single;
+    }
+
+    /** An empty batch, which answers in lines. */
+    static <T> RequestRows<T> of(Function<Fields, T> parser) {
+        return new RequestRows<>(parser, false);
+    }
+
+    /** Reads NDJSON, or else one JSON object. */
+    static <T> RequestRows<T> read(BodyType type, byte[] body, Function<Fields, T> parser) {
+        var batch = new RequestRows<>(parser, type != BodyType.NDJSON);
+        if (batch.single) {
+            batch.addJson(body, 0, body.length);
+        } else {
+            batch.addLines(body);
+        }
+        return batch;
+    }
+
+    void add(Fields row) {
+        add(row, () -> row);
+    }
+
+    /** Those of the good rows, in order. */
+    List<T> values() {
+        return values;
+    }
+
+    /** Makes faults of some of the values after all. */
+    void refuse(Map<T, String> faults) {
+        var value = values.iterator();
+        lines.replaceAll(line -> line.fault() == null ? new Line(line.id(), faults.get(value.next())) : line);
+        values.removeIf(faults::containsKey);
+    }
+
+    /** One result for each row, given one for each of {@link #values()}. */
+    <R> List<R> results(List<R> ofValues, Function<String, R> ofFault) {
+        var next = ofValues.iterator();
+        var results = new ArrayList<R>(lines.size());
+        for (var line : lines) {
+            results.add(line.fault() == null ? next.next() : ofFault.apply(line.fault()));
+        }
+        return results;
+    }
+
+    /** The reply, given an answer for each of {@link #values()}. A row's id is given back as it was sent. */
+    Reply reply(List<Answer> ofValues) {
+        var answers = results(ofValues, fault -> new Problem(400, fault).answer());
+        if (single) {
+            return answers.getFirst().withId(lines.getFirst().id()).reply();
+        }
+        return Reply.ok(Reply.NDJSON, Json.bytes(json -> {
+            for (int i = 0; i < answers.size(); i++) {
+                answers.get(i).withId(lines.get(i).id()).writeLine(json);
+            }
+        }));
+    }
+
+    private void addLines(byte[] body) {
+        boolean marked = body.length > 2 && body[0] == (byte) 0xef && body[1] == (byte) 0xbb && body[2] == (byte) 0xbf;
+        for (int start = marked ? 3 : 0; start < body.length; start++) {
+            if (body[start] != '\n' && body[start] != '\r' && body[start] != ' ' && body[start] != '\t') {
+                int end = start;
+                while (end < body.length && body[end] != '\n') {
+                    end++;
+                }
+                addJson(body, start, end);
+                start = end;
+            }
+        }
+    }
+
+    private void addJson(byte[] body, int from, int to) {
+        var row = new JsonRow();
+        add(row, () -> row.read(body, from, to));
+    }
+
+    private void add(Fields asFarAsRead, Supplier<Fields> whole) {
+        if (lines.size() == Intake.MAX_EVENTS) {
+            throw new Problem(413, "body: got over " + Intake.MAX_EVENTS + " rows. Send them in several requests");
+        }
+        String fault = null;
+        try {
+            values.add(parser.apply(whole.get()));
+        } catch (BadInput e) {
+            fault = e.getMessage();
+        }
+        lines.add(new Line(id(asFarAsRead), fault));
+    }
+
+    private static @Nullable String id(Fields row) {
+        try {
+            var id = row.get("id");
+            return id == null || id.isEmpty() || id.length() > MAX_ECHOED_ID_CHARS ? null : id;
+        } catch (BadInput _) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package ringwatch.cluster.log.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class GuardRuleTest {
+    private static final Place OLD = new Place(2, 10);
+    private static final Place NEW = new Place(3, 7);
+    private static final Seating SEATING = new Seating(0, seats(0, 1, 2, 3, 4), List.of());
+
+    @Test
+    void fourOthersSettleItWhetherOrNotTheyCount() {
+        assertThat(rule(
+                        GuardRule.NO_FENCE,
+                        started(1, OLD),
+                        started(2, NEW),
+                        started(3, OLD),
+                        started(4, Place.NOWHERE)))
+                .isEqualTo(new GuardRule.Floor(3, NEW));
+    }
+
+    @Test
+    void threeOthersAreTooFewUnlessAllOfThemCount() {
+        assertThat(rule(GuardRule.NO_FENCE, leader(1, 3), follower(2, 3), started(3, NEW)))
+                .isEqualTo(new GuardRule.Unheard(List.of(4)));
+    }
+
+    @Test
+    void threeThatCountMustAllHaveReachedTheFence() {
+        assertThat(rule(GuardRule.NO_FENCE, follower(1, 3), follower(2, 3), follower(3, 3)))
+                .isEqualTo(new GuardRule.Fence(4));
+        assertThat(rule(4, follower(1, 4), follower(2, 4), follower(3, 3))).isEqualTo(new GuardRule.Fence(5));
+        assertThat(rule(4, follower(1, 4), follower(2, 4), follower(3, 4))).isEqualTo(new GuardRule.Floor(4, NEW));
+    }
+
+    @Test
+    void threeInTheTermOfALeaderThatReportedNeedNoFence() {
+        assertThat(rule(GuardRule.NO_FENCE, leader(1, 3), follower(2, 3), follower(3, 3)))
+                .isEqualTo(new GuardRule.Floor(3, NEW));
+        assertThat(rule(GuardRule.NO_FENCE, leader(1, 3), follower(2, 3), follower(3, 4)))
+                .isEqualTo(new GuardRule.Fence(5));
+        assertThat(rule(GuardRule.NO_FENCE, leader(1, 4), follower(2, 4), follower(3, 3)))
+                .isEqualTo(new GuardRule.Fence(5));
+    }
+
+    @Test
+    void threeEmptyDisksMayHaveHeldACommitSoTheOtherTwoWait() {
+        var nothing = Place.NOWHERE;
+        assertThat(rule(
+                        GuardRule.NO_FENCE,
+                        started(1, OLD),
+                        started(2, nothing),
+                        started(3, nothing),
+                        started(4, nothing)))
+                .isEqualTo(new GuardRule.Emptied(List.of(2, 3, 4)));
+    }
+
+    @Test
+    void declaringMembersLostNeverLeavesFewerThanThree() {
+        var one = Map.of(1, started(1, OLD));
+        assertThat(new GuardRule(started(0, OLD), one, Set.of(2, 3, 4), GuardRule.NO_FENCE).rule(SEATING))
+                .isInstanceOf(GuardRule.Unheard.class);
+    }
+
+    @Test
+    void duringAMoveBothSetsOfSeatsMustBeHeard() {
+        var moving = new Seating(5, seats(0, 1, 2, 3, 5), SEATING.current());
+        var survey = survey(GuardRule.NO_FENCE, started(1, OLD), started(2, OLD), started(3, OLD), started(5, OLD));
+        assertThat(survey.rule(moving)).isEqualTo(new GuardRule.Unheard(List.of(4)));
+    }
+
+    private static GuardRule.Ruling rule(long fence, GuardReport... others) {
+        return survey(fence, others).rule(SEATING);
+    }
+
+    private static GuardRule survey(long fence, GuardReport... others) {
+        return new GuardRule(
+                started(0, OLD),
+                Stream.of(others).collect(Collectors.toMap(GuardReport::node, report -> report)),
+                Set.of(),
+                fence);
+    }
+
+    private static GuardReport started(int node, Place last) {
+        return new GuardReport(node, last.term(), last, SEATING, false, false, false);
+    }
+
+    private static GuardReport follower(int node, long term) {
+        return new GuardReport(node, term, NEW, SEATING, false, true, false);
+    }
+
+    private static GuardReport leader(int node, long term) {
+        return new GuardReport(node, term, NEW, SEATING, false, true, true);
+    }
+
+    private static List<Seat> seats(int... nodes) {
+        return IntStream.of(nodes)
+                .mapToObj(node -> new Seat(node, "node" + node))
+                .toList();
+    }
+}
