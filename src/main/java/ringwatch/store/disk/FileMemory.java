@@ -65,7 +65,7 @@ final class FileMemory {
                 throw new IOException("A file shrank while it was read");
             }
             at += read;
-            Pace.breathe();
+            DutyCycle.breathe();
         }
         return copy;
     }

@@ -71,7 +71,7 @@ public final class FolderDisk implements Disk {
                     unforced = 0;
                     step(() -> channel.force(false));
                 }
-                Pace.breathe();
+                DutyCycle.breathe();
             }
 
             @Override
@@ -87,7 +87,7 @@ public final class FolderDisk implements Disk {
 
     @Override
     public void unhurried(BooleanSupplier hasTime, Runnable work) {
-        Pace.keep(hasTime, work);
+        DutyCycle.keep(hasTime, work);
     }
 
     @Override

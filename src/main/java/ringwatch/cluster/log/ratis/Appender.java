@@ -39,7 +39,7 @@ final class Appender extends LogAppenderBase {
     private static final int WINDOW_WEIGHT = 8 << 20;
 
     private final Context context;
-    private final Links peers;
+    private final MemberLinks peers;
     private final Appenders all;
     private final Seat seat;
     private final long term;
@@ -63,7 +63,7 @@ final class Appender extends LogAppenderBase {
     /** Ratis calls this under its lock, so the term is the one that it leads in. */
     Appender(
             Context context,
-            Links peers,
+            MemberLinks peers,
             Appenders all,
             RaftServer.Division division,
             LeaderState leader,

@@ -34,7 +34,7 @@ final class Guard {
 
     private final Context context;
     private final Gate gate;
-    private final Links peers;
+    private final MemberLinks peers;
     private final Set<Integer> lost = ConcurrentHashMap.newKeySet();
     private final Stopwatch sinceRound = new Stopwatch();
     private final Stopwatch sinceLeader = new Stopwatch();
@@ -45,7 +45,7 @@ final class Guard {
     private @Nullable Stopwatch fenceWanted;
     private GuardRule.@Nullable Ruling complainedOf;
 
-    Guard(Context context, Gate gate, Links peers) {
+    Guard(Context context, Gate gate, MemberLinks peers) {
         this.context = context;
         this.gate = gate;
         this.peers = peers;

@@ -31,7 +31,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final Context context;
     private final Consumer<Throwable> fatal;
     private final Gate gate = new Gate();
-    private final Links peers;
+    private final MemberLinks peers;
     private final Guard guard;
     private final ReplicaKeeper keeper;
     private final LeaderDuties leadership;
@@ -71,7 +71,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 this::show,
                 this::passTheLead,
                 this::fail);
-        peers = new Links(context);
+        peers = new MemberLinks(context);
         guard = new Guard(context, gate, peers);
         keeper = new ReplicaKeeper(context, gate, peers, guard);
         leadership = new LeaderDuties(node, logger);

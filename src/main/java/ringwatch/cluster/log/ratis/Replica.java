@@ -40,7 +40,7 @@ final class Replica implements AutoCloseable {
         VoteFile.install(division);
     }
 
-    static Replica start(Context context, Seat self, Gate gate, Links peers) throws IOException {
+    static Replica start(Context context, Seat self, Gate gate, MemberLinks peers) throws IOException {
         Inspection.repair(context.folder());
         var first = Seating.first(context.config());
         // A spare starts with no members, and learns them from the log.

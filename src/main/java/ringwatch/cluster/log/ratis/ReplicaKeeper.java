@@ -19,13 +19,13 @@ final class ReplicaKeeper {
 
     private final Context context;
     private final Gate gate;
-    private final Links peers;
+    private final MemberLinks peers;
     private final Guard guard;
     private final AtomicLong trimAsked = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
     private volatile @Nullable Replica replica;
     private boolean founded;
 
-    ReplicaKeeper(Context context, Gate gate, Links peers, Guard guard) {
+    ReplicaKeeper(Context context, Gate gate, MemberLinks peers, Guard guard) {
         this.context = context;
         this.gate = gate;
         this.peers = peers;

@@ -39,7 +39,7 @@ final class Rpc implements RaftServerRpc {
     private static final Duration OUT_OF_TURN_PATIENCE = Settings.ELECTION_MIN.minusMillis(20);
 
     private final Gate gate;
-    private final Links peers;
+    private final MemberLinks peers;
     private final Inbox inbox;
     private final Appenders appenders;
     private final Port port;
@@ -59,7 +59,8 @@ final class Rpc implements RaftServerRpc {
         }
     }
 
-    record Factory(Context context, Seat self, Gate gate, Links peers, TrimPoint trimPoint) implements ServerFactory {
+    record Factory(Context context, Seat self, Gate gate, MemberLinks peers, TrimPoint trimPoint)
+            implements ServerFactory {
         Parameters asParameters() {
             var parameters = new Parameters();
             parameters.put(getRpcType().name(), this, Factory.class);
@@ -82,7 +83,7 @@ final class Rpc implements RaftServerRpc {
         }
     }
 
-    private Rpc(Context context, Seat self, Gate gate, Links peers, Inbox inbox) {
+    private Rpc(Context context, Seat self, Gate gate, MemberLinks peers, Inbox inbox) {
         this.gate = gate;
         this.peers = peers;
         this.inbox = inbox;

@@ -21,7 +21,7 @@ final class Succession {
 
     private final Context context;
     private final Gate gate;
-    private final Links peers;
+    private final MemberLinks peers;
     private final FailureDetector detector;
     private final Stopwatch sinceTick = new Stopwatch();
     private final Stopwatch sinceRound = new Stopwatch();
@@ -29,7 +29,7 @@ final class Succession {
     /** The members that have yet to answer a bid, and get no second one meanwhile. */
     private final Set<Seat> asked = new HashSet<>();
 
-    Succession(Context context, Gate gate, Links peers) {
+    Succession(Context context, Gate gate, MemberLinks peers) {
         this.context = context;
         this.detector = context.detector();
         this.gate = gate;

@@ -9,13 +9,13 @@ import java.util.concurrent.TimeUnit;
 import ringwatch.base.tls.MutualTls;
 
 /** A {@link Link} to each member that this one has called. */
-final class Links {
+final class MemberLinks {
     private final Context context;
 
     /** Owned by the loop. */
     private final Map<Seat, Link> links = new HashMap<>();
 
-    Links(Context context) {
+    MemberLinks(Context context) {
         this.context = context;
     }
 

@@ -7,8 +7,8 @@ import java.util.function.BooleanSupplier;
  * Holds a thread's work to a third of its time, in turns of a few milliseconds, so that no check queues long behind it.
  * A lower priority would do that too, but a thread that is kept waiting holds up each pause of the collector.
  */
-final class Pace {
-    private static final ScopedValue<Pace> KEPT = ScopedValue.newInstance();
+final class DutyCycle {
+    private static final ScopedValue<DutyCycle> KEPT = ScopedValue.newInstance();
     private static final long TURN_NANOS = 1_000_000;
     private static final int REST_PER_WORK = 2;
 
@@ -18,13 +18,13 @@ final class Pace {
     private final BooleanSupplier hasTime;
     private long turnBeganNanos = System.nanoTime();
 
-    private Pace(BooleanSupplier hasTime) {
+    private DutyCycle(BooleanSupplier hasTime) {
         this.hasTime = hasTime;
     }
 
     /** The work rests where it calls {@link #breathe}, unless there is no time for that. */
     static void keep(BooleanSupplier hasTime, Runnable work) {
-        ScopedValue.where(KEPT, new Pace(hasTime)).run(work);
+        ScopedValue.where(KEPT, new DutyCycle(hasTime)).run(work);
     }
 
     /** Does nothing outside {@link #keep}. */

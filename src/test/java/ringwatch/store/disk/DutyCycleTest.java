@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-class PaceTest {
+class DutyCycleTest {
     private static final long LONGER_THAN_A_TURN_NANOS = 2_000_000;
 
     @Test
     void workIsAskedAfterEachTurnWhetherItHasTimeAndNeverOnceItIsOver() {
         var asked = new AtomicInteger();
 
-        Pace.keep(() -> asked.incrementAndGet() < 2, () -> {
+        DutyCycle.keep(() -> asked.incrementAndGet() < 2, () -> {
             workOneTurn();
             workOneTurn();
             workOneTurn();
@@ -26,6 +26,6 @@ class PaceTest {
         for (long began = System.nanoTime(); System.nanoTime() - began < LONGER_THAN_A_TURN_NANOS; ) {
             Thread.onSpinWait();
         }
-        Pace.breathe();
+        DutyCycle.breathe();
     }
 }
