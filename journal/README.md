@@ -75,6 +75,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [stalls](stalls.md) | The collector, the C heap and upkeep | Current, but upkeep goes in turns |
 | [a-compiler-bug](a-compiler-bug.md) | One optimisation of the JVM stays off | Current |
 | [finding-node-processes](finding-node-processes.md) | Which process is a node | Current |
+| [packages](packages.md) | How the code is grouped | Current |
 | [simulator](simulator.md) | A whole cluster from a seed | Current |
 | [promise-check](promise-check.md) | Checking the promises from outside | Current |
 | [tests-on-two-cores](tests-on-two-cores.md) | Tests that pass on a small machine | Current |
