@@ -62,3 +62,76 @@ applied whenever no node was ready, so the simulator's warm nodes refused a calm
 
 The wider rehearsal came from a trace of the first burst of real traffic, which had about 150 timeouts even half a minute after the start. Its nodes loaded the
 code for reads and reference data, and three paused for 35 to 52 ms to clean out compiled code. The rehearsal now ends with a collection. The next runs had none there.
+
+## Five nodes on eight cores
+
+This is a newcomer's laptop. The target was to pass 3,000 single requests a second from the first second after `up` and a load at scale 0.001,
+with an `up` no slower than before. The goal was 10,000.
+
+### What was in the way
+
+These runs are of `8a0820c`, one each, on a slow virtual machine whose eight cores also ran the client (1.5 cores). All missed.
+
+| Node flags | `up`, s | Load, s | Decided in seconds 1 to 4 |
+| --- | --- | --- | --- |
+| Default | 16.3 | 23.7 | 327, 258, 433, 454. The optimising compiler takes 2.3 cores |
+| Only the quick compiler | 17.4 | 25.3 | 368, 669, 1,324, 1,011 |
+| An ahead-of-time cache with profiles: 98 MB, recorded on a node under load, 11 s to assemble | 18.3 | 23.0 | 431, 415, 396, 970. The optimising compiler takes 2.4 cores |
+| That cache and only the quick compiler | 11.6 | 19.2 | 1,064, 1,893, 2,068, 2,486 |
+
+In the last, HTTP took 1.4 cores, the checks 1.3, the log 1.2, the front loop 0.6 and the mesh 0.55. So with under two cores a node, the optimising
+compiler does harm at first. And an entry or a packet costs much the same whatever it holds, while hops within a machine leave 100 ms of the deadline unused.
+
+### What changed
+
+Nodes that share a machine and have under two cores each use only the quick compiler, and a thrifty `Pace`: 6 ms between messages to the leader (else 2),
+10 ms between entries (else 3), and one entry under way (else 3, or 6 with four cores). A node with one core of its own has that pace too.
+The rehearsal also reads `/metrics` once, since the first scrape loaded 70 classes in the second second of traffic. That was not timed by itself.
+
+    bench/cold-start 0-7 8-15 7301 --rate 3000 --seconds 10
+
+These runs were on a quiet virtual machine with 32 AMD EPYC cores. **The nodes had eight, and the client eight others**, of which it used 0.7. The new code is `95dd28c`
+with the mesh's tick at 5 ms, where it has since been set. The first two rows ran in turns with the same client, on seeds 7301 to 7303, which no tuning used. The old code was
+stopped after 8 or 9 s. The last two rows are on seed 1, each with a second cluster on the machine's other half.
+
+| | `up`, s | Load, s | Decided in the first second | Its timeouts | p50; p99 ms; timeouts over 10 s | Nodes' cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| `1812168`: all missed | 16.2, 15.5, 16.1 | 14.0, 14.8, 14.5 | 721, 517, 710 | 626, 490, 658 | refusals throughout | |
+| **New: all passed** | 10.5, 11.0, 10.7 | 11.9, 11.8, 11.2 | 2,881, 2,879, 2,872 | 4, 0, 0 | 42 to 43; 71 to 73; 0.003 to 0.013% | 3.6 to 3.9 |
+| With gaps of 8 and 16 ms: both passed | 18.1, 11.1 | 15.4, 13.5 | 2,827, 2,806 | 0, 0 | 55 to 56; 88 to 92; 0.003% | 3.6 |
+| With the cache: passed | 10.0 | 12.9 | 2,865 | 0 | 43; 71; 0.003% | 3.9 |
+
+The 18.1 s was the machine's very first start, beside a cluster that was recording the cache.
+
+**The cache was dropped.** It saved under a second of `up` and nothing of the traffic's cost. It would need a training run for each build and JDK, 90 MB, and
+care with concurrent starts and read-only installs. Its profiles serve only the compiler that is now off here. It seemed to help more on the slow machine and on the busy one below,
+in single runs, so it is the first thing to try again if slower machines matter. Longer gaps cost 13 ms and saved little.
+
+### What else was tried
+
+Each is one run of 6 or 8 s at 3,000 a second, while other work loaded the same machine, often heavily. Only the processor's counts mean much.
+Unless a row says otherwise, it has eight cores, the quick compiler, the thrifty pace and a tick of 3 or 5 ms.
+
+| Variant | Processor seconds of `up` | Cores: all; the log | Timeouts | Verdict |
+| --- | --- | --- | --- | --- |
+| As chosen, five runs | 81 to 95 | 4.9 to 6.2; 0.8 to 1.0 | 0.09 to 4.8% | Two of the five had no refusal |
+| The usual pace | 88 | 5.6; 1.4 | 1.3% | The log costs half as much again |
+| Two entries under way | 83 | 4.2; 0.8 | 3.8% | Starved by other work, so it shows nothing |
+| Gaps of 8 and 16 ms | 77 | 5.7; 0.7 | 0.06% | See above |
+| Gaps of 10 and 16 ms, and a tick of 6 | 91 | 5.0; 0.7 | 2.9% | A tick of 5 sent only 7% fewer packets than one of 3, so the tick is not part of the pace |
+| The cache | 67 | 6.0; 0.9 | 0.02% | See above |
+| Both compilers at the lowest priority, and less profiling while they are behind | 126 | 7.4; 0.7 | 7.5% | They still took 2.8 cores |
+| Half the rehearsal, no barriers, compiling five times sooner | 68 | 5.9; 0.9 | 0.9% | Only 560 transfers were rehearsed. `up` is quick enough without it |
+| Compiling four times sooner | 88 | 6.5; 1.0 | 0.7% | No gain: a node compiles only about 150 methods in the first second |
+| More inlining, and no customised method handles; two runs, one with gaps of 8 and 16 ms | 95, 97 | 6.5, 4.7; 0.9, 0.6 | 2.7, 3.5% | No gain |
+| 6,000 a second | 90 | 7.1; 0.9 | 2.5% | Missed, with refusals |
+| Twelve cores and their defaults | 135 | 11.2; 1.6 | 0.7% | The compilers took 4.9 cores, and the first two seconds had 128 timeouts |
+| Twelve cores, treated as crowded | 99 | 5.8; 0.9 | 0.35% | None in the first three seconds |
+
+We had hoped that a profile would show a few calls that the quick compiler handles badly, such as reads of mapped memory. It was flat.
+
+### What is left
+
+The goal of 10,000 is not met, and no rate above 3,000 was tried on a quiet machine. With the client on the same eight cores, or on a slower machine, the target is unproven.
+A crowded machine never gets optimised code, and what that costs a long run was not measured. `RINGWATCH_NODE_OPTS=-XX:TieredStopAtLevel=4` brings it back.
+Just above the line, as on twelve cores, the first seconds are likely worse than on eight.
