@@ -229,6 +229,26 @@ queue then stands. That gave 2,090 to 2,200 with 0 to 32 timeouts on three seeds
 On real processes that had a hole. A wave of 60,000 lines at once had waited its time before any queue showed, and 15,846 got into a cluster that carried
 4,000 a second. So during a surge a node lets in at most 200 more than its answers justify, queue or no queue.
 
+### A flood that passed for the usual rate
+
+That was not enough. On real processes a flood of 3 s got 115,296 transfers in, 114,207 timed out, and nothing was refused after its first second.
+A surge is judged against what was admitted earlier, and that included the flood's own first wave, even the part that was refused after all.
+So within a second the flood was the usual rate. Its queue aged as fast as the clock, which is the sign of a stall, and got six seconds to drain.
+The simulator had missed it because its queues show within 70 ms, before that rate moves. With a first wave that makes no queue, and a
+second that meets a stall, it does the same: all 15,100 of the second wave time out, and none is refused.
+
+| Change | Why |
+| --- | --- |
+| `Credit`: a lone sender may have 1,000 unfinished at a node, and 1.5 s of the most that was lately decided in time | It needs no queue and no tick of the front loop. A stall of a second fits. A timeout stays unfinished until its check is done |
+| A refusal by the credit or the slow start begins an overload | The credit alone would keep a queue of over a second |
+| The shares add up to at least 500 a second | When little is decided in time, a share of that is less than a light bank sends. One that sent 140 a second met 1,259 refusals, and now none |
+
+The second wave now has 500 timeouts at most. With the first two changes, the same flood on real processes had 3,447 timeouts in 37,562, refused no calm bank, and
+delayed no alert. That is one run each on a shared machine. The refusal by the slow start is a precaution: the simulator's story passes without it.
+
+Our first stories stalled the front loops under a flood from its first moment, and the old rule passed them, but for the light bank. And the least share at first let
+a whole wave in, since a sender that no report has named yet offers nothing. It now counts what is under way too.
+
 ### Large requests
 
 They share the same kind of window, and banks take turns in it. Looking up every line to find those already decided would double

@@ -7,9 +7,9 @@ import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.Mesh;
 
 /**
- * The rule for overload. While no queue {@linkplain StandingQueue stands}, all is let in, up to a hard bound. While one does,
- * and until nobody is refused any more, senders that are over their {@linkplain FairShares share} get only the room that a {@link
- * Window} leaves.
+ * The rule for overload. All that the {@link Credit} covers is let in, until a queue {@linkplain StandingQueue stands} or a flood
+ * is refused. From then on, until nobody is refused any more, senders that are over their {@linkplain FairShares share} get only the
+ * room that a {@link Window} leaves.
  *
  * <p>Owned by the front loop. The threads that read requests apply the rule themselves, so a refusal costs that loop nothing.
  */
@@ -47,12 +47,14 @@ public final class Admission {
     private final QueueDelay delay;
     private final FairShares shares = new FairShares();
     private final AnswerTimes answers = new AnswerTimes();
+    private final Credit credit = new Credit();
     private final StandingQueue queue;
     private final Window window = new Window(FLOOR, MAX_UNDER_WAY);
     private final AtomicInteger underWay = new AtomicInteger();
     private final AtomicInteger requests = new AtomicInteger();
     private volatile int limit = OPEN;
     private volatile boolean refused;
+    private volatile boolean isFlooded;
     private long periodStartNanos;
     private long overloadedUntilNanos;
     private long reportsUntilNanos;
@@ -85,11 +87,11 @@ public final class Admission {
 
     /** From any thread. Threads that race may together pass the window by a few requests, which its steering absorbs. */
     boolean hasRoomFor(Sender sender, int transfers) {
-        int all = underWay.get();
-        // Nobody gets more than is then left, so a newcomer finds room at the hard bound too.
-        if (sender.underWay.get() + all + 2 * transfers > MAX_UNDER_WAY) {
+        if (!credit.covers(sender, transfers)) {
+            onFlood();
             return false;
         }
+        int all = underWay.get();
         int room = limit;
         if (room == OPEN || sender.share == Sender.Share.WITHIN) {
             return true;
@@ -105,14 +107,24 @@ public final class Admission {
     /** From any thread. */
     void onAdmitted(Sender sender, int transfers) {
         underWay.addAndGet(transfers);
+        credit.add(sender, transfers);
         requests.incrementAndGet();
         sender.underWay.addAndGet(transfers);
         sender.admitted.addAndGet(transfers);
     }
 
+    /**
+     * From any thread: a request was refused for being far beyond what is decided. That begins an overload, queue or no queue. If it
+     * did not, the flood would soon pass for the usual rate, and its queue for a stall.
+     */
+    void onFlood() {
+        isFlooded = true;
+    }
+
     /** For admitted transfers that are refused after all. */
     void onWithdrawn(Sender sender, int transfers) {
         underWay.addAndGet(-transfers);
+        credit.add(sender, -transfers);
         sender.underWay.addAndGet(-transfers);
     }
 
@@ -139,7 +151,7 @@ public final class Admission {
         return 2L * sender.underWay.get() * shares.senders() > underWay.get();
     }
 
-    void onAnswered(Sender sender, long tookNanos, boolean wasInTime) {
+    void onAnswered(Sender sender, long position, long tookNanos, boolean wasInTime) {
         onWithdrawn(sender, 1);
         inLog--;
         hasAnswered = true;
@@ -147,6 +159,8 @@ public final class Admission {
         if (wasInTime) {
             inTime++;
             unreported++;
+        } else if (ledger.owed().contains(position)) {
+            credit.onOwed(sender, position);
         }
     }
 
@@ -175,8 +189,10 @@ public final class Admission {
         hasAnswered = false;
         boolean wasOverloaded = limit != OPEN;
         if (queue.stands(nowNanos, delay.totalNanos(), delay.longestNanos(), underWay.get() >= TRUSTED)
+                || isFlooded
                 || (wasOverloaded && (refused || delay.totalNanos() > Window.TARGET_NANOS))) {
             overloadedUntilNanos = nowNanos + CALM_NANOS;
+            isFlooded = false;
         }
         boolean isOverloaded = overloadedUntilNanos - nowNanos > 0;
         if (isOverloaded && !wasOverloaded) {
@@ -207,6 +223,7 @@ public final class Admission {
     private void endPeriod(long nowNanos) {
         report(nowNanos);
         answers.fade();
+        credit.endPeriod(nowNanos - periodStartNanos, inTime, ledger.owed());
         shares.fade(nowNanos - periodStartNanos);
         periodStartNanos = nowNanos;
         mostInTime = Math.max(inTime, PEAK_KEPT * mostInTime);

@@ -24,6 +24,12 @@ final class FairShares {
     /** Many small senders could grow at once. So the shares add up to no more than this many times what is decided in time. */
     private static final double MOST_GROWTH = 1.5;
 
+    /**
+     * So many transfers a second are shared out whatever is decided. Any cluster can carry them, so a queue beside them has another
+     * cause, such as hard searches or a flood, and refusing them would not shorten it.
+     */
+    private static final double LEAST_TOTAL = 500;
+
     private static final double PEAK_FADING = 0.2;
     private static final double AHEAD_FACTOR = 1.1;
     private static final double FORGOTTEN = 0.1;
@@ -82,8 +88,9 @@ final class FairShares {
             sender.recentlyAdmitted *= kept;
         }
         senders.values()
-                .removeIf(sender ->
-                        sender.recentlyOffered < FORGOTTEN && sender.offered.get() == 0 && sender.underWay.get() == 0);
+                .removeIf(sender -> sender.recentlyOffered < FORGOTTEN
+                        && sender.offered.get() == 0
+                        && sender.unfinished.get() == 0);
     }
 
     void divide(boolean inHaste) {
@@ -94,13 +101,15 @@ final class FairShares {
                 .orElse(0);
         double share =
                 Math.min((inHaste ? OF_LARGEST_IN_HASTE : OF_LARGEST) * largest, waterLevel(MOST_GROWTH * mostInTime));
+        double least = Math.min(LEAST_TOTAL, waterLevel(LEAST_TOTAL));
         double mean = all.stream()
                 .filter(sender -> sender.recentlyOffered >= share)
                 .mapToDouble(sender -> sender.recentlyAdmitted)
                 .average()
                 .orElse(0);
         for (var sender : all) {
-            sender.share = sender.recentlyOffered < share
+            // The head of a flood is under way before any report tells of it.
+            sender.share = sender.recentlyOffered < share || sender.recentlyOffered + sender.underWay.get() < least
                     ? Sender.Share.WITHIN
                     : sender.recentlyAdmitted > AHEAD_FACTOR * mean ? Sender.Share.AHEAD : Sender.Share.OVER;
         }

@@ -249,7 +249,7 @@ public final class Ingest implements Intake {
 
     private void onAnswered(Ticket ticket, Outcome outcome) {
         boolean inTime = outcome instanceof Outcome.Decided(Row row) && !row.timedOut();
-        admission.onAnswered(ticket.submission.sender, loop.nowNanos() - ticket.arrivedNanos, inTime);
+        admission.onAnswered(ticket.submission.sender, ticket.position, loop.nowNanos() - ticket.arrivedNanos, inTime);
         if (ticket.submission.isPaced()) {
             pacer.onAnswered();
             if (pacer.canLetIn()) {

@@ -20,6 +20,9 @@ final class Sender {
     final AtomicInteger admitted = new AtomicInteger();
     final AtomicInteger underWay = new AtomicInteger();
 
+    /** Those under way, and those that are answered but still owed their check. */
+    final AtomicInteger unfinished = new AtomicInteger();
+
     /** Stands for the size of a request that is refused unread. */
     volatile int lastRequestSize = 1;
 

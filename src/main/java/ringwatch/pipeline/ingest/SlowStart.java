@@ -51,7 +51,11 @@ final class SlowStart {
             if (admission.isOverloaded()) {
                 (admission.isRationing(next.sender) ? refuse : letIn).accept(held.remove());
             } else if (!(hasQueue || admission.isAhead()) || nowNanos - next.arrivedNanos >= mostNanos) {
-                (admission.isFarAhead(nowNanos) ? refuse : letIn).accept(held.remove());
+                boolean isFlood = admission.isFarAhead(nowNanos);
+                if (isFlood) {
+                    admission.onFlood();
+                }
+                (isFlood ? refuse : letIn).accept(held.remove());
             } else {
                 return;
             }
