@@ -52,3 +52,21 @@ on the small machines, and each round of a search 6 to 10. That leaves room for 
 thread's time, switches and waits for a core, packets, bytes, hedges, allocation and timeouts by cause. `bench/costs` does that at
 two rates on five local nodes, and fits the fixed and the added cost. A fit at two rates overstates the fixed part, since batches
 that fill up are cheaper than they look at the low rate.
+
+## After the rebuild
+
+Microseconds of processor time for each transfer, fixed costs included, from `bench --costs`. Five nodes: `1180222` at 15,000 a second and scale 0.01. Full size: 30,000 a second, summed over 37 nodes.
+
+| Threads | Needs | Five nodes | Full size |
+| --- | ---: | ---: | ---: |
+| HTTP | 10 | 63 | 150 |
+| The log's members | 13 | 63 | 39 |
+| The front loop: ingest, the ledger, ordering | 10 | 44 | 186 |
+| The mesh | 5 | 48 | 371 |
+| Checks and their answers | 45, or 105 | 170 | 557 |
+| The writer, sorting and compactions | 20 | 120 | 167 |
+| **All** | **about 100, or 160** | **550** | **1,560** |
+
+On five nodes the fixed cost fell from 6.5 cores to 2.7, but the added cost only from 0.49 ms to 0.38. At full size the processes took 1.9 ms before. We had
+guessed that objects and RocksDB were most of the excess, and removing them from the ordinary check gained less than that promised. The profile is flat now. On the
+small machines two thirds of the mesh's time is in the kernel, and a transfer still makes 215 KB of garbage.
