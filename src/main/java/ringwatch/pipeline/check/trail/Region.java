@@ -137,6 +137,8 @@ final class Region {
     /** Once it is listed: this region joined with its base. The position is that of the last notice. */
     Region withBase(long position) {
         if (base == null) {
+            exits.removeIf((long exit) -> members.contains(exit));
+            onAnnounced(position);
             return this;
         }
         base.members.addAll(members);

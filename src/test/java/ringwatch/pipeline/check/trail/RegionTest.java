@@ -13,6 +13,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
+import ringwatch.store.Edges;
 
 /** Grows proofs while transfers keep coming, and holds each against plain reachability. */
 final class RegionTest {
@@ -38,6 +39,19 @@ final class RegionTest {
 
         assertThat(mended.rulesOut(new Ends(11, 9, 1))).isTrue();
         assertThat(mended.rulesOut(new Ends(12, 9, 1))).isFalse();
+    }
+
+    @Test
+    void anExitThatBecameAMemberWhileTheRegionGrewNeedsNoMending() {
+        var region = Region.around(1, Heading.FORWARD, null, 10);
+        region.follow(1, 2);
+        region.onAnnounced(11);
+        region.absorb(region.nextRound(), List.of(new Edges.Slice(new long[] {2, 1, 1, 1}, 0, 0)), _ -> false);
+
+        var proven = listed(region).withBase(11);
+
+        assertThat(proven.hasExits()).isFalse();
+        assertThat(proven.rulesOut(new Ends(11, 9, 1))).isTrue();
     }
 
     /** Its one unlisted account turns out to have no legs. */

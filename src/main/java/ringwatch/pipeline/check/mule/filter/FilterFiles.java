@@ -23,14 +23,23 @@ public final class FilterFiles {
     public static final String HEAD = "mules";
 
     /** Rises with any change to the entries, to what they mean, or to the records here. */
-    static final int FORMAT = 3;
+    static final int FORMAT = 4;
 
     private static final String CHUNK_PREFIX = HEAD + "-";
     private static final Logger LOG = LoggerFactory.getLogger(FilterFiles.class);
 
-    private record Head(String cluster, long through, Listing table, Filter.State state, Listing filter) {}
+    private record Head(String cluster, long through, int maxBytes, Listing table, Filter.State state, Listing filter) {
+        /** What was left out for lack of room is known to be missing only for as long as there is still no room. */
+        boolean wasFullBelow(int newMaxBytes) {
+            return maxBytes < newMaxBytes && Math.max(table.bytes(), filter.bytes()) >= maxBytes;
+        }
+    }
 
-    private record Listing(int chunkBits, List<String> chunks, byte[] tail) {}
+    private record Listing(int chunkBits, List<String> chunks, byte[] tail) {
+        long bytes() {
+            return ((long) chunks.size() << chunkBits) + tail.length;
+        }
+    }
 
     private record Chunk(byte[] entries) {}
 
@@ -53,21 +62,21 @@ public final class FilterFiles {
         }
     }
 
-    Optional<Filters.Image> read() {
+    Optional<Filters.Image> read(int maxBytes) {
         return open(SEALED_HEAD, HEAD)
-                .filter(head -> head.cluster.equals(cluster))
+                .filter(head -> head.cluster.equals(cluster) && !head.wasFullBelow(maxBytes))
                 .flatMap(head -> read(head.table)
                         .flatMap(table -> read(head.filter)
                                 .map(filter -> new Filters.Image(head.through, table, head.state, filter))));
     }
 
     /** A crash at any line leaves the last head, or this one, with all its chunks. */
-    void save(Filters.Image image) {
+    void save(Filters.Image image, int maxBytes) {
         var stored = new IdentityHashMap<byte[], String>();
         var sound = new HashSet<>(files.values());
         var table = write(image.table(), sound, stored);
         var filter = write(image.filter(), sound, stored);
-        disk.replace(HEAD, SEALED_HEAD.seal(new Head(cluster, image.through(), table, image.state(), filter)));
+        disk.replace(HEAD, SEALED_HEAD.seal(new Head(cluster, image.through(), maxBytes, table, image.state(), filter)));
         files = stored;
         var needed = new HashSet<>(stored.values());
         disk.list().stream()

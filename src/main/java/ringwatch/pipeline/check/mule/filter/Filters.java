@@ -49,7 +49,7 @@ public final class Filters {
         this.keys = keys;
         this.limits = limits;
         this.files = files;
-        var stored = files.flatMap(FilterFiles::read);
+        var stored = files.flatMap(kept -> kept.read(limits.maxBytes()));
         context = newContext(stored.map(Image::table).orElse(EntryLog.Image.empty(limits.chunkBits())));
         loader = newLoader();
         stored.ifPresent(image -> {
@@ -138,7 +138,7 @@ public final class Filters {
 
     /** On a thread that may wait for the disk. */
     public void save() {
-        files.ifPresent(stored -> image().ifPresent(stored::save));
+        files.ifPresent(stored -> image().ifPresent(image -> stored.save(image, limits.maxBytes())));
     }
 
     /** With the filter that reaches furthest back, of those that a start could use at once. */

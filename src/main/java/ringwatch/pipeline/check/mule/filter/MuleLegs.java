@@ -84,9 +84,10 @@ public final class MuleLegs {
 
     /** It may say yes wrongly, and need not say so for a transfer that {@link #toMule} has. */
     public boolean mayTouch(Hub hub, long key) {
-        if (hub.sketch != null && hub.sketch.mayHave(key)) {
-            return true;
-        }
+        return (hub.sketch != null && hub.sketch.mayHave(key)) || hasFollowed(hub, key);
+    }
+
+    private boolean hasFollowed(Hub hub, long key) {
         int entry = log.newest(HUB_EDGE, key);
         while (entry != EntryLog.NONE && log.number(entry) != hub.key) {
             entry = log.older(entry);
@@ -111,7 +112,8 @@ public final class MuleLegs {
             if (followedLegs.addTo(key, 1) >= context.limits().muleEdges()) {
                 makeHub(mule, key);
             }
-        } else if (!mayTouch(hub, keys.key(other))) {
+        } else if (!hasFollowed(hub, keys.key(other))) {
+            // The sketch is no excuse: it may say yes by chance, and be replaced by one that was read before this leg.
             log.add(HUB_EDGE, keys.key(other), key);
         }
     }

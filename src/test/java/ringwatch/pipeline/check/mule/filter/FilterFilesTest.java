@@ -27,6 +27,7 @@ class FilterFilesTest {
 
     private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, SHARDS), 1);
     private final MemoryDisk disk = new MemoryDisk();
+    private int maxBytes = 1 << 30;
     private MuleCheck check = graph.start(newCheck(disk, "ours"));
     private int transfers;
 
@@ -151,6 +152,17 @@ class FilterFilesTest {
         assertThat(disk.list()).containsExactly(FilterFiles.HEAD);
     }
 
+    @Test
+    void filesThatWereFullAreUsedWithTheSameRoomButPassedOverWithMore() {
+        maxBytes = 1000;
+        readsToRestart(disk, "ours", List.of());
+        check.save();
+        assertThat(readsToRestart(disk, "ours", List.of())).isZero();
+
+        maxBytes = 1 << 30;
+        assertThat(readsToRestart(disk, "ours", List.of())).isGreaterThan(NEIGHBOURS);
+    }
+
     /** If this fails, raise the format. */
     @Test
     void theStoredBytesArePinned() {
@@ -164,11 +176,11 @@ class FilterFilesTest {
         table.onLoaded(AccountTable.MULES);
         var state = new Filter.State(1, new int[] {3}, 4, 5, 6);
 
-        new FilterFiles(disk, "c").save(new Filters.Image(2, table.log().image(), state, log.image()));
+        new FilterFiles(disk, "c").save(new Filters.Image(2, table.log().image(), state, log.image()), 100);
 
         assertThat(HexFormat.of().formatHex(disk.read(FilterFiles.HEAD).orElseThrow()))
                 .isEqualTo(
-                        "f4a227a1000000038263020a0069ffffffff409b80931d9df48a0700000000000000010102000041ffffffff0000"
+                        "1e9b3ccf00000004826302640a0069ffffffff409b80931d9df48a0700000000000000010102000041ffffffff0000"
                                 + "000000000000000000000000000004010300004952ffffffff409b80931d9df48a29090000000000000300ffffff"
                                 + "ff0000000000000000000000000000000005010600006d756c65730101030000000405060a0034ffffffff070000"
                                 + "0000000000010000000000000004020200004e02000043ffffffff080000000000000009000000000000000b00");
@@ -186,7 +198,7 @@ class FilterFilesTest {
 
     private MuleCheck newCheck(MemoryDisk from, String cluster) {
         var files = Optional.of(new FilterFiles(from, cluster));
-        var limits = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 2, 10);
+        var limits = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, maxBytes, 2, 10);
         return new MuleCheck(graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files);
     }
 
