@@ -3,6 +3,7 @@ package ringwatch.sim;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -97,6 +98,37 @@ class HardSearchesTest {
         assertThat(cluster.rows()).filteredOn(Row::timedOut).hasSizeGreaterThan(512);
         assertThat(cluster.decide(cluster.leader(), cluster.world.harmless()).timedOut())
                 .isFalse();
+    }
+
+    @Test
+    void anEasyCheckThatDiesWithItsNodeAlertsInTimeThoughItsSenderHasManyHardOnes() {
+        int size = 2 * CHUNK_PAIRS;
+        loadCrowds("F", size);
+        load(new Chunk("ring", 0), Stream.of(transfer("A", "B", 100, 1), transfer("B", "C", 100, 2)));
+        cluster.runUntilCalm();
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(8)));
+        flood("F", size, 200);
+        cluster.runUntil(
+                "many are hard", () -> hardChecks().mapToInt(HardChecks::count).sum() > 150);
+
+        var easy = new Transfer(Name.of("flood:easy"), Name.of("C"), Name.of("A"), 100, 3, false, null);
+        var owner = cluster.hosts.stream()
+                .filter(host -> !host.equals(cluster.leader()))
+                .min(Comparator.comparingInt(
+                        host -> host.status().orElseThrow().hardChecks().size()))
+                .orElseThrow();
+        cluster.clients.submit(owner, List.of(easy));
+        cluster.runUntil(
+                "it is saved",
+                () -> cluster.witness
+                        .ledger
+                        .owed()
+                        .through(Long.MAX_VALUE)
+                        .anyMatch(subject -> subject.transfer().id().equals(easy.id())));
+        cluster.faults.kill(owner);
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(cluster.alertsFor(easy)).hasSize(1);
     }
 
     private void anotherBankIsServed() {

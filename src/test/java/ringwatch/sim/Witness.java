@@ -80,7 +80,7 @@ final class Witness {
     Consumer<Saved> onSaved = _ -> {};
 
     private final Scheduler scheduler;
-    private final Ledger ledger;
+    final Ledger ledger;
     private final TreeMap<Long, Cutoff> cutoffSinceNanos = new TreeMap<>(Map.of(-1L, Cutoff.NONE));
     private long announcedThrough;
     private long indexShift;

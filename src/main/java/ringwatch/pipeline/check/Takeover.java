@@ -20,7 +20,10 @@ public final class Takeover {
     private static final long STEP_NANOS = Nanos.seconds(1);
     private static final int IN_LINE = 3;
 
-    /** A sender with this many hard checks under way has old checks for that reason. More runs would only slow them. */
+    /**
+     * A sender with this many hard checks under way mostly has old checks for that reason, and more runs would slow them. But
+     * one may be lost all the same, so one node still takes each over, last of all.
+     */
     private static final int BACKED_UP_HARD_CHECKS = 64;
 
     private final int self;
@@ -66,10 +69,13 @@ public final class Takeover {
         ledger.owed().through(dueThrough[0]).forEach(subject -> {
             long position = subject.position();
             int rank = Math.floorMod(place - position, up.size());
-            if (rank < IN_LINE
-                    && position <= dueThrough[rank]
-                    && !worker.isRunningForItself(position)
-                    && !isBackedUp(subject, hard)) {
+            if (rank >= IN_LINE) {
+                return;
+            }
+            boolean isDue = isBackedUp(subject, hard)
+                    ? rank == 0 && position <= dueThrough[IN_LINE - 1]
+                    : position <= dueThrough[rank];
+            if (isDue && !worker.isRunningForItself(position)) {
                 mine.add(position);
             }
         });

@@ -215,6 +215,10 @@ final class Inbox {
         gate.admitLeader(request.getLeaderTerm(), division().getInfo().getCurrentTerm());
         synchronized (trimPoint) {
             synchronized (order) {
+                // Ratis would refuse it, and yet take over the seats that it names.
+                if (request.getLeaderTerm() < division().getInfo().getCurrentTerm()) {
+                    throw new RaftException("The sender no longer leads");
+                }
                 // Ratis would drop the writes that are still queued, and leave their replies hanging.
                 if (!lastAppend.isDone()) {
                     throw new RaftException("Still syncing earlier entries");

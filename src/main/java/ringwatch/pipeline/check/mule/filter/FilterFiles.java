@@ -76,7 +76,8 @@ public final class FilterFiles {
         var sound = new HashSet<>(files.values());
         var table = write(image.table(), sound, stored);
         var filter = write(image.filter(), sound, stored);
-        disk.replace(HEAD, SEALED_HEAD.seal(new Head(cluster, image.through(), maxBytes, table, image.state(), filter)));
+        disk.replace(
+                HEAD, SEALED_HEAD.seal(new Head(cluster, image.through(), maxBytes, table, image.state(), filter)));
         files = stored;
         var needed = new HashSet<>(stored.values());
         disk.list().stream()
