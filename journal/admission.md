@@ -249,6 +249,10 @@ delayed no alert. That is one run each on a shared machine. The refusal by the s
 Our first stories stalled the front loops under a flood from its first moment, and the old rule passed them, but for the light bank. And the least share at first let
 a whole wave in, since a sender that no report has named yet offers nothing. It now counts what is under way too.
 
+Timeouts still go on while a flood is rationed: 44,038 of 841,665 with three banks on real processes. We tried to shrink the window whenever the 97th percentile
+misses the deadline, whatever the queues say. At 120 percent of the writers' capacity, three seeds went from 8.8, 0.7 and 0.6 percent timeouts to 4.0, 1.3 and 0.4.
+But banks within their share met 671 refusals in another story, so we left it out.
+
 ### Large requests
 
 They share the same kind of window, and banks take turns in it. Looking up every line to find those already decided would double
