@@ -160,7 +160,7 @@ under twice its capacity, it decides 71 percent of the capacity or more, against
 
 At `cc53323`, on the second run's busy hosts and at scale 0.01, 8 graph nodes passed 12,000 a second, 16 passed 16,000, and 32 passed nothing: 1.7 percent
 timed out at 12,000 while they warmed. Before those, a busy client had spoiled a series. At `60d1003`, on other hosts and at scale 0.02, it was
-[25,000, 30,000 and 30,000](../docs/performance.md#from-8-to-32-nodes). The hosts differ too much to call that a gain: one set of eight machines carried
+[25,000, 30,000 and 30,000](figures-of-0.1.0.md#from-8-to-32-nodes). The hosts differ too much to call that a gain: one set of eight machines carried
 28,000 a second with a median of 32 ms, and an hour later, under another leader, refused at 4,000.
 
 ## What is left

@@ -68,3 +68,9 @@ runs with the present admission it had 4 in about 115. The cause of those was no
 **A restart did bring some of the trouble back.** The owed searches began again on the checks' loops, in cold code. Their queue stood, and the second bank was refused five times in the first second. Lowering the
 allowance of a sender with many hard searches would have fed on itself: more of its checks would become hard, which keeps the allowance low. So a search that begins late now moves to the `slow` thread after 256 units, with the same allowance.
 In one run after that change nobody else was refused, but 3 of 22 transfers in the first three seconds timed out.
+
+## Found by reading
+
+The simulator's seeds had missed two ways to a missing alert. A region could keep exits that had since become members. Mending it then asked an empty round, which nobody answers, and the sender's
+searches stood still for good. And takeover skipped every check of a sender with 64 hard ones, also an easy one that had died with its node. One node now takes those over after 3 s, at the price of
+running long searches twice. The story that we wrote for that also passes without the cure, so it does not prove it.

@@ -105,7 +105,7 @@ At `ac0f72d` the first attempt at 20,000 a second held for ten minutes, as the t
 between the two commits, so no one change can take the credit. NDJSON at 28,000 did no better than before: 0.102% timed out in 30 s, against
 0.041% in 20 s. The seeds differed, and the later graph held 20 million live transfers by then.
 
-These are those runs, on seed 8363, with a restart before the first and each long one. [Performance](../docs/performance.md#one-machine) has later ones.
+These are those runs, on seed 8363, with a restart before the first and each long one. [Performance](figures-of-0.1.0.md#one-machine) has later ones.
 
 | Request | Rate a second | Seconds | p50 ms | p99 ms | Timeouts | Refusals | Slowest alert, s | Result |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |

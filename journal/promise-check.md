@@ -311,3 +311,35 @@ leader; we did not stage that. The simulator's log never does it. Now a node's o
 
 **An empty page that was not the end.** A transfer that times out before its notice has a row at once, and a number in the feed only when the notice
 shows that it is no resend. While a shard was stalled, its sender had the row and the feed said that nothing was newer. The feed's end is now 503 then.
+
+## The last run of 0.1.0 on eight machines
+
+One run was made, with commit `ae880d5`. Eight virtual machines had 4 AMD EPYC cores each, and the clients had a ninth with 8. The network is tunnelled,
+and the hosts were busy: they took up to 5 percent of a machine's time, and a start took twice as long as two hours before.
+[The journal](#the-runs-on-eight-machines) has the earlier runs, whose times varied as widely.
+
+The commands above sent about 450 transfers a second, with the beat, through 25 faults in 10 minutes: kills, freezes, partitions both
+ways and one way, power loss on two and on all, an old and an empty disk, disks capped at 20 operations a second, clocks moved by an
+hour, stuck clients, a flood and three restarts. **No answer was wrong and nothing was lost, but three of the seven checks of time failed.**
+
+| Promise | Result | Kept |
+| --- | --- | --- |
+| The 22 checks of `safety.py` | 502,347 transfers and 36,536 alerts, none lost, doubled or wrong | yes |
+| Alerts | At most 0.4 s | yes |
+| Pause when the leader is hit | 0.13 to 0.25 s | yes |
+| Pause in other faults | 0.05 to 0.08 s | yes |
+| A rolling restart | No timeout in three restarts | yes |
+| Ordinary load | p99 of 136 ms; 123 of 116,862 timed out, 0.105 percent | no |
+| A flood of 18 times what was decided | p99 of 160 ms; 1,416 of 276,971 timed out, 0.51 percent | no |
+| A node just started | 95 of 8,355 and 23 of 7,939 timed out after the two power losses on all. None did after other starts | no |
+
+Nearly all of the ordinary load's timeouts are those of the last row. After a power loss on all, decisions began again 34 to 36 s after the
+processes started. The flood's senders ran 1 ms late at their p99.
+
+## Two runs after the rebuild
+
+At `be8af0c` all 24 checks of safety held and 33 of 38 in all. The flood timed out 30 percent of what it let in. With the bound at the door, at `85d2bd2`, that fell to 2.3 percent.
+
+That second run failed "saved needs three nodes". The node that was cut off for 1.5 s acknowledged 19 transfers while the record still had the cut in force. The eight that the report
+lists were answered within 2 ms of each other, over a second after they were sent, which is how the end of a cut looks. The machines lift a cut by their own clocks, and the recorder notes it by its
+own, so we suspect the note. We gave the machines back before reading the record, and so cannot show it. The check should take both ends of a cut from the machine that made it.

@@ -80,3 +80,13 @@ refused come back a second later.
   partly from disk.
 - **Fewer groups to wait for.** Larger machines, or a second copy asked at once for the few checks that are old.
 - **Fewer wake-ups.** The front loop and the check loops alone wake 3,200 times a second on each node.
+
+## The picture of those faults
+
+![Latency through the faults](../docs/img/full-size-faults.svg)
+
+## Beside the skeleton
+
+The skeleton ran four times on the same machines. At 20,000 a second it had a median of 44 ms, a p99 of 109 and 0.19 percent late checks, on 1.36 busy cores. Three times at 30,000 its median was 44 to 52 ms on
+1.3 to 1.4 cores, but it counted 15 to 21 percent as late. Each of those was the first run after our nodes had stopped, and we did not find out why. So we have its p99 only at the lower rate. At scale 0.1 and 30,000 a second our
+median at the node was 1.15 times its median of that hour, and our busy cores 1.6 times.
