@@ -86,7 +86,7 @@ and the later code has [met these faults](#faults-at-30000-a-second) only on les
 | A member of the log, restarted under load | 25 to 41 s |
 | A graph node, restarted under load | 28 and 38 s |
 | All nodes killed and started together | 32 and 35 s |
-| The same with no [stored mule filter](mules.md#files) | 2 minutes, and slower for 4 more, with 0.1.0 |
+| The same with no [stored mule filter](../docs/mules.md#files) | 2 minutes, and slower for 4 more, with 0.1.0 |
 | A graph node with an empty disk, under load for its first 90 s, at `31a7429` | 8.5 minutes |
 
 Most of a start goes to [warming up](warm-up.md).

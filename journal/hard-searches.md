@@ -73,4 +73,4 @@ In one run after that change nobody else was refused, but 3 of 22 transfers in t
 
 The simulator's seeds had missed two ways to a missing alert. A region could keep exits that had since become members. Mending it then asked an empty round, which nobody answers, and the sender's
 searches stood still for good. And takeover skipped every check of a sender with 64 hard ones, also an easy one that had died with its node. One node now takes those over after 3 s, at the price of
-running long searches twice. The story that we wrote for that also passes without the cure, so it does not prove it.
+running long searches twice. Our first story for that passed without the cure, since its searches were too small to stay hard.

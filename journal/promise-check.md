@@ -342,4 +342,4 @@ At `be8af0c` all 24 checks of safety held and 33 of 38 in all. The flood timed o
 
 That second run failed "saved needs three nodes". The node that was cut off for 1.5 s acknowledged 19 transfers while the record still had the cut in force. The eight that the report
 lists were answered within 2 ms of each other, over a second after they were sent, which is how the end of a cut looks. The machines lift a cut by their own clocks, and the recorder notes it by its
-own, so we suspect the note. We gave the machines back before reading the record, and so cannot show it. The check should take both ends of a cut from the machine that made it.
+own, with 0.15 s of slack. The nodes' logs date the same elections up to 0.22 s apart, and this node's clock was about 0.15 s ahead of the slowest. So we suspect the note. We gave the machines back before reading the record, and so cannot show it. The check should take both ends of a cut from the machine that made it.

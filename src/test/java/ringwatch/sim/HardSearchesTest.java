@@ -102,12 +102,14 @@ class HardSearchesTest {
 
     @Test
     void anEasyCheckThatDiesWithItsNodeAlertsInTimeThoughItsSenderHasManyHardOnes() {
-        int size = 2 * CHUNK_PAIRS;
+        int size = OTHER_SIZE;
         loadCrowds("F", size);
+        loadBridge("F", size, 1000);
         load(new Chunk("ring", 0), Stream.of(transfer("A", "B", 100, 1), transfer("B", "C", 100, 2)));
         cluster.runUntilCalm();
         cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(8)));
         flood("F", size, 200);
+        cluster.runFor(ofSeconds(1));
         cluster.runUntil(
                 "many are hard", () -> hardChecks().mapToInt(HardChecks::count).sum() > 150);
 
@@ -117,6 +119,9 @@ class HardSearchesTest {
                 .min(Comparator.comparingInt(
                         host -> host.status().orElseThrow().hardChecks().size()))
                 .orElseThrow();
+        for (var loop : List.of("check-0", "check-1")) {
+            cluster.hosts.forEach(host -> cluster.faults.stall(host, loop, Nanos.millis(300)));
+        }
         cluster.clients.submit(owner, List.of(easy));
         cluster.runUntil(
                 "it is saved",
