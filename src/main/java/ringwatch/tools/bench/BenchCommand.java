@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -151,20 +150,16 @@ public final class BenchCommand implements Callable<Integer> {
         out.printf(
                 "%d transfers a second, %s, for %d s after %d s of warm-up, from live block %d%n",
                 atRate, lines == 1 ? "single JSON" : "NDJSON of " + lines, seconds, warmUp, schedule.firstBlock());
-        var scrapes = new ArrayList<CompletableFuture<Scrape>>();
+        var meter = new CostMeter(() -> Scrape.of(dir.folder()), warmUp, seconds, atRate);
         var report = trial.run(delay, approvals, second -> {
-            if (withCosts && (second.number() == Math.max(1, warmUp) || second.number() == warmUp + seconds - 1)) {
-                scrapes.add(CompletableFuture.supplyAsync(() -> Scrape.of(dir.folder())));
+            if (withCosts) {
+                meter.onSecond(second.number(), trial.isSending());
             }
             series.println(atRate + "," + second.csv());
             spec.commandLine().getErr().println(second.line());
         });
         report.lines().forEach(out::println);
-        if (scrapes.size() == 2) {
-            new Costs(scrapes.getFirst().join(), scrapes.getLast().join(), atRate)
-                    .lines()
-                    .forEach(out::println);
-        }
+        meter.costs().ifPresent(costs -> costs.lines().forEach(out::println));
         out.println(report.passed() ? "PASS" : "MISS: " + String.join(", ", report.misses()));
         reports.add(report);
         return report;

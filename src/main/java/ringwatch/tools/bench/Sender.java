@@ -40,6 +40,7 @@ final class Sender {
     private volatile int answered;
 
     private volatile int sent;
+    private volatile boolean isSending = true;
 
     Sender(Records records, Banks banks, Answers answers, long startNanos, Faults errors) {
         this.banks = banks;
@@ -62,8 +63,14 @@ final class Sender {
             send(turn, bodies);
             turn += bodies.size();
         }
+        isSending = false;
         awaitAnswers();
         return turn == turns;
+    }
+
+    /** False once it has sent all or given up, though answers may be outstanding. */
+    boolean isSending() {
+        return isSending;
     }
 
     private void awaitAnswers() {

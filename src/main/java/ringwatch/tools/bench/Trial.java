@@ -32,6 +32,7 @@ public final class Trial {
     private final Faults wrong = new Faults();
     private final Faults errors = new Faults();
     private volatile long owedChecks;
+    private boolean isSending = true;
 
     public Trial(Records records, Meridian meridian, Schedule schedule) {
         this(records, Banks.none(records.client()), meridian, schedule);
@@ -82,6 +83,11 @@ public final class Trial {
                 errors);
     }
 
+    /** For the listener of {@link #run}: false once all is sent, or the client has given up. */
+    boolean isSending() {
+        return isSending;
+    }
+
     private Report.Checks check(Rules rules, List<ShownAlert> sample, int approvals) {
         // The search that checks approvals has the whole history.
         boolean forgetsEdges = records.forgetsEdges();
@@ -109,6 +115,7 @@ public final class Trial {
             long sent = sender.sent();
             seconds.add(
                     new Second(number, warmUp, sent - sentBefore, sender.takeSecond(), sender.waiting(), owedChecks));
+            isSending = sender.isSending();
             progress.accept(seconds.getLast());
             sentBefore = sent;
             if (asking.isDone()) {
