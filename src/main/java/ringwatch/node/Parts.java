@@ -230,7 +230,7 @@ final class Parts {
 
         var serveLoop = machine.loop("serve");
         storage.watchDisk(serveLoop);
-        feedServer = new FeedServer(serveLoop, mesh, machine.log());
+        feedServer = new FeedServer(serveLoop, mesh, machine.log(), follower.recent());
         updateStatus();
     }
 

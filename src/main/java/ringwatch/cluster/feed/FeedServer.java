@@ -15,7 +15,8 @@ import ringwatch.cluster.mesh.Transport;
 
 /**
  * Lets other nodes follow this member's log. It pushes entries as they commit, well ahead of what the reader has
- * confirmed, so that no entry waits for a request. Owned by one loop.
+ * confirmed, so that no entry waits for a request. A node without a seat relays the entries that it has in memory. Owned by
+ * one loop.
  */
 public final class FeedServer {
     static final int SPAN_BYTES = 1 << 20;
@@ -25,12 +26,19 @@ public final class FeedServer {
 
     private static final int WINDOW_BYTES = 2 << 20;
 
+    /** A busy reader confirms after 100 ms or so, and an import brings up to 80 MB a second. */
+    private static final int BULK_WINDOW_BYTES = 8 << 20;
+
     /** What a node that follows the log says to a member. */
     sealed interface Request {}
 
-    /** Asks for the committed entries above an index. It replaces the asker's stream from this member. */
+    /**
+     * Asks for the committed entries above an index. It replaces the asker's stream from this node.
+     *
+     * @param isBulk the stream gets a wide window, on the connection for large frames
+     */
     @WireId(201)
-    record Fetch(long after) implements Request {}
+    record Fetch(long after, boolean isBulk) implements Request {}
 
     /** The asker has all through an index, and wants the stream to go on. */
     @WireId(202)
@@ -52,6 +60,10 @@ public final class FeedServer {
     @WireId(206)
     record Ahead(long through, int bytes) {}
 
+    /** Ends a stream from a node without a seat, which does not have what comes next. */
+    @WireId(209)
+    record NotKept() {}
+
     /** What follows an index, read and encoded once for all who are there. */
     private final class News {
         final long after;
@@ -59,9 +71,9 @@ public final class FeedServer {
         final int bytes;
         private byte @Nullable [] frame;
 
-        News(long after) {
+        News(long after, ReplicatedLog.Span span) {
             this.after = after;
-            this.span = log.read(after, SPAN_BYTES);
+            this.span = span;
             this.bytes = span instanceof ReplicatedLog.Entries entries ? bytesOf(entries) : 0;
         }
 
@@ -84,29 +96,34 @@ public final class FeedServer {
 
     private static final class Stream {
         final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>();
+        final boolean isBulk;
         int unconfirmedBytes;
         long through;
 
-        Stream(long through) {
+        Stream(long through, boolean isBulk) {
+            this.isBulk = isBulk;
             this.through = through;
         }
 
         boolean hasRoom() {
-            return unconfirmed.size() < WINDOW_SPANS && unconfirmedBytes < WINDOW_BYTES;
+            return unconfirmed.size() < WINDOW_SPANS && unconfirmedBytes < (isBulk ? BULK_WINDOW_BYTES : WINDOW_BYTES);
         }
     }
 
     private final Mesh mesh;
     private final ReplicatedLog log;
+    private final RecentEntries recent;
     private final Coalescer serving;
     private volatile boolean hasReaders;
     private final Map<Integer, Stream> streams = new TreeMap<>();
     private final Map<Integer, Watch> watches = new TreeMap<>();
 
-    public FeedServer(Loop loop, Mesh mesh, ReplicatedLog log) {
+    public FeedServer(Loop loop, Mesh mesh, ReplicatedLog log, RecentEntries recent) {
         this.mesh = mesh;
         this.log = log;
+        this.recent = recent;
         this.serving = new Coalescer(loop, 0, this::serve);
+        recent.onChange(this::onLogChanged);
         mesh.listen(Fetch.class, loop, this::onRequest);
         mesh.listen(Confirm.class, loop, this::onRequest);
         mesh.listen(Stop.class, loop, this::onRequest);
@@ -123,11 +140,11 @@ public final class FeedServer {
     private void onRequest(int from, Request request) {
         hasReaders = true;
         switch (request) {
-            case Fetch(long after) -> streams.put(from, new Stream(after));
+            case Fetch(long after, boolean isBulk) -> streams.put(from, new Stream(after, isBulk));
             case Stop _ -> streams.remove(from);
             case Watch watch -> watches.put(from, watch);
             case Confirm(long through) -> {
-                var stream = streams.computeIfAbsent(from, _ -> new Stream(through));
+                var stream = streams.computeIfAbsent(from, _ -> new Stream(through, false));
                 while (!stream.unconfirmed.isEmpty() && stream.unconfirmed.element().through <= through) {
                     stream.unconfirmedBytes -= stream.unconfirmed.remove().bytes;
                 }
@@ -140,14 +157,20 @@ public final class FeedServer {
     private void serve() {
         var state = log.state();
         // A member that has not caught up could lead an empty node down a log that the others have trimmed.
-        if (!state.counts()) {
+        if (state.seated() && !state.counts()) {
             return;
         }
         var read = new Long2ObjectArrayMap<News>();
-        LongFunction<News> newsAfter = after -> read.computeIfAbsent(after, _ -> new News(after));
+        LongFunction<News> newsAfter = after -> read.computeIfAbsent(after, _ -> new News(after, read(after, state)));
         streams.entrySet().removeIf(stream -> !push(stream.getKey(), stream.getValue(), newsAfter, state));
-        watches.entrySet().removeIf(watch -> tell(watch.getKey(), newsAfter.apply(watch.getValue().after)));
+        if (state.counts()) {
+            watches.entrySet().removeIf(watch -> tell(watch.getKey(), newsAfter.apply(watch.getValue().after)));
+        }
         hasReaders = !streams.isEmpty() || !watches.isEmpty();
+    }
+
+    private ReplicatedLog.Span read(long after, ReplicatedLog.State state) {
+        return state.counts() ? log.read(after, SPAN_BYTES) : recent.read(after, SPAN_BYTES);
     }
 
     /** Returns whether the stream can go on. */
@@ -157,7 +180,12 @@ public final class FeedServer {
             if (news.isEmpty()) {
                 break;
             }
-            mesh.sendFrame(reader, news.frame(state), Transport.Way.AT_ONCE);
+            if (news.span instanceof ReplicatedLog.Trimmed && !state.counts()) {
+                // The reader must not take this for the log's word, or it would give up its data.
+                mesh.send(reader, new NotKept(), Transport.Way.AT_ONCE);
+                return false;
+            }
+            mesh.sendFrame(reader, news.frame(state), stream.isBulk ? Transport.Way.LARGE : Transport.Way.AT_ONCE);
             if (!(news.span instanceof ReplicatedLog.Entries entries)) {
                 return false;
             }

@@ -3,6 +3,7 @@ package ringwatch.cluster.feed;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
@@ -16,7 +17,8 @@ import ringwatch.cluster.mesh.Transport;
  * Chooses the member that streams the log to this node. Each node has its usual one, which spreads the nodes evenly over
  * the members that do not lead. When that is silent, and now and then in case it lags, the others are asked only whether
  * they have more. Taking the same entries from several would multiply the traffic just when it is heaviest. A source
- * that keeps bringing entries later than another member tells of them is left too. Owned by the front loop.
+ * that keeps bringing entries later than another member tells of them is left too. During a large import, a
+ * {@link RelayChoice} chooses instead. Owned by the front loop.
  */
 final class FeedSource {
     private static final long SILENCE_NANOS = Nanos.millis(15);
@@ -60,6 +62,7 @@ final class FeedSource {
     private final Leadership leadership;
     private final LongSupplier through;
     private final BooleanSupplier isBackedUp;
+    private @Nullable RelayChoice relayChoice;
     private int source = ReplicatedLog.NOBODY;
     private int leader = ReplicatedLog.NOBODY;
     private long electedNanos;
@@ -102,6 +105,7 @@ final class FeedSource {
         this.returnedNanos = quietSinceNanos - RETURN_NANOS;
         this.electedNanos = returnedNanos;
         mesh.listen(FeedServer.Ahead.class, loop, this::onAhead);
+        mesh.listen(FeedServer.NotKept.class, loop, (from, _) -> onTrimmed(from));
     }
 
     /** More has come from the given node, which may be this one. */
@@ -125,6 +129,9 @@ final class FeedSource {
 
     void onTrimmed(int from) {
         turnedAway |= from == source;
+        if (from == source && relayChoice != null) {
+            relayChoice.onTurnedAway();
+        }
     }
 
     /** A node that is backed up confirms nothing, which stops the stream. */
@@ -142,10 +149,21 @@ final class FeedSource {
         }
     }
 
-    void tick() {
+    void tick(boolean isBulk) {
         long now = loop.nowNanos();
         noteLeader(now);
         confirm();
+        if (isBulk) {
+            followRelays(now);
+            return;
+        } else if (relayChoice != null) {
+            relayChoice = null;
+            leaveSource();
+            int usual = usual();
+            if (usual != ReplicatedLog.NOBODY) {
+                choose(usual);
+            }
+        }
         if (isBackedUp.getAsBoolean()) {
             quietSinceNanos = now;
             return;
@@ -163,6 +181,13 @@ final class FeedSource {
                 returnedNanos = now;
             }
         }
+    }
+
+    private void followRelays(long now) {
+        if (relayChoice == null) {
+            relayChoice = new RelayChoice(mesh.self(), ledger, presence, leadership);
+        }
+        relayChoice.review(now, through.getAsLong(), isBackedUp.getAsBoolean()).ifPresent(this::choose);
     }
 
     private void noteLeader(long now) {
@@ -189,6 +214,9 @@ final class FeedSource {
     }
 
     private void onAhead(int from, FeedServer.Ahead ahead) {
+        if (relayChoice != null) {
+            return;
+        }
         long choicesBefore = choices;
         if (source != ReplicatedLog.NOBODY && from != source && from != leader && ahead.bytes() <= SMALL_BYTES) {
             loop.after(GRACE_NANOS, () -> compare(from, ahead.through(), choicesBefore));
@@ -229,7 +257,7 @@ final class FeedSource {
         turnedAway = false;
         quietSinceNanos = loop.nowNanos();
         reviewNanos = quietSinceNanos + stayNanos(quietSinceNanos);
-        mesh.send(member, new FeedServer.Fetch(through.getAsLong()), Transport.Way.AT_ONCE);
+        mesh.send(member, new FeedServer.Fetch(through.getAsLong(), relayChoice != null), Transport.Way.AT_ONCE);
     }
 
     private long stayNanos(long now) {

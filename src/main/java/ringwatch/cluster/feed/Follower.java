@@ -53,6 +53,7 @@ public final class Follower {
     private final Mesh mesh;
     private final ReplicatedLog log;
 
+    private final Ledger ledger;
     private final Presence presence;
     private final Leadership leadership;
     private final Listener listener;
@@ -62,6 +63,8 @@ public final class Follower {
 
     private final Coalescer reading;
     private final FeedSource source;
+    private final BulkTraffic bulk;
+    private final RecentEntries recent;
     private final AtomicLong backlogBytes = new AtomicLong();
     private long through;
 
@@ -84,6 +87,9 @@ public final class Follower {
         this.mesh = mesh;
         this.log = log;
 
+        this.ledger = ledger;
+        this.bulk = new BulkTraffic(loop.nowNanos());
+        this.recent = new RecentEntries(maxBacklogBytes);
         this.presence = presence;
         this.leadership = leadership;
         this.listener = listener;
@@ -100,7 +106,21 @@ public final class Follower {
     }
 
     public void tick() {
-        source.tick();
+        bulk.tick(loop.nowNanos(), ledger.owed().liveTransfers());
+        if (!mayRelay()) {
+            recent.clear();
+        }
+        source.tick(mayRelay() && bulk.isLarge());
+    }
+
+    /** What this node can relay to others. */
+    public RecentEntries recent() {
+        return recent;
+    }
+
+    /** It begins to keep entries before the import counts as large, which is when the others ask for them. */
+    private boolean mayRelay() {
+        return bulk.isAlone() && !ledger.placement().seats().contains(mesh.self());
     }
 
     /** From any thread. */
@@ -191,6 +211,10 @@ public final class Follower {
         // An empty node stays at 0 until its first entry, so that it can still start from a copy.
         if (span.through() <= through || (through == 0 && entries.isEmpty())) {
             return false;
+        }
+        entries.forEach(bulk::onEntry);
+        if (mayRelay()) {
+            recent.add(through, span);
         }
         through = span.through();
         source.onProgress(from);

@@ -12,15 +12,25 @@ public final class RecentPast {
 
     private final LongArrayList values = new LongArrayList();
 
+    private final long memoryNanos;
+
+    public RecentPast() {
+        this(MEMORY_NANOS);
+    }
+
+    public RecentPast(long memoryNanos) {
+        this.memoryNanos = memoryNanos;
+    }
+
     public void note(long nowNanos, long value) {
         if (!values.isEmpty() && values.getLong(values.size() - 1) == value) {
             return;
         }
         times.add(nowNanos);
         values.add(value);
-        if (nowNanos - times.getLong(0) > 2 * MEMORY_NANOS) {
+        if (nowNanos - times.getLong(0) > 2 * memoryNanos) {
             // One mark older than the memory stays, as it gives the value at the memory's edge.
-            int old = marksBy(nowNanos - MEMORY_NANOS) - 1;
+            int old = marksBy(nowNanos - memoryNanos) - 1;
             times.removeElements(0, old);
             values.removeElements(0, old);
         }

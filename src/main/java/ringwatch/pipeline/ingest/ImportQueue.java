@@ -29,16 +29,21 @@ final class ImportQueue {
     private static final int REST_FACTOR = 2;
 
     /** All nodes together keep about this much on its way into the log. More would only queue at the leader. */
-    private static final long UNSAVED_BYTES_OF_ALL = 8 << 20;
+    private static final long UNSAVED_BYTES_OF_ALL = 16 << 20;
 
     /** No chunk follows one that has been unsaved for this long, so that the leader's queue is short on slow machines too. */
-    private static final long SLOW_SAVE_NANOS = Nanos.millis(150);
+    private static final long SLOW_SAVE_NANOS = Nanos.millis(300);
 
     /** Nor one that is this old, which keeps notices well within the time after which transfers are refused. */
-    private static final long SLOW_NOTICE_NANOS = Nanos.millis(500);
+    private static final long SLOW_NOTICE_NANOS = Nanos.millis(700);
 
     /** Beside live traffic, chunks wait for a writer that is this far behind. */
     private static final long LIVE_LAG_NANOS = Nanos.millis(100);
+
+    /** The more nodes, the likelier that one is in a slow spell. So a writer may lag by one backlog for each so many. */
+    private static final int NODES_PER_BACKLOG = 8;
+
+    private static final int MOST_BACKLOGS = 4;
 
     private static final long MAX_WAIT_NANOS = Nanos.seconds(10);
     private static final long GIVE_UP_NANOS = Nanos.seconds(20);
@@ -79,7 +84,7 @@ final class ImportQueue {
     private long restUntilNanos;
     private long busyNanos;
 
-    /** Kept up only while chunks come. */
+    /** Not kept up beside live traffic, unless chunks come. */
     private @Nullable WriterBacklogs backlogs;
 
     ImportQueue(Loop loop, Ledger ledger, Outbox outbox, Headroom headroom, TransferLookup lookup) {
@@ -116,7 +121,8 @@ final class ImportQueue {
 
     void tick() {
         long now = loop.nowNanos();
-        while (!waiting.isEmpty() && now - waiting.element().cameNanos > MAX_WAIT_NANOS) {
+        // A node that has fallen behind the log gives its chunks back, for the others to take.
+        while (!waiting.isEmpty() && (now - waiting.element().cameNanos > MAX_WAIT_NANOS || !outbox.isInTouch())) {
             waiting.remove()
                     .result
                     .complete(new Receipt.Refused(headroom.refusal().orElse("The writers are behind")));
@@ -129,17 +135,20 @@ final class ImportQueue {
     }
 
     private void watchWriters(long now) {
-        if (!waiting.isEmpty() || !underWay.isEmpty()) {
+        if (!waiting.isEmpty() || !underWay.isEmpty() || (backlogs != null && !headroom.hasLiveTraffic())) {
             busyNanos = now;
-            backlogs = backlogs != null
-                    ? backlogs
-                    : new WriterBacklogs(headroom.loneImportLagNanos(), ledger.lastPosition());
+            backlogs = backlogs != null ? backlogs : new WriterBacklogs(allowedLagNanos(), ledger.lastPosition());
         } else if (now - busyNanos > MAX_WAIT_NANOS) {
             backlogs = null;
         }
         if (backlogs != null) {
             backlogs.tick(now, ledger.index(), ledger.lastPosition(), headroom.statuses());
         }
+    }
+
+    private long allowedLagNanos() {
+        int nodes = ledger.placement().holders().size();
+        return headroom.loneImportLagNanos() * Math.clamp(nodes / NODES_PER_BACKLOG, 1, MOST_BACKLOGS);
     }
 
     private void sendMore() {

@@ -33,6 +33,7 @@ final class ImportRoutes {
         var body = call.body().take();
         // Whatever type the body claims, it has to fit in one entry of the log.
         BodyType.BINARY.checkSize(body.length);
+        requireReady();
         var events = ImportChunk.decodeChecked(body).events();
         if (events.size() > Intake.MAX_EVENTS) {
             throw new Problem(413, "body: got over " + Intake.MAX_EVENTS + " rows. Send them in several chunks");
@@ -42,9 +43,19 @@ final class ImportRoutes {
                 return numbers("conflicts", conflicts);
             } else if (receipt instanceof Receipt.NoRoom) {
                 throw new Problem(413, "digest: the cluster remembers as many imported files as it can");
+            } else if (receipt instanceof Receipt.Refused) {
+                requireReady();
             }
             throw OutcomeViews.failure(receipt);
         });
+    }
+
+    /** Unlike a refusal, this sends the client to other nodes at once, until this one is ready again. */
+    private void requireReady() {
+        var status = service.status();
+        if (!status.ready()) {
+            throw Problem.unavailable(status.problem());
+        }
     }
 
     private static String digest(Call call) {

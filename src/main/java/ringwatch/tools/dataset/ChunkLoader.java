@@ -34,7 +34,7 @@ public final class ChunkLoader {
     private static final int MAX_PREPARING = 16;
 
     /** How far the newest chunk may be ahead of the oldest unanswered one, so that one slow answer holds up no others. */
-    private static final int MAX_AHEAD = 2 * ChunkWindow.WIDEST;
+    private static final int MAX_AHEAD = 4 * ChunkWindow.WIDEST;
 
     private static final Codec<ImportChunk> CODEC = Codec.of(ImportChunk.class);
     private static final Hasher64 HASH = Hashing.komihash5_0();

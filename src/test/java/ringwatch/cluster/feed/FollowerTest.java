@@ -126,7 +126,7 @@ class FollowerTest {
         var leadership = new Leadership(mesh.self());
         var log = new NoSeat();
         var presence = new Presence(loop, mesh, ledger, leadership);
-        var _ = new FeedServer(loop, mesh, log);
+        var _ = new FeedServer(loop, mesh, log, new RecentEntries(0));
         loop.every(
                 Nanos.millis(10),
                 new Follower(loop, mesh, log, ledger, presence, leadership, Long.MAX_VALUE, log)::tick);
