@@ -1,8 +1,10 @@
 package ringwatch.cluster.ledger;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Transfer;
@@ -10,7 +12,8 @@ import ringwatch.base.wire.Codec;
 
 /**
  * A batch's events as the log carries them. Live transfers and the bulk of an import stay packed in memory too, and
- * each event is made afresh when it is asked for, so a node makes no object for one that is not its business.
+ * each event is made afresh when it is asked for, so a node makes no object for one that is not its business. The
+ * order of the kinds is part of the stored format: add at the end.
  */
 public sealed interface Events {
     int size();
@@ -21,12 +24,17 @@ public sealed interface Events {
     static Events packed(List<Event> events) {
         if (events.isEmpty() || !events.stream().allMatch(Events::isBulk)) {
             return new Plain(events);
+        } else if (events.stream().allMatch(Event.History.class::isInstance)) {
+            return History.of(events.stream()
+                    .map(event -> ((Event.History) event).transfer())
+                    .toList());
+        } else if (events.stream().allMatch(Event.Account.class::isInstance)) {
+            return Accounts.of(events.stream().map(Event.Account.class::cast).toList());
+        } else if (events.stream().allMatch(Event.Identifier.class::isInstance)) {
+            return Identifiers.of(
+                    events.stream().map(Event.Identifier.class::cast).toList());
         }
-        return events.stream().allMatch(Event.History.class::isInstance)
-                ? History.of(events.stream()
-                        .map(event -> ((Event.History) event).transfer())
-                        .toList())
-                : new Encoded(events.stream().map(Encoded.CODEC::encode).toList());
+        return new Encoded(events.stream().map(Encoded.CODEC::encode).toList());
     }
 
     private static boolean isBulk(Event event) {
@@ -48,6 +56,7 @@ public sealed interface Events {
         }
     }
 
+    /** Rows of several kinds. Earlier releases also wrote accounts and identifiers so. */
     record Encoded(List<byte[]> events) implements Events {
         private static final Codec<Event> CODEC = Codec.of(Event.class);
 
@@ -137,6 +146,59 @@ public sealed interface Events {
         public Event get(int index) {
             var transfer = LiveBatches.unpack(packed, offsets[index]);
             return new Event.Live(transfer.stamped() ? transfer.stampedAt(stamps[index]) : transfer);
+        }
+    }
+
+    /**
+     * Rows of accounts, field by field.
+     *
+     * @param customers a row without one has its account here
+     * @param kinds those that occur
+     */
+    record Accounts(int size, NameColumn accounts, NameColumn customers, List<Kind> kinds, NumberColumn kindNumbers)
+            implements Events {
+        record Kind(
+                boolean hasCustomer,
+                @Nullable String bank,
+                @Nullable String country) {}
+
+        static Accounts of(List<Event.Account> rows) {
+            var kinds = new LinkedHashMap<Kind, Integer>();
+            var numbers = NumberColumn.of(
+                    rows,
+                    row -> kinds.computeIfAbsent(
+                            new Kind(row.customer() != null, row.bank(), row.country()), _ -> kinds.size()));
+            return new Accounts(
+                    rows.size(),
+                    NameColumn.of(rows.stream().map(Event.Account::account).toList()),
+                    NameColumn.of(rows.stream()
+                            .map(row -> Objects.requireNonNullElse(row.customer(), row.account()))
+                            .toList()),
+                    List.copyOf(kinds.keySet()),
+                    numbers);
+        }
+
+        @Override
+        public Event get(int index) {
+            var kind = kinds.get((int) kindNumbers.get(index));
+            return new Event.Account(
+                    accounts.get(index), kind.hasCustomer ? customers.get(index) : null, kind.bank, kind.country);
+        }
+    }
+
+    /** Rows of identifiers, field by field. */
+    record Identifiers(int size, NameColumn customers, NameList identifiers, NumberColumn removals) implements Events {
+        static Identifiers of(List<Event.Identifier> rows) {
+            return new Identifiers(
+                    rows.size(),
+                    NameColumn.of(rows.stream().map(Event.Identifier::customer).toList()),
+                    NameList.of(rows.stream().map(Event.Identifier::identifier).toList()),
+                    NumberColumn.of(rows, row -> row.remove() ? 1 : 0));
+        }
+
+        @Override
+        public Event get(int index) {
+            return new Event.Identifier(customers.get(index), identifiers.get(index), removals.get(index) == 1);
         }
     }
 }

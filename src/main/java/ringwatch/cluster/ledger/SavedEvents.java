@@ -35,7 +35,7 @@ public final class SavedEvents extends AbstractList<Saved> {
                 known = switch (events) {
                     case Events.Live live -> LiveBatches.keys(live.packed(), live.offsets(), hash);
                     case Events.History history -> history.keys(hash);
-                    case Events.Plain _, Events.Encoded _ -> new long[0];
+                    case Events.Plain _, Events.Encoded _, Events.Accounts _, Events.Identifiers _ -> new long[0];
                 };
                 keys = known;
             }
@@ -47,6 +47,10 @@ public final class SavedEvents extends AbstractList<Saved> {
     record Stretch(long base, Batch batch, int from, int to) {
         Saved get(int index) {
             return new Saved(base + index, batch.events.get(index));
+        }
+
+        boolean isReferenceData() {
+            return batch.events instanceof Events.Accounts || batch.events instanceof Events.Identifiers;
         }
 
         long firstPosition() {
@@ -104,7 +108,7 @@ public final class SavedEvents extends AbstractList<Saved> {
     /** Whether the first is part of an import. */
     public boolean isBulk() {
         var events = stretches.getFirst().batch.events;
-        return events instanceof Events.History || events instanceof Events.Encoded;
+        return !(events instanceof Events.Plain || events instanceof Events.Live);
     }
 
     /** Visits those that are not packed. Only they can change the ledger. */
@@ -144,6 +148,14 @@ public final class SavedEvents extends AbstractList<Saved> {
                 }
             }
         }
+    }
+
+    /** The same for one who wants only transfers: it may leave out all other events too. */
+    public static void siftTransfers(List<Saved> events, Keys keys, Sieve sieve, Consumer<Saved> action) {
+        if (events instanceof SavedEvents packed && packed.stretches.stream().allMatch(Stretch::isReferenceData)) {
+            return;
+        }
+        sift(events, keys, sieve, action);
     }
 
     List<Stretch> stretches() {

@@ -180,7 +180,7 @@ public final class GraphWriter {
         edges.announce(announcedThrough, notice.voids());
         rulings.onAnnounced(announcedThrough);
         unannounced.takeThrough(announcedThrough, notice.voids());
-        SavedEvents.sift(
+        SavedEvents.siftTransfers(
                 notice.events(),
                 keys,
                 (_, payer, payee) -> payer == payee,
@@ -188,7 +188,7 @@ public final class GraphWriter {
                         .filter(fact -> holdings.holds(fact.shard()))
                         .ifPresent(batch::add));
         if (!holdings.isAllWhole()) {
-            SavedEvents.sift(notice.events(), keys, (id, _, _) -> holds(id), this::takeRulingFromNotice);
+            SavedEvents.siftTransfers(notice.events(), keys, (id, _, _) -> holds(id), this::takeRulingFromNotice);
         }
         cutoffs.onAnnounced(announcedThrough);
         listener.onAnnounced(index, announcedThrough, notice.events());

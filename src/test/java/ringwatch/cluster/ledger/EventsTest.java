@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
@@ -41,6 +42,13 @@ class EventsTest {
         var events = new Meridian(1, 0.001).events(Part.HISTORY).skip(400_000).limit(2_000);
 
         assertThat(CODEC.encode(Events.packed(events.toList()))).hasSizeLessThan(41 * 2_000);
+    }
+
+    @Test
+    void anAccountWithItsCustomerTakesAboutFifteenBytes() {
+        var events = new Meridian(1, 0.001).events(Part.ACCOUNTS).skip(100_000).limit(2_000);
+
+        assertThat(CODEC.encode(Events.packed(events.toList()))).hasSizeLessThan(16 * 2_000);
     }
 
     @Test
@@ -91,14 +99,22 @@ class EventsTest {
     }
 
     private List<Event> events(int count) {
-        int kinds = random.nextInt(1, 4);
-        return Stream.<Event>generate(() -> switch (random.nextInt(kinds)) {
+        int first = random.nextInt(3);
+        int last = random.nextBoolean() ? first : random.nextInt(first, 4);
+        return Stream.<Event>generate(() -> switch (random.nextInt(first, last + 1)) {
                     case 0 -> new Event.History(transfer());
-                    case 1 -> new Event.Account(name(), name(), null, "DE");
+                    case 1 ->
+                        new Event.Account(
+                                name(), sometimes(name()), sometimes("B" + random.nextInt(400)), sometimes("DE"));
+                    case 2 -> new Event.Identifier(name(), name(), random.nextInt(4) == 0);
                     default -> new Event.HighRisk("KP", false);
                 })
                 .limit(count)
                 .toList();
+    }
+
+    private <T> @Nullable T sometimes(T value) {
+        return random.nextInt(4) == 0 ? null : value;
     }
 
     private Transfer transfer() {
