@@ -79,6 +79,13 @@ def _three_down(history: History) -> Record:
     return _with_fault(history, Fault("made up", "outage", nodes, 0, 0, end, end))
 
 
+def _acknowledged_while_cut_off(history: History) -> Record:
+    """One transfer, with a millisecond to spare at each end of the cut."""
+    call = next(attempt.call for attempt in history.decided if attempt.is_calm)
+    start, end = call.began - 0.001, call.ended + 0.001
+    return _with_fault(history, Fault("made up", "tolerated", [call.node], start, start, end, end, [call.node]))
+
+
 def _all_refused(history: History) -> Record:
     id = json.dumps(_ring_row(history)["id"])
     return replace(history.record, calls=[c._replace(status=429) if id in c.sent else c for c in history.record.calls])
@@ -208,6 +215,7 @@ LIES: dict[safety.Check, Lie] = {
     service.stalls_and_hard_searches_did_occur: lambda h: _with_call(h, "/metrics", 200, {}),
 }
 MORE_LIES: dict[safety.Check, list[Lie]] = {
+    safety.saved_needs_three_nodes: [_acknowledged_while_cut_off],
     safety.no_load_locks_out_staff_or_readers: [_during("degraded", [], 1, UNREADABLE, times=5)],
     service.one_node_down_refuses_nothing: [_during("degraded", [1], 11, REFUSED), _during("outage", [], 23, REFUSED)],
     service.all_is_normal_again_soon: [_during("outage", [], 23, TIMED_OUT), _during("tolerated", [1], 3, TIMED_OUT)],

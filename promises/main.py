@@ -25,13 +25,18 @@ PLANS: dict[str, list[tuple[int, list[str], list[scenarios.Scenario]]]] = {
 PLANS["long"] = [(5, [], scenarios.LONG), *PLANS["rebuild"]]
 NEEDS = dict.fromkeys(["record", "flood", "hubs", "hard"], "dir record") | {
     "stall": "dir",
-    "conduct": "dir record at",
-    "strike": "dir id at start",
+    "conduct": "dir record at conductor",
+    "strike": "dir id conductor start",
     "note": "dir record mark",
     "check": "record",
 }
 STRICT_CORES = 8
 RATE, CALM_RATE = 15, 25
+
+
+def _address(text: str) -> tuple[str, int]:
+    host, port = text.rsplit(":", 1)
+    return host, int(port)
 
 
 def parse() -> argparse.Namespace:
@@ -51,10 +56,12 @@ def parse() -> argparse.Namespace:
     add("--banks", type=int, default=0, help="flood: how many banks share it (default: the stories' token sends it)")
     add("--size", choices=burdens.GROUPS, default="small", help="hubs, hard: which import to use (default: small)")
     add("--way-back", action="store_true", help="hard: first pay once in the other direction")
-    add("--at", type=float, metavar="UNIX_TIME", help="conduct, strike: when the timetable begins")
+    add("--at", type=float, metavar="UNIX_TIME", help="conduct: when the timetable begins")
+    add("--conductor", type=_address, metavar="HOST:PORT", help="conduct: where to listen; strike: where to report")
     add("--id", type=int, help="strike: the node on this machine")
     add("--start", metavar="COMMAND", help="strike: a shell command that starts that node")
     add("--mark", nargs="+", metavar="WORD", help="note: `begun NAME KIND [NODE ...]`, `applied` or `lifted`")
+    add("--stalled", action="store_true", help="note, with `begun`: its nodes run on, but can get nothing saved")
     options = parser.parse_args()
     for name in NEEDS.get(options.command, "").split():
         if getattr(options, name) is None:
@@ -97,11 +104,11 @@ def main() -> int:
             how = options.size, options.seconds, options.way_back
             asyncio.run(burdens.search_hard(options.dir, options.record, options.prefix, *how))
         case "conduct":
-            timetable.conduct(options.launcher, options.dir, options.record, options.prefix, options.at)
+            timetable.conduct(options.launcher, options.dir, options.record, options.prefix, options.at, options.conductor)
         case "strike":
-            timetable.strike(options.dir, options.id, options.at, options.start)
+            timetable.strike(options.dir, options.id, options.conductor, options.start)
         case "note":
-            timetable.note(options.dir, options.record, options.mark)
+            timetable.note(options.dir, options.record, options.mark, options.stalled)
         case "stall":
             asyncio.run(crush.stall(options.dir, options.seconds))
         case command:

@@ -86,9 +86,9 @@ def write_summary(folder: Path, prefix: str, nodes: int, swept_from: float) -> N
 
 
 def add_fault(folder: Path, fault: Fault) -> None:
-    """The file holds Unix times, so that another machine can write it."""
+    """Its times are on the clock of the calls, which nothing steps. Other tools write Unix times, and no offset."""
     with (folder / "faults.jsonl").open("a") as file:
-        print(json.dumps(fault._asdict()), file=file)
+        print(json.dumps(fault._asdict() | {"offset": 0}), file=file)
 
 
 def load(folder: Path) -> Record:
@@ -103,7 +103,8 @@ def load(folder: Path) -> Record:
     if (folder / "faults.jsonl").exists():
         for line in (folder / "faults.jsonl").read_text().splitlines():
             fault = json.loads(line)
+            offset = fault.pop("offset", run["unix_offset"])
             for moment in ("begun", "applied", "lifted", "recovered"):
-                fault[moment] -= run["unix_offset"]
+                fault[moment] -= offset
             faults.append(Fault(**fault))
     return Record(run["prefix"], run["nodes"], run["swept_from"], sorted(calls, key=lambda c: c.ended), faults)

@@ -115,15 +115,16 @@ class Suite:
         try:
             victims = scenarios.pick(machines, scenario.victims, self._rng)
             steps = scenario.fault(Scene(machines, folder, "F", victims))
-            begun = time.time()
+            begun = time.monotonic()
             next(steps)
-            applied = time.time()
-            machines.wait("the fault's end", scenario.seconds + 5, lambda: time.time() > applied + scenario.seconds)
+            applied = time.monotonic()
+            end = applied + scenario.seconds
+            machines.wait("the fault's end", scenario.seconds + 5, lambda: time.monotonic() > end)
             try:
                 if self._load.gentle and scenario.kind in record.OWES_SERVICE:
                     self._await_service(victims)
             finally:
-                lifted = time.time()
+                lifted = time.monotonic()
                 next(steps, None)
             machines.wait_until_ready()
             self._await_service([])
@@ -133,7 +134,7 @@ class Suite:
             return False
         others = [node for node in machines.nodes if node not in victims]
         stalled = {"nobody": [], "victims": victims, "others": others}[scenario.stalls]
-        times = begun, applied, lifted, time.time()
+        times = begun, applied, lifted, time.monotonic()
         record.add_fault(folder, record.Fault(scenario.name, scenario.kind, victims, *times, stalled))
         time.sleep(scenario.rest_seconds)
         if scenario.may_exit:

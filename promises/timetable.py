@@ -1,4 +1,4 @@
-"""Faults on separate machines, at fixed times. Nothing passes between the machines: each follows its own clock.
+"""Faults on separate machines, at fixed times. Each machine tells the recording one what it has done.
 
 Shortly before each fault, every machine asks the cluster who leads, and so knows the victims.
 """
@@ -12,7 +12,7 @@ import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,10 +22,13 @@ import record
 from record import Call, Fault, Json, Kind
 from scenarios import MAIN
 from wire import Target, Wire
+from witness import Reporter, Witness
 
 ASKING_SECONDS = 1.5
-# How far the machines' clocks, and the start of a fault, may be off.
-SLACK_SECONDS = 0.15
+# For the machines to lift a fault that they have reported as ending.
+LIFTING_SECONDS = 0.15
+# How much shorter than planned a fault may be, because a machine began it late.
+SHORTFALL_SECONDS = 0.3
 RECOVERY_SECONDS = 120
 HUB_EDGES = 250_000
 BOTH_PORTS = (harm.MESSAGE_PORT, harm.LOG_PORT)
@@ -58,58 +61,71 @@ SLOTS = [
 END_SECOND = 265
 
 
-def conduct(launcher: Path, cluster: Path, folder: Path, prefix: str, start: float) -> None:
+def conduct(launcher: Path, cluster: Path, folder: Path, prefix: str, at: float, listen: harm.Address) -> None:
     """On the recording machine: plays the clients' part, and notes every fault."""
-    target = Target(cluster)
+    target, start = Target(cluster), at - time.time() + time.monotonic()
+    witness, nodes = Witness(listen, start), range(len(target.addresses))
     for slot, next_second in zip(SLOTS, [*(s.second for s in SLOTS[1:]), END_SECOND], strict=True):
         due = start + slot.second
         victims, _ = _victims(target, slot, due)
-        begun, applied, lifted = due - SLACK_SECONDS, due + SLACK_SECONDS, due + slot.seconds - SLACK_SECONDS
         _sleep_until(due)
-        if not victims:
-            begun = time.time()
+        if victims:
+            _sleep_until(due + slot.seconds + LIFTING_SECONDS)
+            while not (span := witness.span(slot.name, victims, len(nodes))):
+                if time.monotonic() > start + next_second - ASKING_SECONDS:
+                    raise SystemExit(f"{slot.name} {victims}: not every machine played its part, so the run is void")
+                time.sleep(0.01)
+            begun, applied, lifted = span
+            if lifted - applied < slot.seconds - SHORTFALL_SECONDS:
+                raise SystemExit(f"{slot.name} {victims}: held for only {lifted - applied:.2f} s, so the run is void")
+        else:
+            begun = time.monotonic()
             if slot.how.startswith("hubs"):
                 burdens.load(launcher, cluster, prefix, "tenfold", HUB_EDGES)
-            applied, places = time.time(), [f"--dir={cluster}", f"--record={folder}", f"--prefix={prefix}"]
+            applied, places = time.monotonic(), [f"--dir={cluster}", f"--record={folder}", f"--prefix={prefix}"]
             subprocess.run([*MAIN, *slot.how.split(), *places, f"--seconds={slot.seconds}"], check=True)
             lifted = applied + slot.seconds
-        _sleep_until(lifted + 2 * SLACK_SECONDS)
         _await_all(target, start + next_second - ASKING_SECONDS)
-        others = [node for node in range(len(target.addresses)) if node not in victims]
+        others = [node for node in nodes if node not in victims]
         stalled = others if slot.victims == "three" else victims if slot.how == "cut" else []
-        record.add_fault(folder, Fault(slot.name, slot.kind, victims, begun, applied, lifted, time.time(), stalled))
-        print(f"{slot.name} {victims}: over after {time.time() - due:.1f} s", flush=True)
+        times = begun, applied, lifted, time.monotonic()
+        record.add_fault(folder, Fault(slot.name, slot.kind, victims, *times, stalled))
+        since = [f"{moment - due:.3f}" for moment in times]
+        print(f"{slot.name} {victims}: in force from {since[1]} to {since[2]} s, over at {since[3]} s", flush=True)
 
 
-def strike(cluster: Path, me: int, start: float, start_node: str) -> None:
+def strike(cluster: Path, me: int, conductor: harm.Address, start_node: str) -> None:
     """On a node's machine, as root: does this node's part in each fault."""
-    target = Target(cluster)
+    target, reporter = Target(cluster), Reporter(conductor, me)
     for slot in (slot for slot in SLOTS if slot.victims):
-        due = start + slot.second
+        due = reporter.start() + slot.second
         victims, followers = _victims(target, slot, due)
-        if time.time() > due:
-            print(f"{slot.name}: missed, so the record's note of it is false", flush=True)
+        if not (part := _part(target, me, slot, victims, followers, start_node)):
+            reporter.report("spared", slot.name, victims)
             continue
-        part = _part(target, me, slot, victims, followers, start_node)
         _sleep_until(due)
+        reporter.report("begun", slot.name, victims)
         with part():
-            print(f"{slot.name} {victims}: in force {time.time() - due:.3f} s late", flush=True)
+            reporter.report("applied", slot.name, victims)
             _sleep_until(due + slot.seconds)
+            reporter.report("lifted", slot.name, victims)
 
 
-def note(cluster: Path, folder: Path, words: list[str]) -> None:
+def note(cluster: Path, folder: Path, words: list[str], stalled: bool) -> None:
     """Notes a step of a fault that another tool injects. After `lifted` it waits until all nodes are ready."""
-    pending, now = folder / "pending.json", time.time()
+    pending, now = folder / "pending.json", time.monotonic()
     if words[0] == "begun":
-        fault: Json = {"name": words[1], "kind": words[2], "nodes": [int(word) for word in words[3:]]}
+        nodes = [int(word) for word in words[3:]]
+        fault: Json = {"name": words[1], "kind": words[2], "nodes": nodes, "stalled": nodes if stalled else []}
     else:
         fault = json.loads(pending.read_text())
     fault[words[0]] = now
     pending.write_text(json.dumps(fault))
     if words[0] == "lifted":
+        print("Noted: lift the fault now", flush=True)
         time.sleep(2)
         _await_all(Target(cluster), now + RECOVERY_SECONDS)
-        record.add_fault(folder, Fault(**fault, recovered=time.time()))
+        record.add_fault(folder, Fault(**fault, recovered=time.monotonic()))
 
 
 def _victims(target: Target, slot: Slot, due: float) -> tuple[list[int], list[int]]:
@@ -125,7 +141,7 @@ def _victims(target: Target, slot: Slot, due: float) -> tuple[list[int], list[in
 
 def _part(
     target: Target, me: int, slot: Slot, victims: list[int], followers: list[int], start_node: str
-) -> Callable[[], AbstractContextManager[object]]:
+) -> Callable[[], AbstractContextManager[object]] | None:
     """Prepares all that takes time. A machine can drop only what it sends, so both ends of a link do."""
     if slot.how in ("cut", "block", "bridge"):
         (victim,), at = victims, target.addresses
@@ -133,9 +149,9 @@ def _part(
         peers = far if me == victim else [victim] if me in far else []
         ports = [harm.MESSAGE_PORT] if slot.how == "block" else BOTH_PORTS
         packets = [selector for peer in peers for port in ports for selector in harm.sent(at[me], at[peer], port)]
-        return lambda: _dropped(packets)
+        return (lambda: _dropped(packets)) if packets else None
     if me not in victims:
-        return nullcontext
+        return None
     pid = _listener(target.addresses[me])
     if slot.how == "starve":
         return lambda: harm.starved(pid)
@@ -184,10 +200,10 @@ def _ask_all(target: Target, path: str) -> list[Call]:
 
 def _await_all(target: Target, until: float) -> None:
     while waiting := [call.node for call in _ask_all(target, "/readyz") if call.status != 200]:
-        if time.time() > until - 1:
+        if time.monotonic() > until - 1:
             return print(f"Nodes {waiting} are not ready in time", flush=True)
         time.sleep(0.25)
 
 
 def _sleep_until(moment: float) -> None:
-    time.sleep(max(moment - time.time(), 0))
+    time.sleep(max(moment - time.monotonic(), 0))
