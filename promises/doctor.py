@@ -9,7 +9,7 @@ import safety
 import service
 import timing
 from history import History
-from record import CALM, NO_REPLY, NOT_SENT, STAFF, Call, Fault, Json, Kind, Record
+from record import BULK, CALM, FRESH, NO_REPLY, NOT_SENT, REVOKED, STAFF, Call, Fault, Json, Kind, Record
 
 Lie = Callable[[History], Record]
 
@@ -34,7 +34,7 @@ def _alter(history: History, path: str, victim: Json, **fields: object) -> Recor
 
 
 def _ring_alert(history: History, index: int = 0) -> Json:
-    return [alert for alert in history.alerts if alert["kind"] == "ring" and CALM not in alert["id"]][index]
+    return [alert for alert in history.alerts if alert["kind"] == "ring" and ":" not in alert["id"]][index]
 
 
 def _ring_row(history: History) -> Json:
@@ -164,6 +164,7 @@ def _one_node_differs(history: History) -> Record:
 REFUSED = Call(0, "/v1/transfers", "{}", 0, 0, 429, "")
 STAFF_REFUSED = REFUSED._replace(path="/v1/flags", sender=STAFF)
 UNREADABLE = Call(0, "/v1/alerts?limit=1", "", 0, 0, 503, "")
+PRYING = Call(0, "/v1/transfers/T0", "", 0, 0, 404, "{}")
 TIMED_OUT = _decision("late", 0, 0, "timeout")
 
 LIES: dict[safety.Check, Lie] = {
@@ -194,6 +195,7 @@ LIES: dict[safety.Check, Lie] = {
     safety.totals_agree_with_the_feeds: lambda h: _rewrite(h, "/v1/totals", lambda _, totals: totals.update(alerts=0)),
     safety.an_empty_page_means_nothing_newer: _early_end("decisions"),
     safety.lookups_are_never_wrong: lambda h: _with_call(h, f"/v1/transfers/{_ring_row(h)['id']}", 404, {}),
+    safety.a_token_works_from_its_making_to_its_revocation: _during("outage", [], 1, PRYING._replace(sender=REVOKED)),
     safety.statuses_are_the_documented_ones: lambda h: _with_call(h, "/v1/committed", 500, {}),
     safety.errors_say_why: lambda h: _with_call(h, "/v1/committed", 503, {}),
     safety.two_nodes_down_stop_nothing: _silent_fault,
@@ -216,6 +218,11 @@ LIES: dict[safety.Check, Lie] = {
 }
 MORE_LIES: dict[safety.Check, list[Lie]] = {
     safety.saved_needs_three_nodes: [_acknowledged_while_cut_off],
+    safety.a_token_works_from_its_making_to_its_revocation: [
+        _during("outage", [], 1, PRYING._replace(sender=FRESH, status=status)) for status in (200, 401)
+    ],
+    safety.errors_say_why: [lambda h: _with_call(h, "/v1/transfers", 429, {"detail": "But no Retry-After"})],
+    timing.timeouts_are_one_in_a_thousand: [_during("outage", [], 25, TIMED_OUT._replace(sender=BULK))],
     safety.no_load_locks_out_staff_or_readers: [_during("degraded", [], 1, UNREADABLE, times=5)],
     service.one_node_down_refuses_nothing: [_during("degraded", [1], 11, REFUSED), _during("outage", [], 23, REFUSED)],
     service.all_is_normal_again_soon: [_during("outage", [], 23, TIMED_OUT), _during("tolerated", [1], 3, TIMED_OUT)],

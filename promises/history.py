@@ -12,7 +12,7 @@ from urllib.parse import parse_qs, unquote, urlsplit
 import beat
 from bank import answers
 from judge import Change, World, leg_of
-from record import CALM, HARD, NOT_SENT, STAFF, Call, Json, Record
+from record import BULK, CALM, FRESH, HARD, NOT_SENT, REVOKED, STAFF, Call, Json, Record
 
 ROW_FIELDS = ("id", "position", "decision", "reasons", "decided_at", "rules_version")
 FLOOD_LINES = 100
@@ -36,6 +36,11 @@ class Attempt(NamedTuple):
     @property
     def is_hard(self) -> bool:
         return self.call.sender.endswith(HARD)
+
+    @property
+    def is_paced(self) -> bool:
+        """Its deadline starts when it is let in, which cannot be seen from outside."""
+        return self.call.sender.endswith(BULK)
 
 
 class Page(NamedTuple):
@@ -131,7 +136,7 @@ class History:
 
     def is_story(self, attempt: Attempt) -> bool:
         """The beat and the calm banks are too easy to count with the stories, and hard searches may time out."""
-        return not (self.is_beat(attempt) or attempt.is_calm or attempt.is_hard)
+        return not (self.is_beat(attempt) or attempt.is_calm or attempt.is_hard or attempt.is_paced)
 
     def may_have_saved(self, id: str) -> list[Attempt]:
         first = self.acknowledged.get(id)
@@ -142,6 +147,7 @@ class History:
         """When each flood, known by its beginning, sent its last request."""
         floods = [fault for fault in self.record.faults if fault.kind == "overload"]
         large = [call for call in self.record.calls if call.sent.count("\n") >= FLOOD_LINES]
+        large = [call for call in large if not call.sender.endswith(BULK)]
         return {f.begun: max((c.began for c in large if f.overlaps(c)), default=f.recovered) for f in floods}
 
     def decided_between(self, start: float, end: float) -> list[Attempt]:
@@ -166,7 +172,7 @@ class History:
 
     def _sort(self, call: Call) -> None:
         route = urlsplit(call.path).path.split("/")[2:]
-        if call.sender.endswith(STAFF):
+        if call.sender.endswith((STAFF, FRESH, REVOKED)):
             return
         if call.sent and call.status not in (NOT_SENT, 429):
             for sent, answer in zip(_lines(call.sent), answers(call), strict=False):

@@ -104,7 +104,9 @@ def main() -> int:
             how = options.size, options.seconds, options.way_back
             asyncio.run(burdens.search_hard(options.dir, options.record, options.prefix, *how))
         case "conduct":
-            timetable.conduct(options.launcher, options.dir, options.record, options.prefix, options.at, options.conductor)
+            timetable.conduct(
+                options.launcher, options.dir, options.record, options.prefix, options.at, options.conductor
+            )
         case "strike":
             timetable.strike(options.dir, options.id, options.conductor, options.start)
         case "note":

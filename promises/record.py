@@ -15,6 +15,8 @@ FORMAT = 1
 OWES_SERVICE = ("restart", "tolerated", "degraded")
 # How the names of tokens end: a bank within its share, one whose searches are hard, and an admin or analyst.
 CALM, HARD, STAFF = "CALM", "HARD", "STAFF"
+# A bank whose requests are long enough to be paced, and a token just after it was made and just after it was revoked.
+BULK, FRESH, REVOKED = "BULK", "FRESH", "REVOKED"
 NOT_SENT = -1
 NO_REPLY = 0
 
@@ -31,6 +33,7 @@ class Call(NamedTuple):
     reply: str
     # The name of the token, or none for the cluster's first.
     sender: str = ""
+    retry_after: str = ""
 
 
 class Fault(NamedTuple):

@@ -11,7 +11,7 @@ from bank import answers
 from evidence import is_sound
 from history import HighWater, History, describe, row_of
 from judge import decision_for, micros
-from record import NO_REPLY, NOT_SENT, OWES_SERVICE, STAFF, Call, Fault, Json
+from record import FRESH, NO_REPLY, NOT_SENT, OWES_SERVICE, REVOKED, STAFF, Call, Fault, Json
 
 Check = Callable[[History], Iterator[str]]
 
@@ -66,7 +66,7 @@ def stalled_transfers(history: History) -> Iterator[tuple[Fault, Call, Json]]:
             if call.node in awake and call.status > 0 and call.ended < due:
                 awake[call.node] = max(awake[call.node], min(call.began, due - SURELY_READ_SECONDS))
         for id, row in history.rows.items():
-            calls = [attempt.call for attempt in history.may_have_saved(id)]
+            calls = [attempt.call for attempt in history.may_have_saved(id) if not attempt.is_paced]
             if calls and all(fault.applied < call.began < awake.get(call.node, 0) for call in calls):
                 yield fault, calls[-1], row
 
@@ -236,12 +236,21 @@ def lookups_are_never_wrong(history: History) -> Iterator[str]:
                 yield f"{describe(call)} gave {answer} for {sent}"
 
 
+def a_token_works_from_its_making_to_its_revocation(history: History) -> Iterator[str]:
+    """On every node. These tokens ask for another bank's transfer, which they must not find."""
+    for call in history.record.calls:
+        for state, expected in (FRESH, 404), (REVOKED, 401):
+            if call.sender.endswith(state) and call.status not in (expected, 503, NOT_SENT, NO_REPLY):
+                yield f"{describe(call)} with a {state.lower()} token gave {call.reply}"
+
+
 def statuses_are_the_documented_ones(history: History) -> Iterator[str]:
     for call in history.record.calls:
         writes = call.sent or call.path.startswith("/v1/tokens/")
         allowed = (200, 202, 400, 409, 429, 503, 504) if writes else (200, 202, 404, 503)
         unknown_account = call.status == 404 and call.path.endswith("/actions")
-        if call.status not in (NOT_SENT, NO_REPLY, *allowed) and not unknown_account:
+        revoked = call.status == 401 and call.sender.endswith(REVOKED)
+        if call.status not in (NOT_SENT, NO_REPLY, *allowed) and not unknown_account and not revoked:
             yield f"{describe(call)}: {call.reply}"
         elif call.sent and call.status == 200 and len(answers(call)) != len(call.sent.splitlines()):
             yield f"{describe(call)} did not answer each line once"
@@ -256,6 +265,8 @@ def errors_say_why(history: History) -> Iterator[str]:
         if call.status >= 400 and call.path.startswith("/v1/"):
             if not call.reply.startswith("{") or not json.loads(call.reply).get("detail"):
                 yield f"{describe(call)} is no problem document with a detail: {call.reply}"
+            elif call.status == 429 and not call.retry_after.isdigit():
+                yield f"{describe(call)} does not say when to try again"
 
 
 def two_nodes_down_stop_nothing(history: History) -> Iterator[str]:
@@ -288,8 +299,10 @@ def every_kind_of_answer_was_seen(history: History) -> Iterator[str]:
     seen |= {"committed"} if history.replies("/v1/committed") else set()
     seen |= {"bank"} if any(attempt.is_calm for attempt in history.decided) else set()
     seen |= {"staff"} if any(c.sender.endswith(STAFF) and c.status == 200 for c in history.record.calls) else set()
+    seen |= {"long request"} if any(attempt.is_paced for attempt in history.decided) else set()
+    seen |= {call.status for call in history.record.calls if call.sender.endswith((FRESH, REVOKED))}
     kinds = {"ring", "mule", "near_mule", "high_risk_flow", 200, 400, 409, "lookup", "committed", "bank", "staff"}
-    for missing in kinds - seen:
+    for missing in (kinds | {"long request", 401, 404}) - seen:
         yield f"the record has no {missing}"
 
 
@@ -313,6 +326,7 @@ CHECKS: list[Check] = [
     totals_agree_with_the_feeds,
     an_empty_page_means_nothing_newer,
     lookups_are_never_wrong,
+    a_token_works_from_its_making_to_its_revocation,
     statuses_are_the_documented_ones,
     errors_say_why,
     two_nodes_down_stop_nothing,

@@ -5,16 +5,19 @@ import itertools
 import json
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from urllib.parse import quote
 
 from bank import RETRY_SECONDS
-from record import CALM, STAFF, Json
+from record import BULK, CALM, FRESH, REVOKED, STAFF, Json
 from tasks import Tasks
 from wire import Target, Wire
 
 BANKS = 40
 OPEN_CALLS = 200
 RING_EVERY = 5
+# Over 100 lines, a request is paced. One goes out for so many requests of the calm banks.
+BULK_LINES, BULK_EVERY = 120, 300
 
 
 async def enrol(target: Target, name: str, role: str = "bank") -> str:
@@ -28,7 +31,7 @@ async def enrol(target: Target, name: str, role: str = "bank") -> str:
 
 
 class Bystanders:
-    """Forty banks far within their share, an admin and an analyst. They call nodes that are ready, and never twice."""
+    """Forty banks far within their share, one with long requests, an admin and an analyst. They never call twice."""
 
     def __init__(self, target: Target, wire: Wire, prefix: str, ready: set[int], rng: random.Random) -> None:
         self._target, self._wire, self._prefix, self._ready, self._rng = target, wire, prefix, ready, rng
@@ -37,6 +40,7 @@ class Bystanders:
 
     async def set_up(self) -> None:
         self._banks = [await self._sign(f"{number}{CALM}", "bank") for number in range(BANKS)]
+        self._bulk = await self._sign(BULK, "bank")
         self._admin = await self._sign(f"ADMIN{STAFF}", "admin")
         self._analyst = await self._sign(f"ANALYST{STAFF}", "analyst")
 
@@ -50,6 +54,8 @@ class Bystanders:
                 self._calls.start(bank.call(self._node(), "/v1/transfers", self._payment(number)))
                 if number % 10 == 0:
                     self._calls.start(self._do(*next(chores)))
+                if number % BULK_EVERY == 0:
+                    self._calls.start(self._bulk.call(self._node(), "/v1/transfers", self._long_request(number)))
             due = max(due + 1 / per_second, time.monotonic())
             await asyncio.sleep(due - time.monotonic())
         await self._calls.finish(None)
@@ -72,17 +78,36 @@ class Bystanders:
             for leg, (payer, payee) in legs
         )
 
+    def _long_request(self, number: int) -> str:
+        """Its first, middle and last line are a ring, but only if they are saved in their order."""
+        start = f"{self._prefix}{BULK}{number}X"
+        legs = [(f"{start}{line}A", f"{start}{line}B") for line in range(BULK_LINES)]
+        a, b, c = (start + letter for letter in "ABC")
+        legs[0], legs[BULK_LINES // 2], legs[-1] = (a, b), (b, c), (c, a)
+        return "".join(
+            json.dumps({"id": f"T{number}L{line}", "payer": payer, "payee": payee, "amount": "1.00"}) + "\n"
+            for line, (payer, payee) in enumerate(legs)
+        )
+
     def _chores(self) -> Iterator[tuple[Wire, str, Json | None]]:
         """None of them changes a decision: the rule is set to its default, and nobody pays these accounts."""
         for number in itertools.count():
             account = f"{self._prefix}{STAFF}{number}"
+            yield self._admin, "/v1/tokens", {"name": f"{self._prefix}LEAVER", "role": "bank"}
             yield self._admin, "/v1/flags", {"subject": f"{account}A", "flag": "mule"}
             yield self._analyst, f"/v1/accounts/{account}A/actions", {"action": "unflag_mule", "why": "A test"}
             yield self._admin, "/v1/rules", {"flow_min_legs": 2}
             yield self._analyst, "/v1/queue?view=newest", None
-            yield self._admin, "/v1/tokens", {"name": f"{self._prefix}LEAVER", "role": "bank"}
 
     async def _do(self, wire: Wire, path: str, body: Json | None) -> None:
         call = await wire.call(self._node(), path, json.dumps(body) if body else "")
         if path == "/v1/tokens" and call.status == 200:
-            await wire.call(self._node(), f"/v1/tokens/{json.loads(call.reply)['id']}", method="DELETE")
+            made = json.loads(call.reply)
+            await self._pry(FRESH, made["token"], [self._node()])
+            if (await wire.call(self._node(), f"/v1/tokens/{made['id']}", method="DELETE")).status == 200:
+                await self._pry(REVOKED, made["token"], self._wire.nodes)
+
+    async def _pry(self, state: str, token: str, nodes: Iterable[int]) -> None:
+        """Asks for another bank's transfer, by its own id or by the hub's."""
+        wire, id = self._wire.signed(self._prefix + state, token), self._rng.choice(["T0", f"{self._prefix}0{CALM}:T0"])
+        await asyncio.gather(*(wire.call(node, f"/v1/transfers/{quote(id)}") for node in nodes))

@@ -55,7 +55,8 @@ def all_is_normal_again_soon(history: History) -> Iterator[str]:
             spans["during"] = fault.applied + max(fault.settling_seconds, NORMAL_SECONDS), fault.lifted, fault.nodes
         for when, (start, end, stricken) in spans.items():
             decided = history.decided_between(start, end)
-            owed = [a for a in decided if a.call.began > start and a.call.node not in stricken and not a.is_hard]
+            owed = [a for a in decided if a.call.began > start and a.call.node not in stricken]
+            owed = [a for a in owed if not (a.is_hard or a.is_paced)]
             if 100 * (late := sum(map(_is_late, owed))) > len(owed):
                 yield f"{late} of {len(owed)} were late or timed out {when} '{fault.name}'"
 
@@ -69,7 +70,7 @@ def a_transfer_saved_late_times_out(history: History) -> Iterator[str]:
     latest = HighWater([(history.rows[id]["position"], round(began * 10**6)) for id, began in sent.items()])
     read_by = _first_reply_since(history)
     floods = [fault for fault in history.record.faults if fault.kind == "overload"]
-    for id in sent:
+    for id in (id for id in sent if not history.attempts[id][0].is_paced):
         row, calls = history.rows[id], [attempt.call for attempt in history.may_have_saved(id)]
         waited = latest.before(row["position"]) / 10**6 - max(map(read_by, calls))
         if "timeout" not in row["reasons"] and waited > DEADLINE_SECONDS + READING_SECONDS:

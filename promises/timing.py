@@ -7,7 +7,7 @@ from itertools import pairwise
 import beat
 from bank import SETTLED, answers
 from history import Attempt, History
-from record import CALM, HARD, NOT_SENT, Call, Fault
+from record import BULK, CALM, HARD, NOT_SENT, Call, Fault
 from safety import Check
 
 P99_SECONDS = 0.150
@@ -22,7 +22,7 @@ FLOOD_TIMES = 10
 
 def decisions_take_150_ms_at_p99(history: History) -> Iterator[str]:
     for name, attempts in _owed_speed(history).items():
-        if _p99(attempts) > P99_SECONDS:
+        if name != "long requests" and _p99(attempts) > P99_SECONDS:
             yield f"{name}: p99 is {_p99(attempts) * 1000:.0f} ms"
 
 
@@ -119,19 +119,20 @@ def _floods(history: History) -> Iterator[tuple[Fault, int, float]]:
 def _owed_speed(history: History) -> dict[str, list[Attempt]]:
     """Leaves out outages, calls to a stricken node, hard searches, and a fault's first second or ten.
 
-    The beat and the calm banks are judged apart, since their easy transfers would dilute the others.
+    The beat and the calm banks are judged apart, since their easy transfers would dilute the others. So are long
+    requests, whose lines may wait but not time out.
     """
     groups: dict[str, list[Attempt]] = {"ordinary load": [], "overload": [], "the beat": []}
-    groups |= {"calm banks": [], "calm banks in a flood": []}
+    groups |= {"calm banks": [], "calm banks in a flood": [], "long requests": []}
     for attempt in (attempt for attempt in history.decided if not attempt.is_hard):
         call = attempt.call
         faults = [fault for fault in history.record.faults if fault.overlaps(call)]
         if any(fault.kind == "overload" for fault in faults):
-            if not history.is_beat(attempt):
+            if not (history.is_beat(attempt) or attempt.is_paced):
                 groups["calm banks in a flood" if attempt.is_calm else "overload"].append(attempt)
         elif not any(f.kind == "outage" or call.node in f.nodes for f in faults):
             if all(call.began >= fault.applied + fault.settling_seconds for fault in faults):
-                easy = "calm banks" if attempt.is_calm else "the beat"
+                easy = "calm banks" if attempt.is_calm else "long requests" if attempt.is_paced else "the beat"
                 groups["ordinary load" if history.is_story(attempt) else easy].append(attempt)
     return groups
 
@@ -153,7 +154,7 @@ def _gap(history: History, fault: Fault) -> float:
     beats = beat.id_start(history.record.prefix)
     calls = [call for call in history.record.calls if call.path == "/v1/transfers" and fault.overlaps(call)]
     owed = [call for call in calls if call.node not in fault.nodes and beats not in call.sent]
-    owed = [call for call in owed if not call.sender.endswith((CALM, HARD))]
+    owed = [call for call in owed if not call.sender.endswith((CALM, HARD, BULK))]
     for start, end in _silences(stories, fault):
         if end - start > gap:
             gap = max([gap, *(_wait(call, start, end) for call in owed if start < call.ended and call.began < end)])

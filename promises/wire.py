@@ -45,17 +45,17 @@ class Wire:
         self, node: int, path: str, body: str = "", patience: float = REPLY_SECONDS, method: str = ""
     ) -> Call:
         """A body makes it a POST, and a final newline NDJSON. The connection is dropped when patience runs out."""
-        began, status, reply, connection = time.monotonic(), NOT_SENT, "", None
+        began, status, reply, retry_after, connection = time.monotonic(), NOT_SENT, "", "", None
         try:
             connection = self._reuse(node) or await self.connect(node)
             began, status = time.monotonic(), NO_REPLY
             connection[1].write(self.request(node, path, body, method))
             async with asyncio.timeout(patience):
-                status, reply = await _read_reply(connection[0])
+                status, reply, retry_after = await _read_reply(connection[0])
         except (OSError, EOFError) as error:
             reply = repr(error)
         finally:
-            call = Call(node, path, body, began, time.monotonic(), status, reply, self._sender)
+            call = Call(node, path, body, began, time.monotonic(), status, reply, self._sender, retry_after)
             self._record(call)
             if connection and status > 0 and len(self._idle[node]) < IDLE_CONNECTIONS:
                 self._idle[node].append(connection)
@@ -90,7 +90,7 @@ class Wire:
         return None
 
 
-async def _read_reply(reader: asyncio.StreamReader) -> tuple[int, str]:
+async def _read_reply(reader: asyncio.StreamReader) -> tuple[int, str, str]:
     first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
     headers = dict(line.split(": ", 1) for line in lines)
     if headers.get("transfer-encoding") == "chunked":
@@ -100,4 +100,4 @@ async def _read_reply(reader: asyncio.StreamReader) -> tuple[int, str]:
         await reader.readexactly(2)
     else:
         body = await reader.readexactly(int(headers.get("content-length", 0)))
-    return int(first.split()[1]), body.decode()
+    return int(first.split()[1]), body.decode(), headers.get("retry-after", "")
