@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -20,13 +23,15 @@ final class Script implements AutoCloseable {
     private final LogLoop loop;
     private final Link link;
     private final RaftRpcRequestProto header;
+    private final List<Seat> everyone;
 
     Script(ClusterConfig config, int from, int to) {
         loop = new LogLoop(failure -> {
             throw new AssertionError(failure);
         });
         var hello = new Message.Hello(config.id().toString(), from, to);
-        link = new Link(loop, Seat.of(config.members()).get(to), hello, Optional.empty());
+        everyone = Seat.of(config.members());
+        link = new Link(loop, everyone.get(to), hello, Optional.empty());
         header = RaftRpcRequestProto.newBuilder()
                 .setRequestorId(Seat.id(from).toByteString())
                 .setReplyId(Seat.id(to).toByteString())
@@ -67,6 +72,28 @@ final class Script implements AutoCloseable {
     /** Returns whether the member stands. */
     boolean handOver(Place last) {
         return call(new Message.Stand(last)).join().equals(new Message.Answer(true));
+    }
+
+    /** Sends a trim point, which comes with the seats that the sender knows. */
+    void install(long term, Place point, List<Integer> seats) {
+        var seating = RaftConfigurationProto.newBuilder();
+        seats.forEach(node -> seating.addPeers(everyone.get(node).peer().getRaftPeerProto()));
+        var request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(header)
+                .setLeaderTerm(term)
+                .setSnapshotChunk(SnapshotChunkProto.newBuilder()
+                        .setTermIndex(point.toTermIndex().toProto()))
+                .setLastRaftConfigurationLogEntryProto(LogEntryProto.newBuilder()
+                        .setTerm(point.term())
+                        .setIndex(point.index())
+                        .setConfigurationEntry(seating));
+        call(new Message.Install(request.build().toByteArray())).join();
+    }
+
+    /** Who holds the seats, as the member's log has it. */
+    List<Integer> seats() {
+        var report = ((Message.Reported) call(new Message.Ask(0)).join()).report();
+        return report.seating().current().stream().map(Seat::node).toList();
     }
 
     boolean winsVote(long term, Place last) {

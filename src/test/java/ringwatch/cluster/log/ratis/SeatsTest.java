@@ -79,6 +79,20 @@ class SeatsTest extends OnMembers {
     }
 
     @Test
+    void aFormerLeadersTrimPointMovesNoSeat() {
+        var point = new Place(members.log(a).state().term(), members.tip(a));
+        int follower = members.handOver() == b ? c : b;
+        members.commit("in a later term", FIVE);
+
+        try (var former = members.script(a, follower)) {
+            former.install(point.term(), point, List.of(a, b, c, d, SPARE));
+
+            assertThat(former.seats()).isEqualTo(FIVE);
+        }
+        members.commit("afterwards", FIVE);
+    }
+
+    @Test
     void afterAMoveTheGuardWaitsForTheNewMemberEvenIfItsOwnListIsOld() throws IOException {
         members.photograph(c);
         members.start(SPARE);
