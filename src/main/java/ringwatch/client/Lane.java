@@ -105,7 +105,7 @@ final class Lane extends VerticleBase {
             if (!anyTrusted) {
                 return links.get(turn);
             }
-            credit[turn] += links.get(turn).shunned() ? 0 : shares.of(turn);
+            credit[turn] += links.get(turn).trust() * shares.of(turn);
             if (credit[turn] >= 1) {
                 credit[turn]--;
                 return links.get(turn);

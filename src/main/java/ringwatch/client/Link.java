@@ -27,6 +27,11 @@ final class Link {
     private static final long FIRST_PROBE_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final long SHUN_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** A node that is back has cold code or work to catch up on, so its share of the calls rises over this time. */
+    private static final long SLOW_START_NANOS = Duration.ofSeconds(8).toNanos();
+
+    private static final double LEAST_TRUST = 0.02;
     private static final long ATTEMPT_LIMIT_NANOS = Duration.ofSeconds(60).toNanos();
     private static final long PROBE_LIMIT_MILLIS = 5_000;
     private static final int UNAVAILABLE = 503;
@@ -51,6 +56,8 @@ final class Link {
     private boolean probing;
     private long heardNanos;
     private long probedNanos;
+    private long shunnedNanos = System.nanoTime() - SLOW_START_NANOS;
+    private double trust = 1;
 
     Link(HttpClient http, URI url, String token) {
         this.http = http;
@@ -64,6 +71,11 @@ final class Link {
 
     boolean shunned() {
         return shunned;
+    }
+
+    /** The part of its turns that this node should get: none while it is shunned, and few while it is silent or just back. */
+    double trust() {
+        return shunned ? 0 : trust;
     }
 
     int callsUnderWay() {
@@ -84,6 +96,10 @@ final class Link {
             attempts.getFirst().expire();
         }
         boolean silent = !attempts.isEmpty() && nowNanos - heardNanos > SILENCE_NANOS;
+        shunnedNanos = shunned ? nowNanos : shunnedNanos;
+        trust = silent
+                ? LEAST_TRUST
+                : Math.clamp((double) (nowNanos - shunnedNanos) / SLOW_START_NANOS, LEAST_TRUST, 1);
         if (!probing && (shunned ? nowNanos - probedNanos > SHUN_NANOS : silent)) {
             probe(nowNanos);
         }

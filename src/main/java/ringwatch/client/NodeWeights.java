@@ -14,7 +14,10 @@ final class NodeWeights {
     /** A node is slow if it takes a quarter longer than the median node, and this much more. */
     private static final long SLACK_NANOS = Duration.ofMillis(5).toNanos();
 
+    /** For a node that is just slow. The step grows with the square of how much slower it is. */
     private static final double STEP_DOWN = 0.7;
+
+    private static final double LARGEST_STEP_DOWN = 0.25;
     private static final double STEP_UP = 1.2;
     /** A slow node keeps a trickle, which shows when it has recovered. */
     private static final double LEAST = 0.002;
@@ -54,11 +57,13 @@ final class NodeWeights {
         Arrays.setAll(meanNanos, node -> answers[node] == 0 ? meanNanos[node] : sumNanos[node] / answers[node]);
         var known = Arrays.stream(meanNanos).filter(nanos -> nanos > 0).sorted().toArray();
         long median = known.length == 0 ? 0 : known[(known.length - 1) / 2];
+        double slowNanos = 1.25 * median + SLACK_NANOS;
         var next = shares.clone();
         for (int node = 0; node < next.length; node++) {
             if (answers[node] > 0) {
-                boolean isSlow = meanNanos[node] > median + median / 4 + SLACK_NANOS;
-                next[node] = Math.clamp(next[node] * (isSlow ? STEP_DOWN : STEP_UP), LEAST, 1);
+                double speed = slowNanos / meanNanos[node];
+                double step = speed < 1 ? Math.max(LARGEST_STEP_DOWN, STEP_DOWN * speed * speed) : STEP_UP;
+                next[node] = Math.clamp(next[node] * step, LEAST, 1);
             }
         }
         shares = next;

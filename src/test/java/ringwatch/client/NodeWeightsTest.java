@@ -24,6 +24,13 @@ class NodeWeightsTest {
     }
 
     @Test
+    void aNodeSoSlowThatItsTransfersTimeOutLosesNineTenthsOfItsShareInAThirdOfASecond() {
+        offerMillis(330, 50, 50, 50, 50, 140);
+
+        assertThat(shares.of(4)).isLessThan(0.1);
+    }
+
+    @Test
     void nodesThatAreAllSlowKeepTheirShares() {
         offer(2, 20, 20, 20, 20, 20);
         offer(5, 120, 125, 130, 120, 135);
@@ -31,9 +38,13 @@ class NodeWeightsTest {
         assertThat(IntStream.range(0, 5).mapToDouble(shares::of)).containsOnly(1.0);
     }
 
-    /** A thousand turns a second for each node. */
     private void offer(int seconds, int... millis) {
-        for (long end = now + seconds * MILLI * 1000; now < end; now += MILLI) {
+        offerMillis(1000 * seconds, millis);
+    }
+
+    /** A thousand turns a second for each node. */
+    private void offerMillis(int forMillis, int... millis) {
+        for (long end = now + forMillis * MILLI; now < end; now += MILLI) {
             for (int node = 0; node < millis.length; node++) {
                 if (random.nextDouble() < shares.of(node)) {
                     shares.onAnswer(node, millis[node] * MILLI + random.nextLong(-5 * MILLI, 5 * MILLI), now);
