@@ -20,6 +20,12 @@ class RestoringTest {
                 .isEmpty();
     }
 
+    /** The backup holds a transfer with no decision, and three nodes are killed before any has taken its check over. */
+    @Test
+    void aCheckThatHasNoOwnerAfterARestoreRunsAsSoonAsTheClusterServes() {
+        assertThat(Seeds.failuresAmong(7_001_453, 1, RestoringTest::run)).isEmpty();
+    }
+
     private static void run(long seed) {
         var old = new SimulatedCluster(seed, Shape::draw);
         var backup = new SimulatedBackup(old);

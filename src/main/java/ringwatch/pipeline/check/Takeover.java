@@ -32,6 +32,10 @@ public final class Takeover {
     private final Worker worker;
     private final RecentPast announced = new RecentPast();
     private long sweptNanos;
+    private boolean hasBeenUp;
+
+    /** Checks from before this node came up are due at once. After a restore or a start of all, they have no owner. */
+    private long inheritedThrough;
 
     public Takeover(int self, Ledger ledger, Presence presence, Worker worker, long nowNanos) {
         this.self = self;
@@ -46,7 +50,9 @@ public final class Takeover {
             sweptNanos = nowNanos;
             announced.note(nowNanos, ledger.announcedThrough());
             worker.dropSettled();
-            if (ledger.checkedThrough() < announced.at(nowNanos - STEP_NANOS)) {
+            hasBeenUp |= presence.isUp(self);
+            inheritedThrough = hasBeenUp ? inheritedThrough : ledger.announcedThrough();
+            if (ledger.checkedThrough() < Math.max(inheritedThrough, announced.at(nowNanos - STEP_NANOS))) {
                 sweep(nowNanos);
             }
         }
@@ -64,6 +70,7 @@ public final class Takeover {
         for (int rank = 0; rank < IN_LINE; rank++) {
             dueThrough[rank] = announced.at(nowNanos - (rank + 1 + extraSteps) * STEP_NANOS);
         }
+        dueThrough[0] = Math.max(dueThrough[0], inheritedThrough);
         var hard = hardChecksBySender();
         var mine = new LongArrayList();
         ledger.owed().through(dueThrough[0]).forEach(subject -> {
