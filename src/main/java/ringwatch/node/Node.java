@@ -114,7 +114,9 @@ public final class Node implements Service {
 
     @Override
     public NodeStatus status() {
-        return parts.presence.lastStatus(parts.id).orElseThrow();
+        var last = parts.presence.lastStatus(parts.id).orElseThrow();
+        // After a pause of the whole process, a probe that has been waiting comes before the front loop's next look.
+        return last.ready() && !parts.outbox.isInTouch() ? last.withProblem(Readiness.OUT_OF_TOUCH) : last;
     }
 
     @Override

@@ -59,6 +59,18 @@ class LostNodesTest {
     }
 
     @Test
+    void aNodeThatThawsDoesNotCallItselfReadyBeforeItHasCaughtUp() {
+        var victim = cluster.followers().getFirst();
+        var thaw = faults.freeze(victim);
+        cluster.runFor(ofSeconds(3));
+
+        thaw.run();
+
+        assertThat(victim.isReady()).isFalse();
+        cluster.healAndCheck();
+    }
+
+    @Test
     void withThreeNodesDownNothingIsAcknowledged() {
         var survivor = cluster.leader();
         cluster.followers().subList(0, 3).forEach(faults::kill);

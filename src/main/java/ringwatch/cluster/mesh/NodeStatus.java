@@ -37,4 +37,24 @@ public record NodeStatus(
     public boolean ready() {
         return problem.isEmpty();
     }
+
+    public NodeStatus withProblem(String other) {
+        return new NodeStatus(
+                id,
+                other,
+                term,
+                leader,
+                seated,
+                edges,
+                announcedThrough,
+                writtenIndex,
+                writerLagNanos,
+                hardChecks,
+                checkpointIndex,
+                wholeShards,
+                durableShards,
+                freeDiskBytes,
+                shortage,
+                rehearsing);
+    }
 }
