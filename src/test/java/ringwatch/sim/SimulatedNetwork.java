@@ -25,6 +25,7 @@ final class SimulatedNetwork {
     private final Link[][] links;
     private final Transport.Receiver[] receivers;
     private final long[] bytesTo;
+    private final long[] bytesFrom;
     private final long[] framesFrom;
     private final long[] extraNanos;
     private double loss;
@@ -34,6 +35,7 @@ final class SimulatedNetwork {
         this.scheduler = scheduler;
         this.receivers = new Transport.Receiver[hosts];
         this.bytesTo = new long[hosts];
+        this.bytesFrom = new long[hosts];
         this.framesFrom = new long[hosts];
         this.extraNanos = new long[hosts];
         this.links = new Link[hosts][hosts];
@@ -49,6 +51,7 @@ final class SimulatedNetwork {
     void send(int from, int to, byte[] frame) {
         scheduler.note(Arrays.hashCode(frame));
         bytesTo[to] += frame.length;
+        bytesFrom[from] += frame.length;
         framesFrom[from]++;
         var link = links[from][to];
         if (link.cuts > 0) {
@@ -63,6 +66,10 @@ final class SimulatedNetwork {
 
     long bytesSentTo(int host) {
         return bytesTo[host];
+    }
+
+    long bytesSentBy(int host) {
+        return bytesFrom[host];
     }
 
     long framesSentBy(int host) {
