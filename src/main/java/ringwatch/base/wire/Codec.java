@@ -21,9 +21,7 @@ public interface Codec<T> {
     }
 
     default byte[] encode(T value) {
-        var out = new Output(FIRST_BUFFER_BYTES, -1);
-        write(out, value);
-        return out.toBytes();
+        return Encoder.encode(value, this::write);
     }
 
     default T decode(byte[] bytes) {
