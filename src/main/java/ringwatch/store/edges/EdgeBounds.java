@@ -22,14 +22,18 @@ record EdgeBounds(long maxAmount, long minTime, long maxTime, long minRef, long 
             maxRef = Math.max(maxRef, ref);
         }
 
+        boolean reaches(Band band, long lastRef) {
+            return build().reaches(band, lastRef);
+        }
+
         EdgeBounds build() {
             return new EdgeBounds(maxAmount, minTime, maxTime, minRef, maxRef);
         }
     }
 
-    /** Only time is compared. */
-    boolean reaches(Band band) {
-        return minTime <= band.maxTime() && maxTime >= band.minTime();
+    /** Amounts are not compared. */
+    boolean reaches(Band band, long lastRef) {
+        return minTime <= band.maxTime() && maxTime >= band.minTime() && minRef <= lastRef;
     }
 
     EdgeBounds union(EdgeBounds other) {

@@ -2,8 +2,6 @@ package ringwatch.store.edges;
 
 import static ringwatch.store.edges.SortedEdges.ZONE_EDGES;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -16,7 +14,10 @@ import ringwatch.store.Edges.Band;
  */
 final class Prefetch {
     private static final int LINE_BYTES = 64;
-    private static final int USUAL_LINES = 16;
+    private static final int USUAL_LINES = 8;
+
+    /** No processor has more misses under way at once. */
+    private static final int MOST_NOTED = 64;
 
     /** The amounts that can follow a leg span so many. */
     private static final int MOST_BUCKETS = 4;
@@ -33,15 +34,16 @@ final class Prefetch {
     private final List<LongPart> longParts = new ArrayList<>();
 
     /** Each load is of a run, at an offset. */
-    private final ObjectArrayList<Run> notedRuns;
+    private final Run[] notedRuns;
 
-    private final LongArrayList notedOffsets;
+    private final long[] notedOffsets;
+    private int noted;
 
     private long sum;
 
     private Prefetch(int bands) {
-        notedRuns = new ObjectArrayList<>(USUAL_LINES * bands);
-        notedOffsets = new LongArrayList(USUAL_LINES * bands);
+        notedRuns = new Run[Math.clamp((long) USUAL_LINES * bands, 1, MOST_NOTED)];
+        notedOffsets = new long[notedRuns.length];
     }
 
     static void run(List<Band> bands, LongFunction<Shard> shardOf) {
@@ -63,24 +65,24 @@ final class Prefetch {
 
     private void noteHomes(Band band, Shard shard) {
         for (var run : shard.runs()) {
-            if (run.bounds().reaches(band)) {
+            if (run.reaches(band, Shard.MAX_REF)) {
                 long home = run.homeOffset(band.account());
                 note(run, home, home);
             }
         }
         for (var lists : shard.recent()) {
-            sum += lists.bounds().reaches(band) ? lists.peekHeads(band.account()) : 0;
+            sum += lists.reaches(band, Shard.MAX_REF) ? lists.peekHeads(band.account()) : 0;
         }
     }
 
     private void noteParts(Band band, Shard shard) {
         for (var run : shard.runs()) {
-            if (run.bounds().reaches(band)) {
+            if (run.reaches(band, Shard.MAX_REF)) {
                 run.find(band.account(), band.direction(), (_, from, to) -> notePart(band, run, from, to));
             }
         }
         for (var lists : shard.recent()) {
-            sum += lists.bounds().reaches(band) ? lists.length(band.account(), band.direction()) : 0;
+            sum += lists.reaches(band, Shard.MAX_REF) ? lists.length(band.account(), band.direction()) : 0;
         }
     }
 
@@ -122,19 +124,20 @@ final class Prefetch {
 
     private void note(Run run, long firstOffset, long lastOffset) {
         for (long line = firstOffset & -LINE_BYTES; line <= lastOffset; line += LINE_BYTES) {
-            notedRuns.add(run);
-            notedOffsets.add(line);
+            if (noted == notedRuns.length) {
+                load();
+            }
+            notedRuns[noted] = run;
+            notedOffsets[noted++] = line;
         }
     }
 
     private void load() {
-        long[] offsets = notedOffsets.elements();
         long loaded = 0;
-        for (int i = 0, size = notedRuns.size(); i < size; i++) {
-            loaded += notedRuns.get(i).peek(offsets[i]);
+        for (int i = 0; i < noted; i++) {
+            loaded += notedRuns[i].peek(notedOffsets[i]);
         }
         sum += loaded;
-        notedRuns.clear();
-        notedOffsets.clear();
+        noted = 0;
     }
 }

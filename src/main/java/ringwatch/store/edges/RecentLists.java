@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import ringwatch.store.Direction;
+import ringwatch.store.Edges.Band;
 
 /**
  * One shard's lists among some {@link NewEdges}. A short list is only a chain of links. A longer one also has {@link
@@ -83,6 +84,11 @@ final class RecentLists implements Source {
     @Override
     public Accounts accountsFrom(long account) {
         return new Ascending(heads.accounts(account, arrivals.floor()));
+    }
+
+    @Override
+    public boolean reaches(Band band, long maxRef) {
+        return bounds.reaches(band, maxRef);
     }
 
     @Override

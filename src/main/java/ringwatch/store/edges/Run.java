@@ -6,6 +6,7 @@ import java.util.Arrays;
 import ringwatch.base.wire.Codec;
 import ringwatch.store.Damaged;
 import ringwatch.store.Direction;
+import ringwatch.store.Edges.Band;
 
 /**
  * Reads one immutable file of edges, sorted by account, direction and {@link SortKey}. In order it holds: the entries,
@@ -119,6 +120,11 @@ final class Run extends SortedEdges implements Source {
     @Override
     public Accounts accountsFrom(long account) {
         return new Slots(account);
+    }
+
+    @Override
+    public boolean reaches(Band band, long maxRef) {
+        return bounds.reaches(band, maxRef);
     }
 
     @Override

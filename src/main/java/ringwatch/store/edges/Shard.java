@@ -29,7 +29,7 @@ record Shard(int epoch, Run[] runs, RecentLists[] recent) {
             int i = band.direction() == Direction.OUT ? step : sources - 1 - step;
             Source source = i < runs.length ? runs[i] : recent[i - runs.length];
             // No filter is asked, since a prefetch has loaded the directories.
-            if (source.bounds().reaches(band) && source.bounds().minRef() <= maxRef) {
+            if (source.reaches(band, maxRef)) {
                 source.find(band.account(), band.direction(), parts);
             }
         }

@@ -2,6 +2,7 @@ package ringwatch.store.edges;
 
 import java.util.List;
 import ringwatch.store.Direction;
+import ringwatch.store.Edges.Band;
 
 /** Holds some of a shard's edges: a run, or lists in memory. */
 sealed interface Source permits Run, RecentLists {
@@ -27,6 +28,9 @@ sealed interface Source permits Run, RecentLists {
     Accounts accountsFrom(long account);
 
     EdgeBounds bounds();
+
+    /** False only if no edge here lies in the band's time and at or below the ref. */
+    boolean reaches(Band band, long maxRef);
 
     static EdgeBounds boundsOf(List<? extends Source> sources) {
         return sources.stream().map(Source::bounds).reduce(EdgeBounds.EMPTY, EdgeBounds::union);

@@ -1,41 +1,29 @@
 package ringwatch.pipeline.check.trail;
 
-import static ringwatch.store.Edges.Slice.STRIDE;
-
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import ringwatch.store.Edges;
 
-/**
- * The answer to a {@link Listing}. Most probes of a large round find nothing, and those take no room here.
- *
- * @param cells for each probe that found something: its number and how many edges it has, the cut, what remains, the edges
- */
-record Listed(long[] cells) {
+/** The answer to a {@link Listing}. Most probes of a large round find nothing, and those take no room here. */
+record Listed(List<Found> found) {
     static final Edges.Slice NOTHING = new Edges.Slice(new long[0], 0, 0);
 
-    private static final int HEAD = 3;
+    private static final Listed EMPTY = new Listed(List.of());
+
+    record Found(int probe, Edges.Slice slice) {}
 
     interface Receiver {
         void accept(int probe, Edges.Slice slice);
     }
 
     static Listed of(Edges.Slice[] slices) {
-        int length = 0;
-        for (var slice : slices) {
-            length += isNothing(slice) ? 0 : HEAD + slice.edges().length;
-        }
-        var cells = new long[length];
-        for (int probe = 0, at = 0; at < length; probe++) {
-            var slice = slices[probe];
-            if (!isNothing(slice)) {
-                cells[at] = (long) probe << Integer.SIZE | slice.edges().length / STRIDE;
-                cells[at + 1] = slice.cutTime();
-                cells[at + 2] = slice.remaining();
-                System.arraycopy(slice.edges(), 0, cells, at + HEAD, slice.edges().length);
-                at += HEAD + slice.edges().length;
+        var found = new ArrayList<Found>(0);
+        for (int probe = 0; probe < slices.length; probe++) {
+            if (!isNothing(slices[probe])) {
+                found.add(new Found(probe, slices[probe]));
             }
         }
-        return new Listed(cells);
+        return found.isEmpty() ? EMPTY : new Listed(found);
     }
 
     static boolean isNothing(Edges.Slice slice) {
@@ -44,10 +32,8 @@ record Listed(long[] cells) {
 
     /** Gives the slices of the probes that found something. */
     void forEach(Receiver receiver) {
-        for (int at = 0, end; at < cells.length; at = end) {
-            end = at + HEAD + (int) cells[at] * STRIDE;
-            var slice = new Edges.Slice(Arrays.copyOfRange(cells, at + HEAD, end), cells[at + 1], cells[at + 2]);
-            receiver.accept((int) (cells[at] >>> Integer.SIZE), slice);
+        for (var one : found) {
+            receiver.accept(one.probe, one.slice);
         }
     }
 }
