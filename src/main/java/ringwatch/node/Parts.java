@@ -28,7 +28,9 @@ import ringwatch.node.upgrade.Upgrade;
 import ringwatch.pipeline.announce.Reporter;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.Dispatcher;
+import ringwatch.pipeline.check.HeadStarts;
 import ringwatch.pipeline.check.Helpers;
+import ringwatch.pipeline.check.LogTail;
 import ringwatch.pipeline.check.Recorder;
 import ringwatch.pipeline.check.Takeover;
 import ringwatch.pipeline.check.Worker;
@@ -96,6 +98,7 @@ final class Parts {
     final PlacementController placementController;
     final Dispatcher dispatcher;
     final Worker worker;
+    final HeadStarts headStarts;
     final Recorder recorder;
     final Takeover takeover;
     final Ingest ingest;
@@ -165,7 +168,8 @@ final class Parts {
         worker = new Worker(front, mesh, ledger, uplink, presence, shards.quick(), checks, storage.queue::lagNanos);
         recorder = new Recorder(front, ledger, uplink, outbox, found -> AlertSink.shardOf(keys, Alert.caseIdOf(found)));
         var helpers = new Helpers(id, () -> ledger.placement().holders(), presence::isUp);
-        dispatcher = new Dispatcher(front, id, worker, helpers, recorder, stages);
+        headStarts = new HeadStarts(front, ledger, worker, new LogTail(keys));
+        dispatcher = new Dispatcher(front, id, worker, headStarts, helpers, recorder, stages);
         outbox.setOwner(dispatcher);
         worker.setListener(dispatcher);
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());

@@ -16,7 +16,7 @@ import ringwatch.cluster.reads.Reads;
  * by offering something to the leader, whose {@code Sequencer} puts it in a later entry. Owned by the front loop.
  *
  * <ol>
- *   <li>{@code Ingest} lets it in, and the {@code Outbox} offers its batch.
+ *   <li>{@code Ingest} lets it in, and the {@code Outbox} offers its batch. {@code HeadStarts} begins its searches.
  *   <li><b>Saved.</b> The {@code GraphWriter} enters it in this node's shards, and the {@code Reporter} says so. The leader's
  *       {@code Announcer} makes a notice of the reports.
  *   <li><b>Announced.</b> On the node that took it, the {@code Dispatcher} has a {@code Worker} check it, and the
@@ -51,6 +51,7 @@ final class Pipeline {
         for (var change : changes) {
             switch (change) {
                 case Change.Accepted saved -> {
+                    parts.headStarts.onSaved(saved.events());
                     parts.outbox.onAccepted(saved);
                     parts.checks.forEach(check -> check.onSaved(saved.events()));
                 }

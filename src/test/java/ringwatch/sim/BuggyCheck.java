@@ -15,6 +15,8 @@ import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.HeadStart;
+import ringwatch.pipeline.check.RecentLegs;
 
 /** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} spends the time that it takes. */
 record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil, Consumer<Seen> observer)
@@ -45,19 +47,47 @@ record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil, Co
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> then) {
+        toil.run();
+        judge(subject, reads, then, done -> real.judge(subject, reads, done));
+    }
+
+    @Override
+    public @Nullable HeadStart headStart(Subject atBase, Reads asOfBase) {
+        var start = real.headStart(atBase, asOfBase);
+        if (start == null) {
+            return null;
+        }
+        toil.run();
+        return new HeadStart() {
+            @Override
+            public void onSaved(long position, RecentLegs recent, Reads reads) {
+                start.onSaved(position, recent, reads);
+            }
+
+            @Override
+            public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> then) {
+                BuggyCheck.this.judge(subject, reads, then, done -> start.judge(subject, reads, done));
+            }
+        };
+    }
+
+    private void judge(
+            Subject subject,
+            Reads reads,
+            Consumer<Optional<Evidence>> then,
+            Consumer<Consumer<Optional<Evidence>>> work) {
         var done = then.andThen(_ -> observer.accept(
                 new Seen.CheckEnded(subject.position(), real.getClass().getSimpleName())));
-        toil.run();
         var bug = planted.get();
         if (bug == null || !bug.transfer.equals(subject.transfer().id())) {
-            real.judge(subject, reads, done);
+            work.accept(done);
             return;
         }
         switch (bug.place) {
             case AT_THE_START -> bug.thrower.run();
             case AFTER_AN_ANSWER -> reads.ask(0, new Probe(false), _ -> bug.thrower.run());
             case IN_THE_SLOW_LANE -> reads.slowly(_ -> bug.thrower.run());
-            case IN_ANSWERING -> reads.ask(0, new Probe(true), _ -> real.judge(subject, reads, done));
+            case IN_ANSWERING -> reads.ask(0, new Probe(true), _ -> work.accept(done));
         }
     }
 

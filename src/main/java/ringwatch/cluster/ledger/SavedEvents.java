@@ -111,6 +111,11 @@ public final class SavedEvents extends AbstractList<Saved> {
         return !(events instanceof Events.Plain || events instanceof Events.Live);
     }
 
+    /** Whether all are live transfers that are still packed. */
+    public boolean isLive() {
+        return stretches.stream().allMatch(stretch -> stretch.batch.events instanceof Events.Live);
+    }
+
     /** Visits those that are not packed. Only they can change the ledger. */
     void forEachPlain(Consumer<Saved> action) {
         for (var stretch : stretches) {

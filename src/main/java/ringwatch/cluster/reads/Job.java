@@ -76,6 +76,12 @@ public final class Job {
         return calledOff.get();
     }
 
+    /** Of two parts of one piece of work, the one that is still busy. The second's first step only hands over to the first. */
+    public static Job lastToStep(Job first, Job second) {
+        boolean secondWentOn = second.longestWaitNanos > 0 && second.lastStepEndedNanos - first.lastStepEndedNanos > 0;
+        return secondWentOn || !first.hasStepped ? second : first;
+    }
+
     /** For a job that has run so long and has not ended. */
     public Delay mainDelay(long nowNanos, long ageNanos) {
         long waitNanos = Math.max(longestWaitNanos, hasStepped ? nowNanos - lastStepEndedNanos : 0);

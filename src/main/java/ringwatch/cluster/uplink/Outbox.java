@@ -39,9 +39,10 @@ public final class Outbox {
 
     private static final long LONGEST_TRIP_NANOS = Nanos.seconds(1);
 
-    /** Hears of each batch of live transfers that this start of the node has saved, and so owns. */
+    /** Hears of each batch of live transfers that this start of the node sends, and so will own. */
     public interface Owner {
-        void onSaved(long firstPosition, int transfers, long sentNanos, long deadlineNanos);
+        /** What it returns gets the first transfer's position, once they are saved. */
+        LongConsumer onSent(List<Transfer> transfers, long deadlineNanos);
     }
 
     /** {@code then} gets all the events that were saved with it, and the index of its first. */
@@ -54,7 +55,7 @@ public final class Outbox {
     private final List<Runnable> sources = new ArrayList<>();
     private final ArrayDeque<Sent> unsaved = new ArrayDeque<>();
     private final ArrayDeque<Sent> unsent = new ArrayDeque<>();
-    private Owner owner = (_, _, _, _) -> {};
+    private Owner owner = (_, _) -> _ -> {};
     private List<Runnable> barriers = new ArrayList<>();
     private boolean isGathering;
     private long sequence;
@@ -91,12 +92,11 @@ public final class Outbox {
     /** They time out at the deadline. {@code then} gets the position of the first, and the others follow it. */
     public void sendTransfers(List<Transfer> transfers, long deadlineNanos, LongConsumer then) {
         var id = new BatchId(sender, ++sequence);
-        long sentNanos = loop.nowNanos();
-        int size = transfers.size();
-        send(id, new Proposal.Transfers(id, transfers), (events, from) -> {
-            owner.onSaved(events.firstPosition() + from, size, sentNanos, deadlineNanos);
-            then.accept(events.firstPosition() + from);
-        });
+        var onSaved = owner.onSent(transfers, deadlineNanos).andThen(then);
+        send(
+                id,
+                new Proposal.Transfers(id, transfers),
+                (events, from) -> onSaved.accept(events.firstPosition() + from));
     }
 
     /** For any events but live transfers. {@code then} gets them as they were saved. */

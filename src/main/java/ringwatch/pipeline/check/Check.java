@@ -3,6 +3,7 @@ package ringwatch.pipeline.check;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Saved;
@@ -20,6 +21,15 @@ public interface Check {
      * {@code done} is called once, from any thread, with the evidence or with nothing if the reason does not hold.
      */
     void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done);
+
+    /**
+     * Begins to judge a transfer that is not announced yet, or returns null if this check waits for the notice.
+     *
+     * @param atBase the transfer as if it were at an announced position, which the reads are as of
+     */
+    default @Nullable HeadStart headStart(Subject atBase, Reads reads) {
+        return null;
+    }
 
     /** On the front loop: these events are saved, and will be announced unless they are void. It may change nothing but speed. */
     default void onSaved(List<Saved> events) {}

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.reads.Router;
@@ -74,6 +75,31 @@ final class CheckLoop {
         return hasLate;
     }
 
+    void addEarly(List<EarlyRun> runs) {
+        waitingInTime.addAndGet(runs.size());
+        loop.execute(() -> {
+            runs.forEach(this::beginEarly);
+            waitingInTime.addAndGet(-runs.size());
+        });
+    }
+
+    /** The transfers of these head starts are saved, one after another. */
+    void onSaved(List<EarlyRun> runs, long firstPosition, RecentLegs recent) {
+        loop.execute(() -> {
+            for (int i = 0; i < runs.size(); i++) {
+                var run = runs.get(i);
+                long position = firstPosition + i;
+                router.runNow(run.job, reads -> {
+                    for (var start : run.starts) {
+                        if (start != null) {
+                            start.onSaved(position, recent, reads);
+                        }
+                    }
+                });
+            }
+        });
+    }
+
     void addInTime(List<CheckRun> runs) {
         long addedNanos = loop.nowNanos();
         waitingInTime.addAndGet(runs.size());
@@ -92,6 +118,7 @@ final class CheckLoop {
     }
 
     private void putOff(List<CheckRun> runs) {
+        runs.forEach(run -> run.early = null); // They would keep their recent legs for as long as they wait.
         late.addAll(runs);
         if (!hasLate) {
             hasLate = true;
@@ -122,16 +149,27 @@ final class CheckLoop {
         }
     }
 
+    private void beginEarly(EarlyRun run) {
+        long begunNanos = loop.nowNanos();
+        router.runNow(
+                run.unsavedJob, reads -> checks.forEach(check -> run.starts.add(check.headStart(run.atBase, reads))));
+        run.spentNanos = loop.nowNanos() - begunNanos;
+    }
+
     private void begin(CheckRun run) {
+        var early = run.early;
+        List<@Nullable HeadStart> starts = early == null ? List.of() : early.starts;
+        run.early = null;
         run.begunNanos = loop.nowNanos();
         run.hasBegun = true;
         router.runNow(
                 run.job,
-                reads -> Judgement.begin(checks, run.subject, reads, verdict -> {
+                reads -> Judgement.begin(checks, starts, run.subject, reads, verdict -> {
                     run.verdict = verdict;
                     onEnded.accept(run);
                 }));
+        long tookNanos = loop.nowNanos() - run.begunNanos + (early == null ? 0 : early.spentNanos);
         long smooth = firstStepNanos;
-        firstStepNanos = smooth + (Math.min(loop.nowNanos() - run.begunNanos, LONGEST_STEP_NANOS) - smooth) / 16;
+        firstStepNanos = smooth + (Math.min(tookNanos, LONGEST_STEP_NANOS) - smooth) / 16;
     }
 }

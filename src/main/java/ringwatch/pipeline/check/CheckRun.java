@@ -12,8 +12,15 @@ final class CheckRun {
     final Subject subject;
     final Job job;
 
+    /** The job of its searches, which is another one after a head start. */
+    final Job searches;
+
     /** The node that gets the verdict. Only the front loop uses it. */
     int asker;
+
+    /** Until it begins. */
+    @Nullable
+    EarlyRun early;
 
     long begunNanos;
     volatile boolean hasBegun;
@@ -24,5 +31,20 @@ final class CheckRun {
         this.subject = subject;
         this.asker = asker;
         this.job = Job.expendable(index, FailureLog.Work.CHECK, () -> onFailure.accept(this));
+        this.searches = job;
+    }
+
+    /** One that goes on from its head starts. */
+    CheckRun(Subject subject, long index, int asker, EarlyRun early) {
+        this.subject = subject;
+        this.asker = asker;
+        this.early = early;
+        this.job = early.job.asOf(index);
+        this.searches = early.job;
+    }
+
+    /** For one that has begun and not ended. */
+    Job.Delay mainDelay(long nowNanos) {
+        return Job.lastToStep(searches, job).mainDelay(nowNanos, nowNanos - begunNanos);
     }
 }

@@ -6,9 +6,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Verdict;
 import ringwatch.cluster.uplink.Outbox;
@@ -39,6 +41,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     private final Loop loop;
     private final int self;
     private final Worker worker;
+    private final HeadStarts headStarts;
     private final Helpers helpers;
     private final Recorder recorder;
     private final Observer observer;
@@ -49,17 +52,31 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     private final ArrayDeque<Timeline> unannounced = new ArrayDeque<>();
     private double hedgesLeft = SAVED_HEDGES;
 
-    public Dispatcher(Loop loop, int self, Worker worker, Helpers helpers, Recorder recorder, Observer observer) {
+    public Dispatcher(
+            Loop loop,
+            int self,
+            Worker worker,
+            HeadStarts headStarts,
+            Helpers helpers,
+            Recorder recorder,
+            Observer observer) {
         this.loop = loop;
         this.self = self;
         this.worker = worker;
+        this.headStarts = headStarts;
         this.helpers = helpers;
         this.recorder = recorder;
         this.observer = observer;
     }
 
     @Override
-    public void onSaved(long firstPosition, int transfers, long sentNanos, long deadlineNanos) {
+    public LongConsumer onSent(List<Transfer> transfers, long deadlineNanos) {
+        long sentNanos = loop.nowNanos();
+        int size = transfers.size();
+        return headStarts.onSent(transfers).andThen(first -> onSaved(first, size, sentNanos, deadlineNanos));
+    }
+
+    private void onSaved(long firstPosition, int transfers, long sentNanos, long deadlineNanos) {
         long now = loop.nowNanos();
         for (long position = firstPosition; position < firstPosition + transfers; position++) {
             var timeline = new Timeline(position, deadlineNanos);
@@ -76,6 +93,8 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
         for (long resend : notice.voids()) {
             own.remove(resend);
         }
+        headStarts.onAnnounced(notice);
+        var begun = new Long2ObjectLinkedOpenHashMap<EarlyRun>();
         var inTime = new ArrayList<Timeline>();
         var late = new ArrayList<Timeline>();
         while (!unannounced.isEmpty() && unannounced.element().position <= notice.through()) {
@@ -83,10 +102,19 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
             if (own.containsKey(timeline.position)) {
                 timeline.end(Stage.ANNOUNCE, now);
                 timeOutIfDue(timeline, now);
-                (timeline.isJudged ? late : inTime).add(timeline);
+                var early = timeline.isJudged ? null : headStarts.take(timeline.position);
+                if (early != null) {
+                    timeline.checker = self;
+                    begun.put(timeline.position, early);
+                } else {
+                    (timeline.isJudged ? late : inTime).add(timeline);
+                }
             }
         }
-        hedgesLeft = Math.min(hedgesLeft + HEDGE_SHARE * inTime.size(), Math.max(SAVED_HEDGES, own.size()));
+        headStarts.dropThrough(notice.through());
+        double earned = HEDGE_SHARE * (begun.size() + inTime.size());
+        hedgesLeft = Math.min(hedgesLeft + earned, Math.max(SAVED_HEDGES, own.size()));
+        worker.resume(begun);
         give(inTime, false, now);
         give(late, true, now);
     }

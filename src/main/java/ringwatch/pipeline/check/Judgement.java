@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Subject;
@@ -24,9 +25,22 @@ final class Judgement {
         this.done = done;
     }
 
-    static void begin(List<Check> checks, Subject subject, Reads reads, Consumer<Verdict> done) {
+    /** There is a place among the head starts for each check, or none at all. */
+    static void begin(
+            List<Check> checks,
+            List<@Nullable HeadStart> starts,
+            Subject subject,
+            Reads reads,
+            Consumer<Verdict> done) {
         var judgement = new Judgement(subject, checks.size(), done);
-        checks.forEach(check -> check.judge(subject, reads, judgement::onEnded));
+        for (int i = 0; i < checks.size(); i++) {
+            var start = starts.isEmpty() ? null : starts.get(i);
+            if (start != null) {
+                start.judge(subject, reads, judgement::onEnded);
+            } else {
+                checks.get(i).judge(subject, reads, judgement::onEnded);
+            }
+        }
     }
 
     /** Checks end on different threads when some have gone to the long lane. */

@@ -1,9 +1,11 @@
 package ringwatch.pipeline.check;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -15,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Subject;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Verdict;
@@ -127,6 +130,40 @@ public final class Worker {
         }
     }
 
+    boolean hasLoops() {
+        return !loops.isEmpty();
+    }
+
+    /** Gives head starts, all on one loop, that read as of the log's entry at this index. */
+    List<EarlyRun> beginEarly(List<Subject> atBase, long index) {
+        var checkLoop = nextLoop();
+        var lot = new ArrayList<EarlyRun>(atBase.size());
+        for (var subject : atBase) {
+            lot.add(new EarlyRun(subject, checkLoop, index, loop));
+        }
+        checkLoop.addEarly(lot);
+        return lot;
+    }
+
+    /** Goes on with this node's own checks from their head starts, by their positions, which are now announced. */
+    void resume(Long2ObjectMap<EarlyRun> announced) {
+        var byLoop = new LinkedHashMap<CheckLoop, List<CheckRun>>();
+        for (var entry : announced.long2ObjectEntrySet()) {
+            long position = entry.getLongKey();
+            var early = entry.getValue();
+            if (runs.containsKey(position) || !ledger.owed().contains(position)) {
+                early.job.callOff();
+                assign(mesh.self(), new long[] {position}, false);
+            } else {
+                var run = new CheckRun(ledger.owed().subject(position), ledger.index(), mesh.self(), early);
+                runs.put(position, run);
+                early.onFailure = () -> onFailed(run);
+                byLoop.computeIfAbsent(early.loop, _ -> new ArrayList<>()).add(run);
+            }
+        }
+        byLoop.forEach(CheckLoop::addInTime);
+    }
+
     /** How long a check would wait here. */
     long queueNanos() {
         if (loops.isEmpty() || !presence.isUp(mesh.self())) {
@@ -161,7 +198,7 @@ public final class Worker {
         if (run == null || !run.hasBegun) {
             return Timeline.Cause.QUEUE;
         }
-        return switch (run.job.mainDelay(nowNanos, nowNanos - run.begunNanos)) {
+        return switch (run.mainDelay(nowNanos)) {
             case OWN_WORK -> Timeline.Cause.WORK;
             case MANY_ROUNDS -> Timeline.Cause.ROUNDS;
             case ONE_WAIT -> Timeline.Cause.PEER;

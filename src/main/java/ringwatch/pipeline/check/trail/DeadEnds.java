@@ -55,6 +55,7 @@ final class DeadEnds {
     private final Map<Long, Long> listed = new ConcurrentSkipListMap<>();
     private final Map<Long, ThinnedList> lists = new ConcurrentHashMap<>();
     private volatile boolean scanWanted;
+    private volatile long followedThrough;
 
     // Guarded by this object's lock, which the writer's thread and the scans share.
     private final List<Thinning> thinnings = new ArrayList<>();
@@ -66,6 +67,11 @@ final class DeadEnds {
         this.keys = keys;
         this.edges = edges;
         this.limits = limits;
+    }
+
+    /** Until then a payment may look like a dead end to a search at this position, though a leg follows it. From any thread. */
+    boolean knowsThrough(long position) {
+        return position <= followedThrough;
     }
 
     /** As {@link Edges#slice} of an out-list, but it may leave out edges that no leg follows in time. From any thread. */
@@ -97,6 +103,7 @@ final class DeadEnds {
             startScan(latest);
         }
         goOn();
+        followedThrough = through;
     }
 
     /** The hubs whose lists are thinned here, in rising order. */

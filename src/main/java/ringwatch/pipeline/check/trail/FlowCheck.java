@@ -13,6 +13,8 @@ import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.HeadStart;
+import ringwatch.pipeline.check.RecentLegs;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
 
@@ -43,24 +45,61 @@ public final class FlowCheck implements Check {
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
-        var transfer = subject.transfer();
-        if (!transfer.isLeg() || subject.policy().highRiskCountries().isEmpty()) {
-            done.accept(Optional.empty());
-        } else if (isHighRisk(subject, transfer.payeeCountry())
-                || isHighRisk(subject, Iban.country(transfer.payee()).orElse(null))) {
-            trace(subject, new Reader(keys, subject, reads), done);
-        } else if (!rowMayBeHighRisk.test(subject)) {
+        ifHighRisk(subject, reads, done, () -> trace(subject, new Reader(keys, subject, reads), done));
+    }
+
+    /** It guesses from the base whether the payee is in a high-risk country, and makes sure at the notice. */
+    @Override
+    public @Nullable HeadStart headStart(Subject atBase, Reads asOfBase) {
+        if (!mayFlow(atBase) || !(saysHighRisk(atBase) || rowMayBeHighRisk.test(atBase))) {
+            return null;
+        }
+        var reader = Reader.ahead(keys, atBase, asOfBase);
+        var early = new EarlySearch(reader);
+        trace(atBase, reader, early::onEnded);
+        return new HeadStart() {
+            @Override
+            public void onSaved(long position, RecentLegs recent, Reads reads) {
+                early.onSaved(position, recent, reads);
+            }
+
+            @Override
+            public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+                if (early.hasFoundNothing()) {
+                    done.accept(Optional.empty());
+                } else {
+                    ifHighRisk(subject, reads, done, () -> early.judge(subject, reads, done));
+                }
+            }
+        };
+    }
+
+    private void ifHighRisk(Subject subject, Reads reads, Consumer<Optional<Evidence>> done, Runnable then) {
+        if (mayFlow(subject) && saysHighRisk(subject)) {
+            then.run();
+        } else if (!mayFlow(subject) || !rowMayBeHighRisk.test(subject)) {
             done.accept(Optional.empty());
         } else {
-            var reader = new Reader(keys, subject, reads);
-            reader.describe(List.of(transfer.payee()), payee -> {
+            new Reader(keys, subject, reads).describe(List.of(subject.transfer().payee()), payee -> {
                 if (isHighRisk(subject, payee.getFirst().country())) {
-                    trace(subject, reader, done);
+                    then.run();
                 } else {
                     done.accept(Optional.empty());
                 }
             });
         }
+    }
+
+    private static boolean mayFlow(Subject subject) {
+        return subject.transfer().isLeg()
+                && !subject.policy().highRiskCountries().isEmpty();
+    }
+
+    /** By the transfer alone. */
+    private static boolean saysHighRisk(Subject subject) {
+        var transfer = subject.transfer();
+        return isHighRisk(subject, transfer.payeeCountry())
+                || isHighRisk(subject, Iban.country(transfer.payee()).orElse(null));
     }
 
     private static boolean isHighRisk(Subject subject, @Nullable String country) {

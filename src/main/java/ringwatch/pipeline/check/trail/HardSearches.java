@@ -216,6 +216,7 @@ public final class HardSearches {
     private void onProvedHard(HardSearch claim) {
         var share = claim.share;
         quickClaims--;
+        claim.reader.leaveBase(); // It starts afresh, and may wait long.
         claim.hardSinceNanos = loop.nowNanos();
         totals.merge(nameIn(totals, share.sender, MOST_COUNTED_SENDERS), 1L, Long::sum);
     }

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 /**
  * A sample of the legs between busy accounts, taken from what searches have listed and from the rings that they found.
  * The same few legs close most accidental rings, and a leg stays as long as the retention, so they are worth keeping.
- * Nothing but speed depends on them. For any thread.
+ * A head start's recent legs may be void, and are never taken. Nothing but speed depends on them. For any thread.
  */
 final class KnownLegs {
     private static final int TABLES_PER_HEADING = 256;
@@ -53,7 +53,7 @@ final class KnownLegs {
      * Takes a trail that has just been probed, and the longer ones that this made. Offering a leg costs more than listing
      * it, so it stops when so many were turned down, and returns how many were.
      */
-    int onListed(Trail trail, List<Trail> longer, int mostRefusals) {
+    int onListed(Trail trail, List<Trail> longer, Scope scope, int mostRefusals) {
         if (trail.busy || longer.size() >= Probe.FIRST_LIMIT) {
             busy(trail.heading).add(trail.account);
         } else if (longer.isEmpty() || !isBusy(trail)) {
@@ -61,7 +61,7 @@ final class KnownLegs {
         }
         int refusals = 0;
         for (int i = 0; i < longer.size() && refusals < mostRefusals; i++) {
-            if (isBusy(longer.get(i))) {
+            if (isBusy(longer.get(i)) && scope.sees(longer.get(i).ref)) {
                 var leg = longer.get(i).lastLeg();
                 boolean takenForward = learn(Heading.FORWARD, leg, 0);
                 boolean takenBackward = learn(Heading.BACKWARD, leg, 0);
@@ -72,7 +72,7 @@ final class KnownLegs {
     }
 
     /** Counts the uses of a ring's legs from its first busy account to its last. It adds new ones only if they were hard to find. */
-    void learn(Join ring, boolean hardToFind) {
+    void learn(Join ring, Scope scope, boolean hardToFind) {
         var legs = ring.legs();
         int first = 0;
         int end = legs.size();
@@ -85,7 +85,7 @@ final class KnownLegs {
         for (var leg : legs.subList(first, end)) {
             for (var heading : Heading.values()) {
                 long hash = LegTable.hash(leg, heading);
-                if (!table(heading, hash).use(leg, hash) && hardToFind) {
+                if (!table(heading, hash).use(leg, hash) && hardToFind && scope.sees(leg.ref())) {
                     learn(heading, leg, 1);
                 }
             }

@@ -14,9 +14,9 @@ import ringwatch.store.Edges;
 record Listing(long position, boolean skipExempt, Question.Lane lane, long[] probes) implements Question<Listed> {
     static final int FIELDS = 7;
 
-    /** A listing that the ring check answers, from its {@link DeadEnds}. */
+    /** A listing that the ring check answers, from its {@link DeadEnds} if those know every leg through {@code judged}. */
     @WireId(404)
-    record Onward(Listing listing) implements Question<Listed> {
+    record Onward(Listing listing, long judged) implements Question<Listed> {
         @Override
         public Lane lane() {
             return listing.lane;

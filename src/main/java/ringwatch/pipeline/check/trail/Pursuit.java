@@ -49,7 +49,18 @@ final class Pursuit {
     void start(boolean skipExempt) {
         var transfer = subject.transfer();
         boolean endsCollide = keys.key(transfer.payer()) == keys.key(transfer.payee());
-        start(endsCollide ? new NamedGraph(keys, reader) : new KeyedGraph(keys, reader, skipExempt));
+        if (endsCollide) {
+            startByName();
+        } else {
+            start(new KeyedGraph(keys, reader, skipExempt));
+        }
+    }
+
+    private void startByName() {
+        reader.whenAnnounced(() -> {
+            reader.leaveBase();
+            start(new NamedGraph(keys, reader));
+        });
     }
 
     private void start(Graph graph) {
@@ -62,13 +73,19 @@ final class Pursuit {
         var probes = search.nextRound(isHard ? HardSearches.STEP_WORK : Probe.MAX_ROUND_WORK);
         if (probes.isEmpty()) {
             end(search, graph);
-            return;
+        } else {
+            askIfItMay(probes, search, graph);
         }
+    }
+
+    private void askIfItMay(List<Probe> probes, Search search, Graph graph) {
         long likelyWork = 0;
         for (var probe : probes) {
             likelyWork += probe.likelyWork();
         }
-        if (!mayGoOn(likelyWork, graph)) {
+        if (!reader.isAnnounced() && needsNotice(reader.work() - workBefore + likelyWork)) {
+            reader.whenAnnounced(() -> askIfItMay(probes, search, graph));
+        } else if (!mayGoOn(likelyWork, graph)) {
             return;
         } else if (reader.work() + likelyWork > SMALL_WORK && reader.isInTheWay()) {
             reader.slowly(() -> ask(probes, search, graph));
@@ -88,17 +105,29 @@ final class Pursuit {
         });
     }
 
+    /** A transfer that may yet be void gets only the work that no sender is charged for, and less if a proof may end it. */
+    private boolean needsNotice(long work) {
+        return work > hard.limits.freeWork() || (work > SMALL_WORK && kind == Reason.RING && hard.rulesOut(subject));
+    }
+
     /** If not, the search is dropped with all that it holds. It then starts afresh later, or ends by a proof. */
     private boolean mayGoOn(long likelyWork, Graph graph) {
         long work = reader.work() - workBefore + likelyWork;
-        if (claim == null && work > SMALL_WORK && kind == Reason.RING && hard.rulesOut(subject)) {
+        if (!reader.isAnnounced()) {
+            return true;
+        } else if (claim == null && work > SMALL_WORK && kind == Reason.RING && hard.rulesOut(judged())) {
             done.accept(Optional.empty());
             return false;
         } else if (claim == null && work > hard.limits.freeWork()) {
-            var ends = kind == Reason.RING ? Ends.of(keys, subject) : null;
+            var ends = kind == Reason.RING ? Ends.of(keys, judged()) : null;
             claim = hard.open(subject.sender(), reader, ends, () -> start(graph), () -> done.accept(Optional.empty()));
         }
         return claim == null || hard.mayGoOn(claim, work);
+    }
+
+    /** After a head start, {@code subject} has the base's position. */
+    private Subject judged() {
+        return new Subject(reader.judged(), subject.transfer(), subject.policy());
     }
 
     private void inTurn(Runnable step) {
@@ -114,19 +143,36 @@ final class Pursuit {
             hard.close(claim);
             claim = null;
         }
-        search.witness().ifPresentOrElse(found -> confirm(found, graph), () -> done.accept(Optional.empty()));
+        search.witness().ifPresentOrElse(found -> confirmUnlessVoid(found, graph), () -> done.accept(Optional.empty()));
+    }
+
+    /** Void legs cannot hide anything, so they matter only when they are part of what was found. */
+    private void confirmUnlessVoid(List<Leg> found, Graph graph) {
+        if (found.stream().noneMatch(leg -> reader.isRecent(leg.ref()))) {
+            confirm(found, graph);
+            return;
+        }
+        reader.whenAnnounced(() -> {
+            boolean isVoid = found.stream().anyMatch(leg -> reader.isVoid(leg.ref()));
+            reader.leaveBase();
+            if (isVoid) {
+                start(graph);
+            } else {
+                confirm(found, graph);
+            }
+        });
     }
 
     private void confirm(List<Leg> found, Graph graph) {
         reader.transfers(found.stream().mapToLong(Leg::ref).toArray(), others -> {
             var legs = new ArrayList<>(others);
             legs.add(subject.transfer());
-            var witness = new Witness(legs, subject.position());
+            var witness = new Witness(legs, reader.judged());
             if (kind == Reason.RING ? witness.isRing() : witness.isPath()) {
                 done.accept(Optional.of(witness));
             } else {
-                Invariant.checkWork(graph instanceof KeyedGraph, "legs found by name meet", subject.position());
-                start(new NamedGraph(keys, reader));
+                Invariant.checkWork(graph instanceof KeyedGraph, "legs found by name meet", reader.judged());
+                startByName();
             }
         });
     }

@@ -2,10 +2,12 @@ package ringwatch.pipeline.check.trail;
 
 import static ringwatch.store.Edges.Slice.STRIDE;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Subject;
@@ -13,17 +15,37 @@ import ringwatch.base.model.Transfer;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.RecentLegs;
+import ringwatch.store.Direction;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
 
-/** One check's reads, all at its transfer's position. It counts their work. */
+/**
+ * One check's reads, which show the graph as it is at its transfer's position. It counts their work.
+ *
+ * <p>With a head start it reads the shards at the base, and adds the recent legs to each slice. So it holds the first slices
+ * back until the transfer is saved, and its graph may have legs that turn out void.
+ */
 final class Reader {
+    private static final long UNSAVED = Long.MAX_VALUE;
+
     private final Keys keys;
-    private final long position;
     private final long forgottenThrough;
     private Reads reads;
     private Lane lane;
     private long work;
+
+    /** What the shards are read at. */
+    private long position;
+
+    private long judged;
+    private boolean isAnnounced = true;
+
+    // Only while it reads at a base.
+    private @Nullable RecentLegs recent;
+    private @Nullable Reads asOfNotice;
+    private @Nullable Runnable afterSaving;
+    private @Nullable Runnable afterNotice;
 
     Reader(Keys keys, Subject subject, Reads reads) {
         this(keys, subject.forgottenThrough(), subject.position(), reads, Lane.QUICK);
@@ -40,6 +62,74 @@ final class Reader {
         this.position = position;
         this.reads = reads;
         this.lane = lane;
+        this.judged = position;
+    }
+
+    /** For a head start. */
+    static Reader ahead(Keys keys, Subject atBase, Reads reads) {
+        var reader = new Reader(keys, atBase, reads);
+        reader.judged = UNSAVED;
+        reader.isAnnounced = false;
+        return reader;
+    }
+
+    void onSaved(long savedAt, RecentLegs legs, Reads asOfBase) {
+        judged = savedAt;
+        recent = legs;
+        reads = asOfBase;
+        var step = afterSaving;
+        afterSaving = null;
+        if (step != null) {
+            step.run();
+        }
+    }
+
+    /** It goes on reading at the base, where no copy keeps it waiting for a writer. */
+    void onAnnounced(Reads announced) {
+        isAnnounced = true;
+        asOfNotice = announced;
+        var step = afterNotice;
+        afterNotice = null;
+        if (step != null) {
+            step.run();
+        }
+    }
+
+    boolean isAnnounced() {
+        return isAnnounced;
+    }
+
+    /** The transfer's position. It is known by the time of the first slices. */
+    long judged() {
+        return judged;
+    }
+
+    void whenAnnounced(Runnable step) {
+        if (isAnnounced) {
+            step.run();
+        } else {
+            afterNotice = step;
+        }
+    }
+
+    /** Whether the shards were not read high enough to have this leg. */
+    boolean isRecent(long ref) {
+        return Ref.position(ref) > position;
+    }
+
+    /** Once announced. */
+    boolean isVoid(long ref) {
+        return recent != null && recent.isVoid(Ref.position(ref));
+    }
+
+    /** Once announced, and with no answer outstanding: reads at the transfer's own position from now on. */
+    void leaveBase() {
+        if (asOfNotice != null) {
+            reads = asOfNotice;
+            position = judged;
+            asOfNotice = null;
+            recent = null;
+        }
     }
 
     /** The edges listed so far, and {@link Probe#LOOKUP_WORK} for each probe. */
@@ -79,8 +169,10 @@ final class Reader {
                 slices[slots[probe]] = slice.above(forgottenThrough);
             });
             missing[0] -= slots.length;
-            if (missing[0] == 0) {
-                then.accept(Arrays.asList(slices));
+            if (missing[0] == 0 && judged == UNSAVED) {
+                afterSaving = () -> then.accept(withRecent(wanted, slices));
+            } else if (missing[0] == 0) {
+                then.accept(withRecent(wanted, slices));
             }
         });
     }
@@ -94,6 +186,35 @@ final class Reader {
         reads.askAll(accounts, keys::shard, account -> new ShardQuestions.Describe(account, position), then);
     }
 
+    private List<Edges.Slice> withRecent(List<Wanted> wanted, Edges.Slice[] slices) {
+        if (recent != null) {
+            var found = new LongArrayList();
+            for (int i = 0; i < slices.length; i++) {
+                var band = wanted.get(i).band();
+                recent.find(slices[i].remaining() == 0 ? band : throughCut(band, slices[i].cutTime()), judged, found);
+                if (!found.isEmpty()) {
+                    work += found.size() / STRIDE;
+                    // They are nearly always the latest, which come first in an in-list.
+                    found.addElements(band.direction() == Direction.IN ? found.size() : 0, slices[i].edges());
+                    slices[i] = new Edges.Slice(found.toLongArray(), slices[i].cutTime(), slices[i].remaining());
+                    found.clear();
+                }
+            }
+        }
+        return Arrays.asList(slices);
+    }
+
+    private static Edges.Band throughCut(Edges.Band band, long cutTime) {
+        boolean isOut = band.direction() == Direction.OUT;
+        return new Edges.Band(
+                band.account(),
+                band.direction(),
+                band.minAmount(),
+                band.maxAmount(),
+                isOut ? band.minTime() : cutTime,
+                isOut ? cutTime : band.maxTime());
+    }
+
     private Question<Listed> listingOf(List<Wanted> wanted, int[] slots, boolean skipExempt) {
         var listing = new Listing(position, skipExempt, lane, new long[slots.length * Listing.FIELDS]);
         boolean onward = false;
@@ -101,6 +222,6 @@ final class Reader {
             listing.set(i, wanted.get(slots[i]));
             onward |= wanted.get(slots[i]).onwardOnly();
         }
-        return onward ? new Listing.Onward(listing) : listing;
+        return onward ? new Listing.Onward(listing, judged) : listing;
     }
 }

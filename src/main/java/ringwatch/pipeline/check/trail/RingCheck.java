@@ -17,6 +17,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.HeadStart;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
 
@@ -63,6 +64,14 @@ public final class RingCheck implements Check {
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
         search(subject, new Reader(keys, subject, reads), List.of(), done);
+    }
+
+    @Override
+    public HeadStart headStart(Subject atBase, Reads reads) {
+        var reader = Reader.ahead(keys, atBase, reads);
+        var early = new EarlySearch(reader);
+        search(atBase, reader, List.of(), early::onEnded);
+        return early;
     }
 
     private void search(Subject subject, Reader reader, List<Name> barred, Consumer<Optional<Evidence>> done) {

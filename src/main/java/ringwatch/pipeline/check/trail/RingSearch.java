@@ -45,7 +45,7 @@ final class RingSearch implements Search {
     @Override
     public List<Probe> nextRound(int mostWork) {
         var round = join.isEmpty() ? plannedRound(mostWork) : List.<Probe>of();
-        join.ifPresent(ring -> known.learn(ring, schedule.budget() >= HARD_BUDGET));
+        join.ifPresent(ring -> known.learn(ring, scope, schedule.budget() >= HARD_BUDGET));
         return join.isEmpty() ? round : List.of();
     }
 
@@ -59,7 +59,8 @@ final class RingSearch implements Search {
             int before = longer.size();
             probe.extend(slices.get(i), scope, longer);
             if (schedule.budget() >= HARD_BUDGET) {
-                refusalsLeft -= known.onListed(probe.trail(), longer.subList(before, longer.size()), refusalsLeft);
+                refusalsLeft -=
+                        known.onListed(probe.trail(), longer.subList(before, longer.size()), scope, refusalsLeft);
             }
         }
         advance(forward, ahead, backward);

@@ -12,6 +12,7 @@ import ringwatch.store.Ref;
 /**
  * What a search is about: the judged transfer, with its accounts as numbers, and the rules that limit trails.
  *
+ * @param position known legs count only through this one, which after a head start is the base
  * @param window the most microseconds from a first leg to a last
  * @param barred accounts that no trail may enter
  */

@@ -54,7 +54,10 @@ final class ShardQuestions {
     }
 
     void serveOnward(Answers answers, DeadEnds deadEnds) {
-        answers.serve(Listing.Onward.class, Listed.class, (_, onward) -> list(onward.listing(), deadEnds));
+        answers.serve(
+                Listing.Onward.class,
+                Listed.class,
+                (_, onward) -> list(onward.listing(), deadEnds.knowsThrough(onward.judged()) ? deadEnds : null));
     }
 
     private Listed list(Listing listing, @Nullable DeadEnds deadEnds) {

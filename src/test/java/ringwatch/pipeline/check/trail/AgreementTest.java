@@ -100,11 +100,6 @@ final class AgreementTest {
         assertThat(seen).containsKey("RING of 5 at 5");
     }
 
-    private static HardSearches.Limits allSearchesAreHard(long maxTrails) {
-        var levels = List.of(new HardSearches.Level(64, 2), new HardSearches.Level(Long.MAX_VALUE, 2));
-        return new HardSearches.Limits(16, 0, levels, maxTrails);
-    }
-
     /** The n-th name has the n-th key, whatever the prefix. */
     private static Stream<String> namesInKeyOrder(Keys keys, String prefix) {
         return Stream.iterate(0L, n -> n + 1)
@@ -130,7 +125,7 @@ final class AgreementTest {
             int mostEdges = random.nextInt(3) == 0 ? Integer.MAX_VALUE : random.nextInt(1, 3);
             int exaggeration = random.nextBoolean() ? 1 : 1000;
             long maxTrails = random.nextInt(4) == 0 ? random.nextInt(30) : Bank.LIMITS.maxTrails();
-            var limits = seed % 3 == 0 ? allSearchesAreHard(maxTrails) : Bank.unhindered(maxTrails);
+            var limits = seed % 3 == 0 ? Bank.allHard(maxTrails) : Bank.unhindered(maxTrails);
             bank = new Bank(keys, mostEdges, exaggeration, limits, DeadEnds.Limits.DEFAULT);
             save(new Event.HighRisk(Bank.RISKY, false));
         }

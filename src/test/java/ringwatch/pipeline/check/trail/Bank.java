@@ -29,6 +29,11 @@ final class Bank {
         return new HardSearches.Limits(Long.MAX_VALUE, 0, List.of(), maxTrails);
     }
 
+    static HardSearches.Limits allHard(long maxTrails) {
+        var levels = List.of(new HardSearches.Level(64, 2), new HardSearches.Level(Long.MAX_VALUE, 2));
+        return new HardSearches.Limits(16, 0, levels, maxTrails);
+    }
+
     static HardSearches neverHard(Keys keys) {
         var idle = new RoundLoop(new OneProcessReads(List.of(), new SplittableRandom(1)));
         return new HardSearches(keys, idle, unhindered(LIMITS.maxTrails()));
@@ -38,7 +43,7 @@ final class Bank {
     final CountedEdges edges;
     final HardSearches hard;
     final RingCheck rings;
-    private final Check flows;
+    final Check flows;
     private long transfers;
     private String idSpace = "";
 

@@ -52,7 +52,7 @@ final class Meter implements Reads {
         int node = shard % NODES;
         cost.questions++;
         nodesAsked |= 1 << node;
-        var asked = question instanceof Listing.Onward(var listing) ? listing : question;
+        var asked = question instanceof Listing.Onward(var listing, var _) ? listing : question;
         cost.probesByNode[node] += asked instanceof Listing listing ? listing.size() : 0;
         cost.transfersRead += asked instanceof ShardQuestions.TransferAt ? 1 : 0;
         reads.ask(shard, question, answer -> {

@@ -1,0 +1,36 @@
+package ringwatch.pipeline.check;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import ringwatch.store.Edges;
+
+/**
+ * The saved legs above a head start's base. Some may be resends, which only a notice tells. So these are all the legs that
+ * the graph will have there, and perhaps more. For any thread.
+ */
+public final class RecentLegs {
+    private final long base;
+    private final LegIndex[] indexes;
+
+    RecentLegs(long base, List<LegIndex> indexes) {
+        this.base = base;
+        this.indexes = indexes.toArray(new LegIndex[0]);
+    }
+
+    /** Adds the band's edges that lie below a position, as in a slice but in no set order. */
+    public void find(Edges.Band band, long below, LongArrayList edges) {
+        for (var index : indexes) {
+            index.find(band, base, below, edges);
+        }
+    }
+
+    /** For a position that is announced. */
+    public boolean isVoid(long position) {
+        for (var index : indexes) {
+            if (index.isVoid(position)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,294 @@
+package ringwatch.pipeline.check.trail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.HeadStart;
+import ringwatch.pipeline.check.LogTail;
+import ringwatch.tools.oracle.Oracle;
+
+/** Searches that begin before their transfers are announced give the oracle's answers at the transfers' own positions. */
+final class HeadStartTest {
+    private static final int GRAPHS = Integer.getInteger("graphs", 3000);
+
+    /** Every account with a few payments is thinned. */
+    private static final DeadEnds.Limits EAGER = new DeadEnds.Limits(1, 1, 3, 1000, 1);
+
+    private final Set<String> seen = new ConcurrentSkipListSet<>();
+
+    @Test
+    void agreesWithRecentAndVoidLegsAtEveryPlace() {
+        IntStream.range(0, GRAPHS).parallel().forEach(seed -> new Trial(seed, new Keys(seed, 4), true).run());
+
+        for (int legs = 3; legs <= 8; legs++) {
+            for (int place = 1; place <= legs; place++) {
+                assertThat(seen).contains("RING of " + legs + " with a recent leg at " + place);
+            }
+            assertThat(seen).contains("HIGH_RISK_FLOW of " + legs + " with a recent leg at 1");
+        }
+        assertThat(seen).contains("outdated");
+    }
+
+    @Test
+    void withOnlyTwoKeysEvidenceIsStillTrue() {
+        IntStream.range(0, GRAPHS / 6).parallel().forEach(seed -> new Trial(seed, new Keys(seed, 2, 1), false).run());
+
+        assertThat(seen).contains("RING of 4 with a recent leg at 2");
+    }
+
+    @Test
+    void ringOfOldLegsNeedsNoReadAfterItsNotice() {
+        var bank = new Bank();
+        bank.pay("A", "B", 100, 1);
+        long base = bank.pay("B", "C", 100, 2).position();
+        bank.graph.announce();
+        var closing = bank.pay("C", "A", 100, 3);
+
+        var start = runAhead(bank, closing, base);
+        bank.graph.announce();
+        var verdicts = new ArrayList<Optional<Evidence>>();
+        start.judge(closing, bank.graph.reads(), verdicts::add);
+
+        assertThat(verdicts).hasSize(1);
+        assertThat(verdicts.getFirst().orElseThrow().highestPosition()).isEqualTo(closing.position());
+    }
+
+    @Test
+    void wideSearchWaitsForItsNotice() {
+        var bank = new Bank();
+        long base = 0;
+        for (int i = 0; i < 5000; i++) {
+            bank.pay("FRIEND" + i, "PAYER", 100, 10 + i);
+            base = bank.pay("PAYEE", "SHOP" + i, 100, 10 + i).position();
+        }
+        bank.graph.announce();
+        var subject = bank.pay("PAYER", "PAYEE", 100, 1_000_000);
+
+        var start = runAhead(bank, subject, base);
+        assertThat(bank.work()).isBetween(256L, 2 * Bank.LIMITS.freeWork());
+
+        bank.graph.announce();
+        var verdicts = new ArrayList<Optional<Evidence>>();
+        start.judge(subject, bank.graph.reads(), verdicts::add);
+        finish(bank);
+        assertThat(verdicts).containsExactly(Optional.empty());
+    }
+
+    private static HeadStart runAhead(Bank bank, Subject subject, long base) {
+        var reads = bank.graph.reads();
+        var tail = new LogTail(bank.graph.keys());
+        var start = bank.rings.headStart(new Subject(base, subject.transfer(), subject.policy()), reads);
+        tail.onSaved(List.of(new Saved(subject.position(), new Event.Live(subject.transfer()))));
+        start.onSaved(subject.position(), tail.above(base), reads);
+        finish(bank);
+        return start;
+    }
+
+    private static void finish(Bank bank) {
+        while (bank.graph.reads().runRound()) {
+            bank.graph.background().runRound();
+        }
+    }
+
+    /** Refuses questions about anything above a position. */
+    private record UpTo(long position, Reads reads) implements Reads {
+        @Override
+        public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
+            long asked = switch (question) {
+                case Listing listing -> listing.position();
+                case Listing.Onward onward -> onward.listing().position();
+                case ShardQuestions.TransferAt at -> at.position();
+                case ShardQuestions.Describe describe -> describe.position();
+                default -> throw new AssertionError(question);
+            };
+            assertThat(asked).isLessThanOrEqualTo(position);
+            reads.ask(shard, question, then);
+        }
+
+        @Override
+        public void slowly(Consumer<Reads> rest) {
+            throw new AssertionError("A hard search has left its base");
+        }
+    }
+
+    /** One graph's transfers, in bunches that begin together, are saved together and share a notice. */
+    private final class Trial {
+        private record Begun(Reason kind, Subject subject, HeadStart start, List<Optional<Evidence>> verdicts) {}
+
+        private final int seed;
+        private final boolean isExact;
+        private final SplittableRandom random;
+        private final SmallGraph graph;
+        private final Bank bank;
+        private final LogTail tail;
+        private final Oracle oracle = new Oracle();
+        private final List<Long> voids = new ArrayList<>();
+        private final List<Name> recentIds = new ArrayList<>();
+        private long lastPosition;
+
+        Trial(int seed, Keys keys, boolean isExact) {
+            this.seed = seed;
+            this.isExact = isExact;
+            random = new SplittableRandom(seed);
+            graph = new SmallGraph(random);
+            int mostEdges = random.nextInt(3) == 0 ? Integer.MAX_VALUE : random.nextInt(1, 3);
+            long maxTrails = random.nextInt(4) == 0 ? random.nextInt(30) : Bank.LIMITS.maxTrails();
+            var limits = seed % 3 == 0 ? Bank.allHard(maxTrails) : Bank.unhindered(maxTrails);
+            bank = new Bank(keys, mostEdges, random.nextBoolean() ? 1 : 1000, limits, EAGER);
+            tail = new LogTail(keys);
+            save(new Event.HighRisk(Bank.RISKY, false));
+        }
+
+        void run() {
+            for (int from = 0, to; from < graph.payments.size(); from = to) {
+                to = Math.min(graph.payments.size(), from + random.nextInt(1, 25));
+                bank.graph.announce();
+                judge(lastPosition, saveAll(graph.payments.subList(from, to)));
+            }
+        }
+
+        private List<Subject> saveAll(List<SmallGraph.Payment> payments) {
+            var subjects = new ArrayList<Subject>();
+            voids.clear();
+            recentIds.clear();
+            for (var payment : payments) {
+                if (random.nextInt(4) == 0) {
+                    saveVoid(graph.payments.get(random.nextInt(graph.payments.size())));
+                }
+                if (random.nextInt(30) == 0) {
+                    changeTheWorld();
+                }
+                var subject = bank.pay(
+                        "A" + payment.payer(),
+                        "A" + payment.payee(),
+                        payment.amount(),
+                        payment.time(),
+                        random.nextInt(4) == 0 ? null : Bank.RISKY);
+                onSaved(new Saved(subject.position(), new Event.Live(subject.transfer())));
+                subjects.add(subject);
+                recentIds.add(subject.transfer().id());
+            }
+            return subjects;
+        }
+
+        private void judge(long base, List<Subject> subjects) {
+            if (!tail.reaches(base)) {
+                seen.add("outdated");
+                return;
+            }
+            var atBase = new UpTo(base, bank.graph.reads());
+            var begun = new ArrayList<Begun>();
+            for (var subject : subjects) {
+                begin(bank.rings, Reason.RING, subject, atBase, begun);
+                begin(bank.flows, Reason.HIGH_RISK_FLOW, subject, atBase, begun);
+            }
+            runRounds(random.nextInt(3));
+            begun.forEach(one -> one.start.onSaved(one.subject.position(), tail.above(base), atBase));
+            runRounds(random.nextInt(12));
+            tail.onAnnounced(voids.stream().mapToLong(position -> position).toArray());
+            bank.graph.announce();
+            begun.forEach(one -> one.start.judge(one.subject, bank.graph.reads(), one.verdicts::add));
+            finish(bank);
+            begun.forEach(this::compare);
+        }
+
+        private void begin(Check check, Reason kind, Subject subject, UpTo reads, List<Begun> begun) {
+            var start = check.headStart(new Subject(reads.position, subject.transfer(), subject.policy()), reads);
+            if (start != null) {
+                begun.add(new Begun(kind, subject, start, new ArrayList<>()));
+            }
+        }
+
+        private void compare(Begun one) {
+            long position = one.subject.position();
+            assertThat(one.verdicts).as("seed %s, %s", seed, one.subject).hasSize(1);
+            var found = one.verdicts.getFirst();
+            if (isExact) {
+                assertThat(found.isPresent())
+                        .as("seed %s, %s: %s", seed, one.subject, found)
+                        .isEqualTo(oracle.reasons(position).contains(one.kind));
+            }
+            found.ifPresent(evidence -> {
+                assertThat(evidence.highestPosition()).isEqualTo(position);
+                if (isExact || one.kind == Reason.RING) {
+                    assertThat(oracle.fault(position, evidence))
+                            .as("seed %s, %s: %s", seed, one.subject, evidence)
+                            .isEmpty();
+                }
+                var legs = evidence.transfers();
+                for (int i = 0; i < legs.size(); i++) {
+                    if (recentIds.contains(legs.get(i))
+                            && !legs.get(i).equals(one.subject.transfer().id())) {
+                        seen.add(one.kind + " of " + legs.size() + " with a recent leg at " + (i + 1));
+                    }
+                }
+            });
+        }
+
+        private void runRounds(int rounds) {
+            for (int round = 0; round < rounds; round++) {
+                bank.graph.reads().runRound();
+                bank.graph.background().runRound();
+            }
+        }
+
+        /** The log shows a transfer, where the graph gets no leg. */
+        private void saveVoid(SmallGraph.Payment like) {
+            lastPosition = bank.save(new Event.TokenRevoked("")).position();
+            var transfer = new Transfer(
+                    Name.of("T1"),
+                    Name.of("A" + like.payer()),
+                    Name.of("A" + like.payee()),
+                    like.amount(),
+                    like.time(),
+                    false,
+                    null);
+            tail.onSaved(List.of(new Saved(lastPosition, new Event.Live(transfer))));
+            voids.add(lastPosition);
+        }
+
+        private void changeTheWorld() {
+            var account = Name.of("A" + random.nextInt(graph.accounts));
+            save(
+                    switch (random.nextInt(5)) {
+                        case 0 ->
+                            Bank.rules(
+                                    graph.anyWindow(), graph.anyWindow(), random.nextInt(2, 9), random.nextBoolean());
+                        case 1 -> new Event.Flagged(account, Flag.EXEMPT_ACCOUNT, random.nextInt(4) == 0);
+                        case 2 -> new Event.Forgot(new Cutoff(lastPosition + 1, lastPosition / 4, 0, 0, 0, 0, 0));
+                        default -> new Event.Account(account, null, null, random.nextBoolean() ? Bank.RISKY : "DE");
+                    });
+        }
+
+        private void save(Event event) {
+            onSaved(bank.save(event));
+        }
+
+        private void onSaved(Saved saved) {
+            lastPosition = saved.position();
+            oracle.add(saved);
+            tail.onSaved(List.of(saved));
+        }
+    }
+}
