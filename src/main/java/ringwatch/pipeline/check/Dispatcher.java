@@ -73,7 +73,9 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     public LongConsumer onSent(List<Transfer> transfers, long deadlineNanos) {
         long sentNanos = loop.nowNanos();
         int size = transfers.size();
-        return headStarts.onSent(transfers).andThen(first -> onSaved(first, size, sentNanos, deadlineNanos));
+        return headStarts
+                .onSent(transfers, deadlineNanos)
+                .andThen(first -> onSaved(first, size, sentNanos, deadlineNanos));
     }
 
     private void onSaved(long firstPosition, int transfers, long sentNanos, long deadlineNanos) {
@@ -94,6 +96,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
             own.remove(resend);
         }
         headStarts.onAnnounced(notice);
+        boolean isBackedUp = worker.queueNanos() >= HEDGE_NANOS / 2;
         var begun = new Long2ObjectLinkedOpenHashMap<EarlyRun>();
         var inTime = new ArrayList<Timeline>();
         var late = new ArrayList<Timeline>();
@@ -102,7 +105,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
             if (own.containsKey(timeline.position)) {
                 timeline.end(Stage.ANNOUNCE, now);
                 timeOutIfDue(timeline, now);
-                var early = timeline.isJudged ? null : headStarts.take(timeline.position);
+                var early = timeline.isJudged || isBackedUp ? null : headStarts.take(timeline.position);
                 if (early != null) {
                     timeline.checker = self;
                     begun.put(timeline.position, early);

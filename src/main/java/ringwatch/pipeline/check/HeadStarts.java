@@ -26,6 +26,9 @@ public final class HeadStarts {
     /** Behind a longer queue, the check had better wait for its notice, when it can go to a helper. */
     private static final long MAX_QUEUE_NANOS = Nanos.millis(6);
 
+    /** A transfer with less time left has met a stall. If it times out, its head start is thrown away. */
+    private static final long LEAST_TIME_NANOS = Timeline.BUDGET_NANOS / 2;
+
     private static final int MAX_UNANNOUNCED = 1024;
 
     private record Base(long position, long index, long cameNanos) {}
@@ -59,13 +62,13 @@ public final class HeadStarts {
     }
 
     /** For a batch that leaves now. What it returns takes the first position, once the batch is saved. */
-    LongConsumer onSent(List<Transfer> transfers) {
+    LongConsumer onSent(List<Transfer> transfers, long deadlineNanos) {
         int size = transfers.size();
         if (transfers.stream().anyMatch(Transfer::stamped)) {
             // Their times are not known yet.
-            return first -> place(begin(savedAt(first, size)), first);
+            return first -> place(begin(savedAt(first, size), deadlineNanos), first);
         }
-        var lots = begin(transfers);
+        var lots = begin(transfers, deadlineNanos);
         return first -> place(lots, first);
     }
 
@@ -100,9 +103,9 @@ public final class HeadStarts {
         return transfers;
     }
 
-    private List<Lot> begin(List<Transfer> transfers) {
+    private List<Lot> begin(List<Transfer> transfers, long deadlineNanos) {
         var base = base();
-        if (base == null || !tail.reaches(base.position)) {
+        if (base == null || !tail.reaches(base.position) || deadlineNanos - loop.nowNanos() < LEAST_TIME_NANOS) {
             return List.of();
         }
         var lots = new ArrayList<Lot>(1);
