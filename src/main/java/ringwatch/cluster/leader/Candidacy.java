@@ -17,10 +17,8 @@ final class Candidacy {
 
     private static final long HOLD_NANOS = Nanos.millis(1500);
 
-    /** A decision takes three trips, so with longer ones transfers time out. The hold then passes faster. */
-    private static final long LATE_TRIP_NANOS = Nanos.millis(40);
-
-    private static final int LATE_HASTE = 3;
+    /** The hold passes this much faster while transfers time out, since waiting then costs more than a move. */
+    private static final int LATE_HASTE = 4;
 
     /** The hold passes this much faster where the leader is of no use at all. */
     private static final int HASTE = 6;
@@ -41,8 +39,8 @@ final class Candidacy {
 
     private record Heard(long nanos, @Nullable Opinion opinion) {}
 
-    /** Of the nodes that would gain: how many, how many of them are late or get no service, and the sum of this member's ranks. */
-    private record Tally(int gaining, int late, int stranded, int ranks) {}
+    /** Of the nodes that would gain: how many, how many of them get no service, and the sum of this member's ranks. */
+    private record Tally(int gaining, int stranded, int ranks) {}
 
     private final Map<Integer, Heard> heard = new HashMap<>();
     private long term;
@@ -66,7 +64,7 @@ final class Candidacy {
     }
 
     /** Returns true when it is time to take the lead from this term's leader. */
-    boolean tick(long leadersTerm, int leadersCaution, int nodes, long staleNanos, long nowNanos) {
+    boolean tick(long leadersTerm, int leadersCaution, int nodes, boolean isLate, long staleNanos, long nowNanos) {
         long stepNanos = Math.clamp(nowNanos - tickedNanos, 0, LONGEST_STEP_NANOS);
         tickedNanos = nowNanos;
         heard.values().removeIf(node -> nowNanos - node.nanos > staleNanos);
@@ -79,7 +77,7 @@ final class Candidacy {
         var tally = tally();
         // A node that gets no service counts twice. Those that only keep the log may outnumber those that serve banks.
         boolean isWanted = 2 * reach() > nodes && tally.gaining > 1 && 2 * (tally.gaining + tally.stranded) > reach();
-        int pace = 2 * tally.late > reach() ? LATE_HASTE : 1;
+        int pace = isLate ? LATE_HASTE : 1;
         evidenceNanos = Math.max(0, evidenceNanos + (isWanted ? pace : -2) * stepNanos);
         strandedNanos = isWanted && 4 * tally.stranded > reach() ? strandedNanos + stepNanos : 0;
         if (contentNanos < PROVEN_NANOS) {
@@ -99,19 +97,17 @@ final class Candidacy {
 
     private Tally tally() {
         int gaining = 0;
-        int late = 0;
         int stranded = 0;
         int ranks = 0;
         for (var node : heard.values()) {
             var opinion = node.opinion;
             if (opinion != null && opinion.term() == term && gains(opinion)) {
                 gaining++;
-                late += opinion.tripNanos() >= LATE_TRIP_NANOS ? 1 : 0;
                 stranded += opinion.leaderNanos() >= LeaderPoll.USELESS_NANOS ? 1 : 0;
                 ranks += opinion.rank();
             }
         }
-        return new Tally(gaining, late, stranded, ranks);
+        return new Tally(gaining, stranded, ranks);
     }
 
     /** The leader is much slower than this member, the node's trips show it, and it is a good part of them. */

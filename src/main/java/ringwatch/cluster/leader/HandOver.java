@@ -6,6 +6,7 @@ import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.RecentPast;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Presence;
@@ -30,6 +31,11 @@ public final class HandOver {
     /** A node that has been silent for this many gaps between pings no longer counts. */
     private static final int SILENT_GAPS = 4;
 
+    /** Transfers are late while one in so many has timed out over the next span. */
+    private static final int LATE_ONE_IN = 100;
+
+    private static final long LATE_SPAN_NANOS = Nanos.millis(500);
+
     private final Loop loop;
     private final int self;
     private final ReplicatedLog log;
@@ -38,6 +44,8 @@ public final class HandOver {
     private final LeaderPoll poll;
     private final BooleanSupplier isBackedUp;
     private final Candidacy candidacy = new Candidacy();
+    private final RecentPast transfers = new RecentPast();
+    private final RecentPast timeouts = new RecentPast();
     private boolean caughtUp;
     private boolean stopping;
     private long triedNanos;
@@ -91,7 +99,7 @@ public final class HandOver {
         poll.tick(caughtUp && !isBackedUp.getAsBoolean());
         int nodes = ledger.placement().members().size();
         boolean isWanted = candidacy.tick(
-                state.term(), poll.leadersCaution(), nodes, SILENT_GAPS * LeaderPoll.gapNanos(ledger), now);
+                state.term(), poll.leadersCaution(), nodes, isLate(now), SILENT_GAPS * LeaderPoll.gapNanos(ledger), now);
         if (now - triedNanos < RETRY_NANOS) {
             return;
         }
@@ -112,6 +120,16 @@ public final class HandOver {
             caution = candidacy.cautionAfter(poll.leadersCaution());
             log.handOver(self);
         }
+    }
+
+    private boolean isLate(long now) {
+        long timedOut = rise(timeouts, ledger.owed().timeoutsSeen(), now);
+        return LATE_ONE_IN * timedOut > rise(transfers, ledger.owed().liveTransfers(), now);
+    }
+
+    private static long rise(RecentPast past, long value, long now) {
+        past.note(now, value);
+        return value - past.at(now - LATE_SPAN_NANOS);
     }
 
     private int successor() {

@@ -30,6 +30,7 @@ public final class OwedChecks {
     private long rows;
     private long alerts;
     private long highestTimeout;
+    private long timeouts;
 
     /** The rows of the proposal that is being applied. */
     private @Nullable Rows newRows;
@@ -90,6 +91,11 @@ public final class OwedChecks {
      */
     public boolean hasTimeoutAbove(long announcedThrough) {
         return highestTimeout > announcedThrough;
+    }
+
+    /** How many this start of the node has seen in the log. It is no part of the state. */
+    public long timeoutsSeen() {
+        return timeouts;
     }
 
     /** Whether a transfer through this position could still time out. */
@@ -178,6 +184,7 @@ public final class OwedChecks {
         if (page.canTimeOut() && page.state(position) == Debts.UNDECIDED) {
             page.timeOut(position, moment.wallMicros);
             highestTimeout = Math.max(highestTimeout, position);
+            timeouts++;
             if (position <= moment.announcedThrough) {
                 addRow(page, position, TIMEOUT, moment.wallMicros, moment);
             }
