@@ -99,7 +99,12 @@ public final class HandOver {
         poll.tick(caughtUp && !isBackedUp.getAsBoolean());
         int nodes = ledger.placement().members().size();
         boolean isWanted = candidacy.tick(
-                state.term(), poll.leadersCaution(), nodes, isLate(now), SILENT_GAPS * LeaderPoll.gapNanos(ledger), now);
+                state.term(),
+                poll.leadersCaution(),
+                nodes,
+                isLate(now),
+                SILENT_GAPS * LeaderPoll.gapNanos(ledger),
+                now);
         if (now - triedNanos < RETRY_NANOS) {
             return;
         }
