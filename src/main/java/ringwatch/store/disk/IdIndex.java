@@ -23,7 +23,8 @@ import ringwatch.store.Table;
 
 /**
  * The facts of {@link Table#IDS}, each a stem and a position. RocksDB has the stem as the key and appends the positions
- * to its value, so that finding them all is one {@code get}, which Bloom filters mostly answer.
+ * to its value, so that finding them all is one {@code get}, which Bloom filters mostly answer. A stem that is certainly new is
+ * put instead, since a compaction takes much longer over something to append.
  */
 final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
     private static final Codec<Long> POSITION = Codec.of(Long.class);
@@ -31,7 +32,9 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
 
     /** Ids of the generation that came first, and one position for each place, which is a shard and a digest. */
     static final class Buffer {
+        /** Negated where the stem is certainly new. */
         private final Long2LongOpenHashMap positions;
+
         private int generation;
 
         Buffer(int capacity) {
@@ -39,17 +42,17 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         }
 
         /** Returns whether it had room. */
-        boolean add(int ofGeneration, long place, long position) {
+        boolean add(int ofGeneration, long place, long position, boolean isNew) {
             generation = positions.isEmpty() ? ofGeneration : generation;
             if (generation != ofGeneration) {
                 return false;
             }
-            long other = positions.putIfAbsent(place, position);
-            return other == NONE || other == position;
+            long other = positions.putIfAbsent(place, isNew ? -position : position);
+            return other == NONE || Math.abs(other) == position;
         }
 
         long get(int ofGeneration, long place) {
-            return generation == ofGeneration ? positions.get(place) : NONE;
+            return generation == ofGeneration ? Math.abs(positions.get(place)) : NONE;
         }
     }
 
@@ -69,13 +72,18 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         int generation = ByteBuffer.wrap(fact.key()).getInt();
         long place = placeOf(fact.shard(), fact.key());
         long position = FactKey.number(fact.key());
+        LongSet waiting;
         synchronized (this) {
-            if (seen != null) {
-                seen.add(place);
-            }
-            if (fill(1).add(generation, place, position)) {
+            boolean isNew = seen != null && seen.add(place);
+            if (fill(1).add(generation, place, position, isNew)) {
                 return;
             }
+            waiting = new LongArraySet();
+            addBuffered(filling(), generation, place, waiting);
+            addBuffered(draining(), generation, place, waiting);
+        }
+        if (!waiting.isEmpty()) {
+            drain(); // A put of this stem that came later would overwrite the position.
         }
         column.db().merge(column.family(), column.unlogged(), storedKey(generation, place), POSITION.encode(position));
     }
@@ -122,7 +130,12 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         LongArrays.radixSort(places, positions);
         var out = new SliceWriter(column);
         for (int i = 0; i < count; i++) {
-            out.merge(storedKey(buffer.generation, places[i]), POSITION.encode(positions[i]));
+            var key = storedKey(buffer.generation, places[i]);
+            if (positions[i] < 0) {
+                out.put(key, POSITION.encode(-positions[i]));
+            } else {
+                out.merge(key, POSITION.encode(positions[i]));
+            }
         }
         out.flush();
     }

@@ -17,9 +17,12 @@ final class SeenIds {
         words = new long[Math.toIntExact(bytes / Long.BYTES)];
     }
 
-    void add(long place) {
+    /** Returns true only if the place is certainly new. */
+    boolean add(long place) {
         long hash = HashCommon.murmurHash3(place);
-        words[wordOf(hash)] |= bitsOf(hash);
+        long before = words[wordOf(hash)];
+        words[wordOf(hash)] = before | bitsOf(hash);
+        return (~before & bitsOf(hash)) != 0;
     }
 
     boolean mayHave(long place) {
