@@ -12,8 +12,18 @@ import ringwatch.base.model.Name;
  * @param fillings {@code width} bytes for each name
  */
 record NameColumn(List<Stem> stems, NumberColumn stemNumbers, int width, byte[] fillings) {
+    private static final int BATCH_NAMES = 32;
+
     /** A packed name with zeros where its serial part was. */
-    record Stem(byte[] blank, Name.Serial serial) {}
+    record Stem(byte[] blank, Name.Serial serial) {
+        void spell(byte[] fillings, int from, byte[] into, int at) {
+            System.arraycopy(blank, 0, into, at, blank.length);
+            System.arraycopy(fillings, from, into, at + serial.start(), serial.length());
+            if (serial.apart() > 0) {
+                into[at + serial.apart()] = fillings[from + serial.length()];
+            }
+        }
+    }
 
     static NameColumn of(List<Name> names) {
         var serials = names.stream().map(Name::serial).toList();
@@ -41,15 +51,26 @@ record NameColumn(List<Stem> stems, NumberColumn stemNumbers, int width, byte[] 
         return new Name(packed);
     }
 
-    /** The keys of the first so many names, with no object made for any. */
+    /**
+     * The keys of the first so many names, with no object made for any. It spells out a batch of them before it hashes one,
+     * since a word that was just written in pieces is slow to read.
+     */
     long[] keys(Keys keys, int count) {
-        var scratch = stems.stream().map(stem -> new Name(stem.blank.clone())).toArray(Name[]::new);
-        var serials = stems.stream().map(Stem::serial).toArray(Name.Serial[]::new);
+        var known = stems.toArray(Stem[]::new);
+        int stride = stems.stream().mapToInt(stem -> stem.blank.length).max().orElse(0);
+        var spelled = new byte[BATCH_NAMES * stride];
+        var lengths = new int[BATCH_NAMES];
         var all = new long[count];
-        for (int i = 0; i < count; i++) {
-            int number = (int) stemNumbers.get(i);
-            serials[number].fillIn(scratch[number].packed(), fillings, i * width);
-            all[i] = keys.key(scratch[number]);
+        for (int first = 0; first < count; first += BATCH_NAMES) {
+            int names = Math.min(BATCH_NAMES, count - first);
+            for (int i = 0; i < names; i++) {
+                var stem = known[(int) stemNumbers.get(first + i)];
+                lengths[i] = stem.blank.length;
+                stem.spell(fillings, (first + i) * width, spelled, i * stride);
+            }
+            for (int i = 0; i < names; i++) {
+                all[first + i] = keys.key(spelled, i * stride, lengths[i]);
+            }
         }
         return all;
     }

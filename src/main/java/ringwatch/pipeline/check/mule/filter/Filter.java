@@ -36,6 +36,7 @@ public final class Filter {
     public final MuleLegs legs;
 
     private final LinkGraph.Context context;
+    private final KeySieve muleKeys = new KeySieve();
     private final LongAdder misled = new LongAdder();
     /** Each change makes a new one. */
     private volatile Map<Name, LinkGraph> wide = Map.of();
@@ -55,7 +56,10 @@ public final class Filter {
         staleBytes = state.staleBytes;
         lastRemoval = state.lastRemoval;
         for (int entry = 0; entry < log.end(); entry = log.after(entry)) {
-            mules += log.kind(entry) == Level.MULE.ordinal() ? 1 : 0;
+            if (log.kind(entry) == Level.MULE.ordinal()) {
+                mules++;
+                muleKeys.add(log.key(entry));
+            }
         }
     }
 
@@ -98,7 +102,7 @@ public final class Filter {
     }
 
     boolean watches(long account) {
-        return graph.log.newest(Level.MULE.ordinal(), account) != EntryLog.NONE;
+        return muleKeys.mayHave(account) && graph.log.newest(Level.MULE.ordinal(), account) != EntryLog.NONE;
     }
 
     /** Takes a mule that was flagged before the filter began. */
@@ -176,6 +180,7 @@ public final class Filter {
 
     private void readMule(Name mule, long since) {
         mules++;
+        muleKeys.add(context.keys().key(mule));
         graph.read(Level.MULE, mule, since);
     }
 
