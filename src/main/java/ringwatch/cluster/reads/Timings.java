@@ -18,7 +18,7 @@ final class Timings {
     /** The share goes from none to all in no less than this time, and in no fewer than the next number of messages. */
     private static final long SWING_NANOS = Nanos.millis(400);
 
-    private static final int SWING_MESSAGES = 20;
+    private static final int SWING_MESSAGES = 8;
 
     /** A copy that has not been timed for this long is pinged, so that no question is risked on finding out. */
     private static final long STALE_NANOS = Nanos.millis(400);
