@@ -1,38 +1,52 @@
 package ringwatch.base.loop;
 
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 
-/** Runs a task once for any number of requests, and no more often than a gap allows. This is how work forms batches. */
+/**
+ * Runs a task once for any number of requests, and no more often than a gap allows. This is how work forms batches.
+ *
+ * <p>Each run sets the timer for the end of its gap. So a request from another thread within the gap wakes nobody.
+ */
 public final class Coalescer {
+    private enum State {
+        IDLE,
+        RESTING,
+        REQUESTED
+    }
+
     private final Loop loop;
     private final long gapNanos;
     private final Runnable task;
-    private final AtomicBoolean requested = new AtomicBoolean();
-    private volatile long lastRunNanos;
+    private final Runnable run = this::run;
+    private final Runnable endRest = this::endRest;
+    private final AtomicReference<State> state = new AtomicReference<>(State.IDLE);
 
     public Coalescer(Loop loop, long gapNanos, Runnable task) {
         this.loop = loop;
         this.gapNanos = gapNanos;
         this.task = task;
-        this.lastRunNanos = loop.nowNanos() - gapNanos;
     }
 
     /** From any thread. The task will start after this call. */
     public void request() {
-        if (requested.get() || !requested.compareAndSet(false, true)) {
-            return;
-        }
-        long waitNanos = lastRunNanos + gapNanos - loop.nowNanos();
-        if (waitNanos > 0) {
-            loop.after(waitNanos, this::run);
-        } else {
-            loop.execute(this::run);
+        if (state.get() != State.REQUESTED && state.getAndSet(State.REQUESTED) == State.IDLE) {
+            loop.execute(run);
         }
     }
 
     private void run() {
-        lastRunNanos = loop.nowNanos();
-        requested.set(false);
+        if (gapNanos > 0) {
+            state.set(State.RESTING);
+            loop.after(gapNanos, endRest);
+        } else {
+            state.set(State.IDLE);
+        }
         task.run();
+    }
+
+    private void endRest() {
+        if (!state.compareAndSet(State.RESTING, State.IDLE)) {
+            run();
+        }
     }
 }

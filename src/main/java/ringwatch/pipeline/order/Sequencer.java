@@ -13,6 +13,9 @@ import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.uplink.Uplink;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import ringwatch.base.wire.Codec;
 import ringwatch.pipeline.announce.Announcer;
 
 /**
@@ -33,6 +36,8 @@ public final class Sequencer {
     /** Past this, proposals are dropped. Their senders offer them again. */
     private static final long MAX_WAITING_BYTES = 32 << 20;
 
+    private record Arrived(int from, Uplink.Message message) {}
+
     private final Loop loop;
     private final ReplicatedLog log;
     private final Ledger ledger;
@@ -43,6 +48,9 @@ public final class Sequencer {
     private final Backstop backstop = new Backstop();
     private final EntryBuilder entry = new EntryBuilder();
     private final Coalescer appending;
+    /** Messages wait here for the next entry, so that the front loop wakes once for them all. */
+    private final Queue<Arrived> arrived = new ConcurrentLinkedQueue<>();
+
     private final ArrayDeque<byte[]> waiting = new ArrayDeque<>();
     private final LongArrayFIFOQueue underWayNanos = new LongArrayFIFOQueue();
     private long waitingBytes;
@@ -67,7 +75,10 @@ public final class Sequencer {
         this.announcer = new Announcer(ledger.placement().copies().size());
         long gapNanos = Math.min(ledger.placement().members().size() * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS);
         this.appending = new Coalescer(loop, Math.max(leastGapNanos, gapNanos), this::append);
-        mesh.listen(Uplink.Message.class, loop, this::onMessage);
+        mesh.listen(Uplink.Message.class, Codec.of(Uplink.Message.class), (from, message) -> {
+            arrived.add(new Arrived(from, message));
+            appending.request();
+        });
     }
 
     public boolean leads() {
@@ -93,13 +104,13 @@ public final class Sequencer {
         }
     }
 
-    private void onMessage(int from, Uplink.Message message) {
-        if (message.held() != null) {
-            announcer.onReport(from, message.held());
-        }
-        if (leads()) {
-            message.proposals().forEach(this::enqueue);
-            appending.request();
+    private void takeArrived() {
+        for (var next = arrived.poll(); next != null; next = arrived.poll()) {
+            var held = next.message.held();
+            if (held != null) {
+                announcer.onReport(next.from, held);
+            }
+            next.message.proposals().forEach(this::enqueue);
         }
     }
 
@@ -111,6 +122,7 @@ public final class Sequencer {
     }
 
     private void append() {
+        takeArrived();
         var state = log.state();
         if (state.leader() != self) {
             waiting.clear();
