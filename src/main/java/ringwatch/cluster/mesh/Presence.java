@@ -28,8 +28,12 @@ public final class Presence {
     private static final long PROMPT_NANOS = Nanos.millis(30);
     private static final long STALE_NANOS = Nanos.seconds(2);
 
+    /** Time for a ping that is due to be late. */
+    private static final long SLACK_NANOS = Nanos.millis(30);
+
+    /** With the sender's status if its last ping was answered. Then both ways work, and the receiver need not ask too. */
     @WireId(3)
-    record Ping() {}
+    record Ping(@Nullable NodeStatus status) {}
 
     private static final class Peer {
         volatile @Nullable NodeStatus status;
@@ -37,12 +41,16 @@ public final class Presence {
         volatile boolean doubted;
         volatile long heardNanos;
         long askedNanos;
+        /** Until then it needs no routine ping. */
+        long excusedNanos;
+
         long unansweredSinceNanos;
         boolean unanswered;
 
         Peer(long nowNanos) {
             heardNanos = nowNanos;
             askedNanos = nowNanos - ROUTINE_NANOS;
+            excusedNanos = nowNanos;
         }
     }
 
@@ -62,7 +70,7 @@ public final class Presence {
         this.leadership = leadership;
         this.tickedNanos = loop.nowNanos();
         mesh.listen(NodeStatus.class, loop, (_, status) -> hear(status));
-        mesh.listen(Ping.class, loop, (from, _) -> lastStatus(mesh.self()).ifPresent(own -> mesh.send(from, own)));
+        mesh.listen(Ping.class, loop, this::onPing);
     }
 
     /** Names nodes that an old or empty ledger may not know yet. They may be the only ones left to catch up from. */
@@ -146,14 +154,24 @@ public final class Presence {
         }
         // A ping may be lost, so it is repeated, but only a few times before the node counts as silent.
         boolean urgent = !peer.silent && (peer.doubted || peer.unanswered);
-        if (now - peer.askedNanos >= (urgent ? URGENT_NANOS : ROUTINE_NANOS)) {
+        long sinceNanos = now - peer.askedNanos;
+        if (urgent ? sinceNanos >= URGENT_NANOS : sinceNanos >= ROUTINE_NANOS && now - peer.excusedNanos >= 0) {
             peer.askedNanos = now;
             peer.doubted = false;
+            mesh.send(node, new Ping(peer.unanswered || peer.silent ? null : peer(mesh.self()).status));
             if (!peer.unanswered) {
                 peer.unanswered = true;
                 peer.unansweredSinceNanos = now;
             }
-            mesh.send(node, new Ping());
+        }
+    }
+
+    private void onPing(int from, Ping ping) {
+        lastStatus(mesh.self()).ifPresent(own -> mesh.send(from, own));
+        var peer = peer(from);
+        if (ping.status != null && !peer.silent && !peer.unanswered) {
+            hear(ping.status);
+            peer.excusedNanos = loop.nowNanos() + ROUTINE_NANOS + SLACK_NANOS;
         }
     }
 
