@@ -115,6 +115,7 @@ public final class FeedServer {
     private final RecentEntries recent;
     private final Coalescer serving;
     private volatile boolean hasReaders;
+    private volatile int[] readers = {};
     private final Map<Integer, Stream> streams = new TreeMap<>();
     private final Map<Integer, Watch> watches = new TreeMap<>();
 
@@ -135,6 +136,11 @@ public final class FeedServer {
         if (hasReaders) {
             serving.request();
         }
+    }
+
+    /** From any thread: the nodes that keep up with a stream from this one. */
+    public int[] readers() {
+        return readers;
     }
 
     private void onRequest(int from, Request request) {
@@ -166,6 +172,10 @@ public final class FeedServer {
         if (state.counts()) {
             watches.entrySet().removeIf(watch -> tell(watch.getKey(), newsAfter.apply(watch.getValue().after)));
         }
+        readers = streams.entrySet().stream()
+                .filter(stream -> stream.getValue().hasRoom())
+                .mapToInt(Map.Entry::getKey)
+                .toArray();
         hasReaders = !streams.isEmpty() || !watches.isEmpty();
     }
 

@@ -63,7 +63,7 @@ final class FeedSource {
     private final LongSupplier through;
     private final BooleanSupplier isBackedUp;
     private @Nullable RelayChoice relayChoice;
-    private int source = ReplicatedLog.NOBODY;
+    private volatile int source = ReplicatedLog.NOBODY;
     private int leader = ReplicatedLog.NOBODY;
     private long electedNanos;
     private long choices;
@@ -106,6 +106,11 @@ final class FeedSource {
         this.electedNanos = returnedNanos;
         mesh.listen(FeedServer.Ahead.class, loop, this::onAhead);
         mesh.listen(FeedServer.NotKept.class, loop, (from, _) -> onTrimmed(from));
+    }
+
+    /** From any thread. */
+    int current() {
+        return source;
     }
 
     /** More has come from the given node, which may be this one. */

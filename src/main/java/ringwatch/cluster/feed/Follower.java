@@ -140,6 +140,11 @@ public final class Follower {
         return backlogBytes.get() >= maxBacklogBytes;
     }
 
+    /** From any thread: the member that streams the log to this node, if any does. */
+    public int feeder() {
+        return source.current();
+    }
+
     private void readOwnSeat() {
         var state = log.state();
         leadership.hear(mesh.self(), state.term(), state.leader());

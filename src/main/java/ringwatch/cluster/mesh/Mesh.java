@@ -73,13 +73,16 @@ public final class Mesh {
 
     /** Call it once all listeners are set. */
     public void open() {
-        transport.listen((from, frame) -> {
-            var in = new Input(frame);
-            var kind = byTag.get(in.readInt());
-            if (kind != null) {
-                kind.receive(from, in);
-            }
-        });
+        transport.listen(this::receive);
+    }
+
+    /** Gives a frame to its listener. It may have come inside another node's message. */
+    public void receive(int from, byte[] frame) {
+        var in = new Input(frame);
+        var kind = byTag.get(in.readInt());
+        if (kind != null) {
+            kind.receive(from, in);
+        }
     }
 
     /** In the link's next packet, which leaves at once if the link is idle. */

@@ -10,12 +10,14 @@ import ringwatch.base.model.Member;
 public interface Transport {
     int MAX_FRAME_BYTES = 64 << 20;
 
-    /** How a frame travels. The first two share a connection, and each of the others has its own. */
+    /** How a frame travels. The first three share a connection, and each of the others has its own. */
     enum Way {
         /** For a sender that has gathered a batch by its own clock. It takes along all that waits for the next packet. */
         AT_ONCE,
         /** A busy link sends one packet a tick, and an idle one sends at once. */
         NEXT_PACKET,
+        /** In a packet that leaves for another frame's sake, or by itself if none does for 10 ms. */
+        ALONG,
         /** For a large frame that someone waits for, so that small ones do not stand behind it. */
         LARGE,
         /** For work that nobody waits for. */

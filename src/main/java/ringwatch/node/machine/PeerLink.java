@@ -17,6 +17,7 @@ import ringwatch.base.loop.Nanos;
  */
 final class PeerLink {
     private static final long RECONNECT_NANOS = Nanos.millis(20);
+    private static final long ALONG_NANOS = Nanos.millis(10);
 
     private final Bootstrap bootstrap;
     private final Ticker ticker;
@@ -25,10 +26,12 @@ final class PeerLink {
     private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean busy = new AtomicBoolean();
     private final AtomicBoolean flushing = new AtomicBoolean();
+    private final AtomicBoolean awaitsCompany = new AtomicBoolean();
 
     // Owned by the ticker's thread.
     private final List<byte[]> packet = new ArrayList<>();
     private @Nullable Channel channel;
+    private long flushes;
     private long attemptNanos = System.nanoTime() - RECONNECT_NANOS;
 
     PeerLink(Bootstrap bootstrap, Ticker ticker, byte[] hello, SentCounts counts) {
@@ -58,6 +61,27 @@ final class PeerLink {
                 flush();
             });
         }
+    }
+
+    /** From any thread. */
+    void sendAlong(byte[] frame) {
+        frames.add(frame);
+        if (!awaitsCompany.getAndSet(true)) {
+            onLoop(this::awaitCompany);
+        }
+    }
+
+    /** If a packet has left meanwhile, the frames that wait now came after it, and get their own time. */
+    private void awaitCompany() {
+        long before = flushes;
+        ticker.after(ALONG_NANOS, () -> {
+            awaitsCompany.set(false);
+            if (flushes == before) {
+                flush();
+            } else if (!frames.isEmpty() && !awaitsCompany.getAndSet(true)) {
+                awaitCompany();
+            }
+        });
     }
 
     /** From any thread: sends on a connection that the other node made, from now on. */
@@ -97,6 +121,7 @@ final class PeerLink {
         if (packet.isEmpty()) {
             return false;
         }
+        flushes++;
         if ((channel == null || !channel.isOpen()) && System.nanoTime() - attemptNanos >= RECONNECT_NANOS) {
             connect();
         }

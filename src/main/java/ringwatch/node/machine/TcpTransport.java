@@ -137,6 +137,7 @@ final class TcpTransport implements Transport, AutoCloseable {
             switch (way) {
                 case AT_ONCE -> link.main.sendAtOnce(frame);
                 case NEXT_PACKET -> link.main.sendInNextPacket(frame);
+                case ALONG -> link.main.sendAlong(frame);
                 case LARGE -> link.large.sendAtOnce(frame);
                 case BACKGROUND -> link.background.sendAtOnce(frame);
             }

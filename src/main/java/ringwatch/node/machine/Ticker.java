@@ -25,21 +25,21 @@ final class Ticker {
     void add(PeerLink link) {
         busy.add(link);
         if (busy.size() == 1) {
-            awaitTick();
+            after(TICK_NANOS, this::tick);
         }
     }
 
     private void tick() {
         busy.removeIf(link -> !link.onTick());
         if (!busy.isEmpty()) {
-            awaitTick();
+            after(TICK_NANOS, this::tick);
         }
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a tick.
-    private void awaitTick() {
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the task.
+    void after(long delayNanos, Runnable task) {
         if (!loop.isShuttingDown()) {
-            loop.schedule(this::tick, TICK_NANOS, TimeUnit.NANOSECONDS);
+            loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
         }
     }
 }

@@ -2,10 +2,13 @@ package ringwatch.pipeline.order;
 
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.wire.Codec;
 import ringwatch.cluster.ledger.EntryBuilder;
 import ringwatch.cluster.ledger.Envelope;
 import ringwatch.cluster.ledger.Ledger;
@@ -13,9 +16,6 @@ import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.uplink.Uplink;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import ringwatch.base.wire.Codec;
 import ringwatch.pipeline.announce.Announcer;
 
 /**

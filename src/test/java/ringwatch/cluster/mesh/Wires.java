@@ -46,7 +46,9 @@ public final class Wires {
             public void send(int to, byte[] frame, Way way) {
                 hops.add(new Hop(id, to, way));
                 if (!isLost.test(hops.getLast())) {
-                    loop.after(Nanos.millis(1), () -> Objects.requireNonNull(receivers.get(to)).receive(id, frame));
+                    loop.after(
+                            Nanos.millis(1),
+                            () -> Objects.requireNonNull(receivers.get(to)).receive(id, frame));
                 }
             }
         });

@@ -126,6 +126,27 @@ class TcpTransportTest {
         }
     }
 
+    @Test
+    void framesThatGoAlongShareAPacketAndNeverWaitForGood() throws InterruptedException {
+        var heard = new LinkedBlockingQueue<Byte>();
+        try (var sender = new TcpTransport(CLUSTER, lower, Optional.empty());
+                var receiver = new TcpTransport(CLUSTER, higher, Optional.empty())) {
+            sender.meet(List.of(higher));
+            receiver.listen((_, frame) -> heard.add(frame[0]));
+            long start = System.nanoTime();
+            for (byte i = 0; i < 100; i++) {
+                sender.send(higher.id(), new byte[] {i}, i % 20 == 0 ? Way.AT_ONCE : Way.ALONG);
+                LockSupport.parkNanos(200_000);
+            }
+            for (byte i = 0; i < 100; i++) {
+                assertThat(heard.take()).isEqualTo(i);
+            }
+            long waits = (System.nanoTime() - start) / MILLISECONDS.toNanos(10);
+
+            assertThat(sender.counts().packets.sum()).isLessThanOrEqualTo(1 + 5 + waits);
+        }
+    }
+
     /** A connection changes threads just after its handshake, with frames on their way. */
     @Test
     void withTlsEveryWayCarriesAllItsFramesInOrderAndAnswersComeBack(@TempDir Path dir) throws InterruptedException {
