@@ -24,6 +24,7 @@ public record Call(
     public static final String NDJSON = "application/x-ndjson";
     public static final String XML = "application/xml";
     private static final byte[] NO_BODY = {};
+    private static final int SMALL_BYTES = 512;
     private static final String TRANSFERS = "/v1/transfers";
 
     public Call(HttpMethod method, String path, @Nullable String contentType, byte[] body, boolean repeatable) {
@@ -37,6 +38,10 @@ public record Call(
 
     boolean isTransfers() {
         return path.equals(TRANSFERS);
+    }
+
+    boolean isSmallTransfer() {
+        return body.length <= SMALL_BYTES && isTransfers();
     }
 
     boolean isChunk() {

@@ -14,6 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One thread of the client, with its own connection to each node. It picks nodes and retries. */
@@ -23,6 +26,10 @@ final class Lane extends VerticleBase {
     private static final int WINDOW_BYTES = 4 << 20;
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final int MAX_DOUBLINGS = 5;
+
+    /** More would make a queue of checks at the node that takes them. */
+    static final int MOST_TOGETHER = 8;
+
     private static final int REFUSED = 429;
     private static final int UNAVAILABLE = 503;
     private static final int UNKNOWN = 504;
@@ -35,6 +42,8 @@ final class Lane extends VerticleBase {
     private final HttpVersion version;
     private final List<Link> links = new ArrayList<>();
     private final NodeWeights shares;
+    private final Queue<Exchange> waiting = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger waitingCount = new AtomicInteger();
     /** Each node earns its share at each turn, and gets a call once it has earned a whole one. */
     private final double[] credit;
 
@@ -93,8 +102,34 @@ final class Lane extends VerticleBase {
     /** Any thread may call. */
     CompletableFuture<Reply> send(Call call) {
         var exchange = new Exchange(call);
-        context.runOnContext(_ -> exchange.attempt());
+        waiting.add(exchange);
+        if (waitingCount.getAndIncrement() == 0) {
+            context.runOnContext(_ -> sendWaiting());
+        }
         return exchange.reply;
+    }
+
+    /** Any thread may call: whether one more call would leave together with some that are waiting. */
+    boolean isGathering() {
+        return waitingCount.get() % MOST_TOGETHER != 0;
+    }
+
+    /**
+     * Small transfers that are waiting together go to the same node. They then share a packet, and their answers mostly do too.
+     * None waits for company.
+     */
+    private void sendWaiting() {
+        int count = waitingCount.get();
+        int together = 0;
+        for (int i = 0; i < count; i++) {
+            var exchange = waiting.remove();
+            boolean isSmall = exchange.call.isSmallTransfer();
+            exchange.attempt(stays || (isSmall && together % MOST_TOGETHER != 0));
+            together = isSmall ? together + 1 : 0;
+        }
+        if (waitingCount.addAndGet(-count) > 0) {
+            context.runOnContext(_ -> sendWaiting());
+        }
     }
 
     /** The next node in turn that is not shunned and is owed a call, or simply the next if all are shunned. */
@@ -157,9 +192,9 @@ final class Lane extends VerticleBase {
             this.call = call;
         }
 
-        void attempt() {
+        void attempt(boolean atLastNode) {
             if (!reply.isDone()) {
-                boolean again = stays && retries == 0 && !links.get(turn).shunned();
+                boolean again = atLastNode && !links.get(turn).shunned();
                 var link = again ? links.get(turn) : call.isChunk() && retries == 0 ? pickLeastBusy() : pick();
                 node = turn;
                 attemptNanos = System.nanoTime();
@@ -210,7 +245,7 @@ final class Lane extends VerticleBase {
 
         private void retryIn(long millis) {
             retries++;
-            vertx.setTimer(millis, _ -> attempt());
+            vertx.setTimer(millis, _ -> attempt(false));
         }
 
         private void fail(String message) {

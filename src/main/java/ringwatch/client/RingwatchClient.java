@@ -21,7 +21,8 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Calls a cluster. Any thread may use it; futures complete on the client's own threads, which must not be blocked.
  *
- * <p>Calls go to the nodes in turn, but a node that answers transfers more slowly than the others gets fewer. One that is refused (429) is sent again after {@code Retry-After}. One that is
+ * <p>Calls go to the nodes in turn, but a node that answers transfers more slowly than the others gets fewer.
+ * Up to eight single transfers that are submitted at the same moment share a turn. A call that is refused (429) is sent again after {@code Retry-After}. One that is
  * {@linkplain Call#repeatable repeatable} also goes to another node after 503, 504, a broken connection or a node's
  * silence. When {@link ClientSettings#retryFor} has passed, the last answer stands, or else {@link CallFailed}.
  */
@@ -62,7 +63,12 @@ public final class RingwatchClient implements AutoCloseable {
 
     /** Any call of the API. */
     public CompletableFuture<Reply> call(Call call) {
-        return lanes.get(Math.floorMod(turn.getAndIncrement(), lanes.size())).send(call);
+        var last = lane(turn.get());
+        return (call.isSmallTransfer() && last.isGathering() ? last : lane(turn.incrementAndGet())).send(call);
+    }
+
+    private Lane lane(int atTurn) {
+        return lanes.get(Math.floorMod(atTurn, lanes.size()));
     }
 
     public CompletableFuture<Reply> get(String path) {

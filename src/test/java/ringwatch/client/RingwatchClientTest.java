@@ -49,9 +49,9 @@ class RingwatchClientTest {
         try (var node = new FakeNode(_ -> {});
                 var client = new RingwatchClient(FakeNode.settings(node).withThreads(threads))) {
             var answeredOn = Stream.generate(() -> client.submit(TRANSFER).thenApply(_ -> Thread.currentThread()))
-                    .limit(threads)
+                    .limit((long) threads * Lane.MOST_TOGETHER)
                     .toList();
-            while (node.seen.size() < threads) {
+            while (node.seen.size() < answeredOn.size()) {
                 LockSupport.parkNanos(1_000_000);
             }
             node.seen.forEach(call -> call.answer(200, "{}"));
@@ -59,7 +59,24 @@ class RingwatchClientTest {
             while (!answeredOn.stream().allMatch(CompletableFuture::isDone)) {
                 LockSupport.parkNanos(1_000_000);
             }
-            assertThat(answeredOn).map(CompletableFuture::join).doesNotHaveDuplicates();
+            assertThat(answeredOn.stream().map(CompletableFuture::join).distinct()).hasSize(threads);
+        }
+    }
+
+    @Test
+    void transfersThatWaitTogetherGoToOneNodeInEights() {
+        var answerFirst = new CompletableFuture<Boolean>();
+        try (var one = new FakeNode(call -> call.answer(answerFirst.join() ? 200 : 500, "{}"));
+                var other = new FakeNode(call -> call.answer(answerFirst.join() ? 200 : 500, "{}"));
+                var client = new RingwatchClient(FakeNode.settings(one, other))) {
+            // They are submitted on the client's one thread, so none can leave before the last has come.
+            var submitted = client.submit(TRANSFER)
+                    .thenApply(_ -> Stream.generate(() -> client.submit(TRANSFER)).limit(16).toList());
+            answerFirst.complete(true);
+
+            var nodes = submitted.join().stream().map(reply -> reply.join().node()).toList();
+            assertThat(nodes.subList(0, 8)).containsOnly(nodes.getFirst());
+            assertThat(nodes.subList(8, 16)).containsOnly(nodes.getLast()).doesNotContain(nodes.getFirst());
         }
     }
 

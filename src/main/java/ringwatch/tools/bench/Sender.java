@@ -14,6 +14,7 @@ import ringwatch.tools.audit.Faults;
 import ringwatch.tools.audit.Reasons;
 import ringwatch.tools.audit.Records;
 import ringwatch.tools.generate.Rows;
+import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -26,6 +27,7 @@ final class Sender {
 
     private static final Duration LAST_ANSWER_PATIENCE = Duration.ofMinutes(2);
     private static final long LEAST_SLEEP_NANOS = 500_000;
+    private static final int MOST_AT_ONCE = 32;
 
     private final Records records;
     private final Banks banks;
@@ -57,11 +59,19 @@ final class Sender {
         double mostWaiting = schedule.ownRate() * GIVE_UP_BEHIND.toSeconds() + schedule.lines();
         int turn = 0;
         while (turn < turns && turn - answered <= mostWaiting) {
-            var bodies = bodies(turn);
-            awaitTurn(turn);
-            sent = turn + bodies.size();
-            send(turn, bodies);
-            turn += bodies.size();
+            // Those that are due by the next waking are made before the sleep, and then leave together.
+            long wakeNanos = wakeNanos(turn);
+            int first = turn;
+            var calls = new ArrayList<Supplier<CompletableFuture<Reply>>>();
+            do {
+                calls.add(prepare(turn));
+                turn += schedule.lines();
+            } while (turn < turns && calls.size() < MOST_AT_ONCE && startNanos + schedule.dueNanos(turn) <= wakeNanos);
+            parkUntil(wakeNanos);
+            sent = turn;
+            for (int i = 0; i < calls.size(); i++) {
+                send(first + i * schedule.lines(), calls.get(i));
+            }
         }
         isSending = false;
         awaitAnswers();
@@ -81,13 +91,11 @@ final class Sender {
         errors.unless(waiting() == 0, () -> waiting() + " transfers were never answered");
     }
 
-    /** Sleeps long enough for a few requests to fall due and share the cost of waking. The wait counts as latency. */
-    private void awaitTurn(int turn) {
+    /** It sleeps long enough for a few requests to fall due and share the cost of waking. The wait counts as latency. */
+    private long wakeNanos(int turn) {
         long dueNanos = startNanos + schedule.dueNanos(turn);
         long nowNanos = System.nanoTime();
-        if (dueNanos > nowNanos) {
-            parkUntil(Math.max(dueNanos, nowNanos + LEAST_SLEEP_NANOS));
-        }
+        return dueNanos > nowNanos ? Math.max(dueNanos, nowNanos + LEAST_SLEEP_NANOS) : nowNanos;
     }
 
     int sent() {
@@ -123,13 +131,18 @@ final class Sender {
         return bodies;
     }
 
-    private void send(int firstTurn, List<byte[]> bodies) {
-        var client = records.client();
-        var answer = bodies.size() == 1
-                ? client.call(banks.sign(
-                        Call.transfers(Call.JSON, bodies.getFirst()), answers.meridian, schedule.liveIndex(firstTurn)))
-                : client.submitLines(bodies);
-        CompletableFuture<?> _ = answer.thenAccept(reply -> onReply(firstTurn, reply))
+    private Supplier<CompletableFuture<Reply>> prepare(int firstTurn) {
+        var bodies = bodies(firstTurn);
+        if (bodies.size() > 1) {
+            return () -> records.client().submitLines(bodies);
+        }
+        var call = banks.sign(
+                Call.transfers(Call.JSON, bodies.getFirst()), answers.meridian, schedule.liveIndex(firstTurn));
+        return () -> records.client().call(call);
+    }
+
+    private void send(int firstTurn, Supplier<CompletableFuture<Reply>> call) {
+        CompletableFuture<?> _ = call.get().thenAccept(reply -> onReply(firstTurn, reply))
                 .exceptionally(failure -> onFailure(firstTurn, failure));
     }
 

@@ -60,7 +60,7 @@ class PresenceTest {
         var presence = new Presence(loop, mesh, Ledgers.ofNodes(5), new Leadership(id));
         presence.hear(Statuses.ready(id));
         mesh.open();
-        loop.after(Nanos.millis(5 * id), () -> loop.every(Nanos.millis(10), presence::tick));
+        loop.after(Nanos.millis(5L * id), () -> loop.every(Nanos.millis(10), presence::tick));
         return presence;
     }
 }
