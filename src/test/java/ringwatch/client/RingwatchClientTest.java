@@ -59,7 +59,8 @@ class RingwatchClientTest {
             while (!answeredOn.stream().allMatch(CompletableFuture::isDone)) {
                 LockSupport.parkNanos(1_000_000);
             }
-            assertThat(answeredOn.stream().map(CompletableFuture::join).distinct()).hasSize(threads);
+            assertThat(answeredOn.stream().map(CompletableFuture::join).distinct())
+                    .hasSize(threads);
         }
     }
 
@@ -71,10 +72,13 @@ class RingwatchClientTest {
                 var client = new RingwatchClient(FakeNode.settings(one, other))) {
             // They are submitted on the client's one thread, so none can leave before the last has come.
             var submitted = client.submit(TRANSFER)
-                    .thenApply(_ -> Stream.generate(() -> client.submit(TRANSFER)).limit(16).toList());
+                    .thenApply(_ -> Stream.generate(() -> client.submit(TRANSFER))
+                            .limit(16)
+                            .toList());
             answerFirst.complete(true);
 
-            var nodes = submitted.join().stream().map(reply -> reply.join().node()).toList();
+            var nodes =
+                    submitted.join().stream().map(reply -> reply.join().node()).toList();
             assertThat(nodes.subList(0, 8)).containsOnly(nodes.getFirst());
             assertThat(nodes.subList(8, 16)).containsOnly(nodes.getLast()).doesNotContain(nodes.getFirst());
         }

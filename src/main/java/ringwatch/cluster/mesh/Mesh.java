@@ -1,20 +1,17 @@
 package ringwatch.cluster.mesh;
 
 import com.esotericsoftware.kryo.io.Input;
-import com.esotericsoftware.kryo.io.Output;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.Encoder;
 import ringwatch.base.wire.WireId;
 
 /** Typed messages between nodes. A message to this node itself is handed over as it is. Any may be lost. */
 public final class Mesh {
-    /** Most messages of questions fit. */
-    private static final int FIRST_BUFFER_BYTES = 512;
-
     /** Gets a message on the loop that was named for its kind. */
     public interface Handler<M> {
         void on(int from, M message);
@@ -30,10 +27,10 @@ public final class Mesh {
         }
 
         byte[] frame(Object message) {
-            var out = new Output(FIRST_BUFFER_BYTES, -1);
-            out.writeInt(tag);
-            codec.write(out, type.cast(message));
-            return out.toBytes();
+            return Encoder.encode(type.cast(message), (out, typed) -> {
+                out.writeInt(tag);
+                codec.write(out, typed);
+            });
         }
     }
 

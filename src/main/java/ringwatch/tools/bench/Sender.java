@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Decision;
 import ringwatch.client.Call;
@@ -14,7 +15,6 @@ import ringwatch.tools.audit.Faults;
 import ringwatch.tools.audit.Reasons;
 import ringwatch.tools.audit.Records;
 import ringwatch.tools.generate.Rows;
-import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -142,7 +142,8 @@ final class Sender {
     }
 
     private void send(int firstTurn, Supplier<CompletableFuture<Reply>> call) {
-        CompletableFuture<?> _ = call.get().thenAccept(reply -> onReply(firstTurn, reply))
+        CompletableFuture<?> _ = call.get()
+                .thenAccept(reply -> onReply(firstTurn, reply))
                 .exceptionally(failure -> onFailure(firstTurn, failure));
     }
 
