@@ -108,6 +108,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
                 var early = timeline.isJudged || isBackedUp ? null : headStarts.take(timeline.position);
                 if (early != null) {
                     timeline.checker = self;
+                    timeline.hasHeadStart = true;
                     begun.put(timeline.position, early);
                 } else {
                     (timeline.isJudged ? late : inTime).add(timeline);

@@ -43,6 +43,7 @@ public final class Timeline {
     int checker = Helpers.NOBODY;
 
     boolean isHedged;
+    boolean hasHeadStart;
 
     /** This node has vouched for a verdict or called the timeout. It never does both. */
     boolean isJudged;
@@ -60,6 +61,10 @@ public final class Timeline {
     /** 0 for a stage that it skipped, by timing out before. */
     public long nanosIn(Stage stage) {
         return stageNanos[stage.ordinal()];
+    }
+
+    public boolean hasHeadStart() {
+        return hasHeadStart;
     }
 
     public boolean hasEnded(Stage stage) {

@@ -1,6 +1,7 @@
 package ringwatch.serve.metrics;
 
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -14,6 +15,7 @@ import ringwatch.pipeline.check.Timeline;
 public final class Stages implements Dispatcher.Observer {
     private final Map<Timeline.Stage, DistributionDataPoint> stages = new EnumMap<>(Timeline.Stage.class);
     private final DistributionDataPoint whole;
+    private final Counter headStarts;
     private final Tally<Timeline.Cause> timeouts;
 
     public Stages(PrometheusRegistry registry) {
@@ -29,6 +31,11 @@ public final class Stages implements Dispatcher.Observer {
             stages.put(stage, seconds.labelValues(stage.name().toLowerCase(Locale.ROOT)));
         }
         whole = seconds.labelValues("whole");
+        headStarts = Counter.builder()
+                .name("ringwatch_head_starts_total")
+                .help("This node's decided transfers whose searches began before their notice")
+                .withoutExemplars()
+                .register(registry);
         timeouts = new Tally<>(
                 registry,
                 "ringwatch_timeouts_total",
@@ -39,6 +46,9 @@ public final class Stages implements Dispatcher.Observer {
 
     @Override
     public void onDecided(Timeline timeline) {
+        if (timeline.hasHeadStart()) {
+            headStarts.inc();
+        }
         stages.forEach((stage, seconds) -> {
             if (timeline.hasEnded(stage)) {
                 seconds.observe(Unit.nanosToSeconds(timeline.nanosIn(stage)));

@@ -11,14 +11,14 @@ import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Transport.Way;
 
 /**
- * Lets all nodes profit from the legs that any of them learns. Each tells the others its news a few times a second, and
+ * Lets all nodes profit from the legs that any of them learns. Each tells the others its news once a second, and
  * one that starts copies what they know, page by page. A lost message costs only speed. Owned by its loop.
  */
 public final class LegExchange {
-    private static final long NEWS_NANOS = Nanos.millis(250);
+    private static final long NEWS_NANOS = Nanos.seconds(1);
 
-    /** About 80 KB for each peer, so that a cluster that knows nothing yet is not swamped by what it learns. */
-    private static final int MAX_NEWS_AT_ONCE = 2048;
+    /** About 160 KB for each peer, so that a cluster that knows nothing yet is not swamped by what it learns. */
+    private static final int MAX_NEWS_AT_ONCE = 4096;
 
     private static final long PATIENCE_NANOS = Nanos.seconds(1);
 
@@ -70,7 +70,8 @@ public final class LegExchange {
     private void tellNews() {
         var news = new News(cache.takeNews(MAX_NEWS_AT_ONCE));
         if (!news.legs.isEmpty()) {
-            peers().forEach(peer -> mesh.send(peer, news, Way.BACKGROUND));
+            byte[] frame = mesh.frame(news);
+            peers().forEach(peer -> mesh.sendFrame(peer, frame, Way.BACKGROUND));
         }
     }
 

@@ -32,7 +32,7 @@ final class LegCacheTest {
         loop.runFor(Nanos.seconds(2));
         long hard = first.workToFindTheRing();
 
-        loop.runFor(Nanos.millis(300));
+        loop.runFor(Nanos.millis(1050));
 
         assertThat(second.workToFindTheRing()).isLessThan(hard / 4);
     }
