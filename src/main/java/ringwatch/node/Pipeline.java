@@ -94,7 +94,7 @@ final class Pipeline {
 
     /** For the parts that only count entries, or pace themselves by them. */
     private void observe(Envelope.Opened entry, List<Change> changes) {
-        parts.sequencer.onApplied(entry);
+        parts.sequencer.onApplied(entry, parts.follower.isBulk());
         parts.placementController.onApplied(entry);
         parts.checkpointer.onLogTime(entry.wallMicros());
         parts.pulse.onApplied(entry.wallMicros(), changes);

@@ -19,7 +19,8 @@ import ringwatch.cluster.mesh.Transport;
  * one loop.
  */
 public final class FeedServer {
-    static final int SPAN_BYTES = 1 << 20;
+    /** With one full entry more, a span stays under 1 MiB. Netty does not pool the buffers of larger frames. */
+    static final int SPAN_BYTES = 256 << 10;
 
     /** A reader that has stopped confirming gets no more than this, in spans and in bytes. */
     private static final int WINDOW_SPANS = 64;

@@ -113,6 +113,11 @@ public final class Follower {
         source.tick(mayRelay() && bulk.isLarge());
     }
 
+    /** Whether a large import has the log to itself. */
+    public boolean isBulk() {
+        return bulk.isLarge();
+    }
+
     /** What this node can relay to others. */
     public RecentEntries recent() {
         return recent;

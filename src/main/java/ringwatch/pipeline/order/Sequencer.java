@@ -28,6 +28,9 @@ public final class Sequencer {
 
     private static final long LARGE_CLUSTER_GAP_NANOS = Nanos.millis(4);
 
+    /** While a large import has the log to itself, an entry waits this long to fill. */
+    private static final long BULK_GAP_NANOS = Nanos.millis(15);
+
     /** An entry not seen in the log after this long is taken for lost, which frees its slot. */
     private static final long LOST_NANOS = Nanos.millis(100);
 
@@ -54,6 +57,8 @@ public final class Sequencer {
     private final ArrayDeque<byte[]> waiting = new ArrayDeque<>();
     private final LongArrayFIFOQueue underWayNanos = new LongArrayFIFOQueue();
     private long waitingBytes;
+    private long appendedNanos;
+    private boolean isBulk;
     private long term = -1;
     private long appliedTerm = -1;
     private long noticedThrough;
@@ -89,7 +94,9 @@ public final class Sequencer {
         enqueue(Proposal.CODEC.encode(proposal));
     }
 
-    public void onApplied(Envelope.Opened entry) {
+    /** @param isBulkNow a large import has the log to itself */
+    public void onApplied(Envelope.Opened entry, boolean isBulkNow) {
+        isBulk = isBulkNow;
         appliedTerm = entry.term();
         if (entry.term() == term && !underWayNanos.isEmpty()) {
             underWayNanos.dequeueLong();
@@ -138,6 +145,9 @@ public final class Sequencer {
         while (!underWayNanos.isEmpty() && now - underWayNanos.firstLong() > LOST_NANOS) {
             underWayNanos.dequeueLong();
         }
+        if (isBulk && waitingBytes < ENTRY_BYTES && now - appendedNanos < BULK_GAP_NANOS) {
+            return;
+        }
         // A full entry gains nothing by waiting, and it takes longer to commit.
         if (underWayNanos.size() < (waitingBytes >= ENTRY_BYTES ? 2 * maxUnderWay : maxUnderWay)) {
             fillEntry(now);
@@ -147,6 +157,7 @@ public final class Sequencer {
             if (isFirst || entry.bytes() > 0) {
                 log.append(entry.seal(wallMicros.getAsLong()));
                 underWayNanos.enqueue(now);
+                appendedNanos = now;
             }
         }
     }

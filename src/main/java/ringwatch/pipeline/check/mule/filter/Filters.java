@@ -114,6 +114,7 @@ public final class Filters {
         notices.isCurrent = through >= notices.through;
         notices.through = Math.max(through, notices.through);
         notices.count = notices.count + 1;
+        notices.isBulk = events.size() > MOST_LIVE_EVENTS && events instanceof SavedEvents packed && packed.isBulk();
         if (notices.isCurrent) {
             loader.advance();
             if (filters.length == 0) {

@@ -26,6 +26,9 @@ final class LevelReads {
     /** Waves that no check waits for are this many times smaller. */
     private static final int BACKGROUND_DIVISOR = 8;
 
+    /** During an import, reads that can wait gather for so many notices. Each pass costs a packet to most nodes. */
+    private static final int NOTICES_PER_BULK_PASS = 64;
+
     /** The next level is complete through this position. */
     volatile long covered = -1;
 
@@ -46,6 +49,7 @@ final class LevelReads {
     private int reads;
     private long target = -1;
     private int passEnd;
+    private long passNotice;
 
     /** {@code plan} gives {@link #add} the reads for an entry. */
     LevelReads(Notices notices, Thresholds limits, int doneBelow, IntConsumer plan, Runnable onWaveEnded) {
@@ -72,9 +76,18 @@ final class LevelReads {
         isLong = true;
     }
 
-    /** Goes on with its pass, or begins another, unless a wave is under way. */
-    void advance(long levelCovered, int logEnd, boolean isAwaited) {
+    /**
+     * Goes on with its pass, or begins another, unless a wave is under way.
+     *
+     * @param canWait nothing needs another pass before the next notice, however late that comes
+     */
+    void advance(long levelCovered, int logEnd, boolean isAwaited, boolean canWait) {
         if (unanswered > 0 || sendWave(isAwaited)) {
+            return;
+        } else if (canWait
+                && notices.isBulk
+                && !queued.isEmpty()
+                && notices.count - passNotice < NOTICES_PER_BULK_PASS) {
             return;
         }
         target = levelCovered;
@@ -83,13 +96,15 @@ final class LevelReads {
             pass = queued;
             queued = new IntArrayList(0);
             taken = 0;
+            passNotice = notices.count;
         }
         sendWave(isAwaited);
     }
 
     /** Returns false if the pass has ended instead. */
     private boolean sendWave(boolean isAwaited) {
-        int most = isAwaited ? limits.waveReads() : Math.ceilDiv(limits.waveReads(), BACKGROUND_DIVISOR);
+        int most =
+                isAwaited || notices.isBulk ? limits.waveReads() : Math.ceilDiv(limits.waveReads(), BACKGROUND_DIVISOR);
         while (ready.size() < most && taken < pass.size()) {
             plan.accept(pass.getInt(taken++));
         }

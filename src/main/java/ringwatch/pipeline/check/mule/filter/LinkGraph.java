@@ -154,7 +154,8 @@ public final class LinkGraph {
     void advance() {
         long covered = context.notices.through;
         for (int i = first.ordinal(); i < last.ordinal() && context.notices.isCurrent && !isClosed; i++) {
-            stages[i].advance(covered, log.end(), isAwaited && !Level.of(i + 1).isOptional());
+            boolean isOptional = Level.of(i + 1).isOptional();
+            stages[i].advance(covered, log.end(), isAwaited && !isOptional, isOptional && stages[i].covered >= floor);
             covered = stages[i].covered;
             // What checks can do without does not compete with what they wait for.
             if (Level.of(i + 1) == Level.NEIGHBOUR && stages[i].isLong) {

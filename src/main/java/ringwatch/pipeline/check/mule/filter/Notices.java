@@ -22,6 +22,9 @@ final class Notices {
     /** Whether the node has caught up with {@link #through}. Until then no read could see all that is needed. */
     boolean isCurrent;
 
+    /** Whether the last notice was for part of an import, which no check follows closely. */
+    boolean isBulk;
+
     Consumer<Consumer<Reads>> background = _ -> {};
 
     Notices(Object lock) {
