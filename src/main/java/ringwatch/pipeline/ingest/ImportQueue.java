@@ -40,11 +40,6 @@ final class ImportQueue {
     /** Beside live traffic, chunks wait for a writer that is this far behind. */
     private static final long LIVE_LAG_NANOS = Nanos.millis(100);
 
-    /** The more nodes, the likelier that one is in a slow spell. So a writer may lag by one backlog for each so many. */
-    private static final int NODES_PER_BACKLOG = 8;
-
-    private static final int MOST_BACKLOGS = 4;
-
     private static final long MAX_WAIT_NANOS = Nanos.seconds(10);
     private static final long GIVE_UP_NANOS = Nanos.seconds(20);
 
@@ -137,18 +132,22 @@ final class ImportQueue {
     private void watchWriters(long now) {
         if (!waiting.isEmpty() || !underWay.isEmpty() || (backlogs != null && !headroom.hasLiveTraffic())) {
             busyNanos = now;
-            backlogs = backlogs != null ? backlogs : new WriterBacklogs(allowedLagNanos(), ledger.lastPosition());
+            backlogs = backlogs != null
+                    ? backlogs
+                    : new WriterBacklogs(
+                            headroom.loneImportLagNanos(),
+                            ledger.placement().holders().size(),
+                            ledger.lastPosition());
         } else if (now - busyNanos > MAX_WAIT_NANOS) {
             backlogs = null;
         }
         if (backlogs != null) {
-            backlogs.tick(now, ledger.index(), ledger.lastPosition(), headroom.statuses());
+            backlogs.tick(
+                    now,
+                    ledger.index(),
+                    ledger.lastPosition(),
+                    headroom.statuses().toList());
         }
-    }
-
-    private long allowedLagNanos() {
-        int nodes = ledger.placement().holders().size();
-        return headroom.loneImportLagNanos() * Math.clamp(nodes / NODES_PER_BACKLOG, 1, MOST_BACKLOGS);
     }
 
     private void sendMore() {
