@@ -114,6 +114,10 @@ public sealed interface Events {
                     country.isEmpty() ? null : country));
         }
 
+        boolean isLeg(int index) {
+            return !accounts.get(2 * index).equals(accounts.get(2 * index + 1));
+        }
+
         /** Of each transfer's id, payer and payee. */
         long[] keys(Keys keys) {
             long[] ofIds = ids.keys(keys, size);

@@ -17,6 +17,11 @@ public final class SavedEvents extends AbstractList<Saved> {
         boolean mayMatter(long id, long payer, long payee);
     }
 
+    /** Takes a past transfer between two accounts, with keys for its names. */
+    public interface Legs {
+        void add(long position, long id, long payer, long payee, long amountMinor, long timeMicros);
+    }
+
     /** A batch's events, and the keys of its transfers once someone has asked for them. */
     static final class Batch {
         final Events events;
@@ -155,7 +160,34 @@ public final class SavedEvents extends AbstractList<Saved> {
         }
     }
 
-    /** The same for one who wants only transfers: it may leave out all other events too. */
+    /** Whether all are past transfers in columns. */
+    public boolean isHistory() {
+        return stretches.stream().allMatch(stretch -> stretch.batch.events instanceof Events.History);
+    }
+
+    /** Visits the legs among them in order, and makes no object for any. They must be {@linkplain #isHistory history}. */
+    public void forEachLeg(Keys keys, Sieve sieve, Legs legs) {
+        for (var stretch : stretches) {
+            var history = (Events.History) stretch.batch.events;
+            long[] known = stretch.batch.keys(keys);
+            for (int i = stretch.from; i < stretch.to; i++) {
+                long id = known[LiveBatches.NAMES * i];
+                long payer = known[LiveBatches.NAMES * i + 1];
+                long payee = known[LiveBatches.NAMES * i + 2];
+                if (sieve.mayMatter(id, payer, payee) && (payer != payee || history.isLeg(i))) {
+                    legs.add(
+                            stretch.base + i,
+                            id,
+                            payer,
+                            payee,
+                            history.amounts().get(i),
+                            history.times().get(i));
+                }
+            }
+        }
+    }
+
+    /** As {@link #sift}, for one who wants only transfers: it may leave out all other events too. */
     public static void siftTransfers(List<Saved> events, Keys keys, Sieve sieve, Consumer<Saved> action) {
         if (events instanceof SavedEvents packed && packed.stretches.stream().allMatch(Stretch::isReferenceData)) {
             return;

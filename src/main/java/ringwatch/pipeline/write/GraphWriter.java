@@ -142,7 +142,16 @@ public final class GraphWriter {
             Invariant.check(first == heldThrough + 1, "no gap in the log", first);
             heldThrough += events.size();
             unannounced.add(events);
-            SavedEvents.sift(events, keys, (id, payer, payee) -> holds(id) || holds(payer) || holds(payee), this::save);
+            if (events.isHistory()) {
+                events.forEachLeg(
+                        keys,
+                        (_, payer, payee) -> holds(payer) || holds(payee),
+                        Writes.legsInto(keys, edges, holdings::holds));
+                SavedEvents.sift(events, keys, (id, _, _) -> holds(id), saved -> rule(saved, holdings::isWhole));
+            } else {
+                SavedEvents.sift(
+                        events, keys, (id, payer, payee) -> holds(id) || holds(payer) || holds(payee), this::save);
+            }
         }
     }
 

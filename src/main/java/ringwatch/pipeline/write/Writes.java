@@ -3,6 +3,7 @@ package ringwatch.pipeline.write;
 import java.util.function.IntPredicate;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.store.Direction;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.Ref;
@@ -13,17 +14,27 @@ public final class Writes {
 
     /** Enters a leg in its payer's out-list and its payee's in-list, as far as this node holds their shards. */
     public static void addEdges(Keys keys, EdgeStore edges, long position, Transfer transfer, IntPredicate holdsShard) {
-        if (!transfer.isLeg()) {
-            return;
+        if (transfer.isLeg()) {
+            legsInto(keys, edges, holdsShard)
+                    .add(
+                            position,
+                            keys.key(transfer.id()),
+                            keys.key(transfer.payer()),
+                            keys.key(transfer.payee()),
+                            transfer.amountMinor(),
+                            transfer.timeMicros());
         }
-        long payer = keys.key(transfer.payer());
-        long payee = keys.key(transfer.payee());
-        long ref = Ref.of(position, keys.shard(transfer.id()));
-        if (holdsShard.test(keys.shard(payer))) {
-            edges.add(payer, Direction.OUT, payee, transfer.amountMinor(), transfer.timeMicros(), ref);
-        }
-        if (holdsShard.test(keys.shard(payee))) {
-            edges.add(payee, Direction.IN, payer, transfer.amountMinor(), transfer.timeMicros(), ref);
-        }
+    }
+
+    static SavedEvents.Legs legsInto(Keys keys, EdgeStore edges, IntPredicate holdsShard) {
+        return (position, id, payer, payee, amountMinor, timeMicros) -> {
+            long ref = Ref.of(position, keys.shard(id));
+            if (holdsShard.test(keys.shard(payer))) {
+                edges.add(payer, Direction.OUT, payee, amountMinor, timeMicros, ref);
+            }
+            if (holdsShard.test(keys.shard(payee))) {
+                edges.add(payee, Direction.IN, payer, amountMinor, timeMicros, ref);
+            }
+        };
     }
 }

@@ -46,21 +46,31 @@ final class TableWriteBuffer extends WriteBuffer<TableWriteBuffer.Buffer> {
         }
     }
 
-    /** @param head the shard and the key's first bytes, which settle most comparisons */
-    private record Put(long head, Fact fact) implements Comparable<Put> {
+    /** The shard and the key's first 15 bytes settle most comparisons, with no fetch of the key itself. */
+    private record Put(long head, long neck, Fact fact) implements Comparable<Put> {
         static Put of(Fact fact) {
-            long head = fact.shard();
-            for (int i = 0; i < Long.BYTES - 1; i++) {
-                head = head << Byte.SIZE | (i < fact.key().length ? Byte.toUnsignedInt(fact.key()[i]) : 0);
-            }
-            return new Put(head, fact);
+            int headBytes = Long.BYTES - 1;
+            return new Put(
+                    followedBy(fact.shard(), fact.key(), 0, headBytes),
+                    followedBy(0, fact.key(), headBytes, Long.BYTES),
+                    fact);
         }
 
         @Override
         public int compareTo(Put other) {
-            return head != other.head
-                    ? Long.compareUnsigned(head, other.head)
+            if (head != other.head) {
+                return Long.compareUnsigned(head, other.head);
+            }
+            return neck != other.neck
+                    ? Long.compareUnsigned(neck, other.neck)
                     : Arrays.compareUnsigned(fact.key(), other.fact.key());
+        }
+
+        private static long followedBy(long number, byte[] key, int from, int bytes) {
+            for (int i = from; i < from + bytes; i++) {
+                number = number << Byte.SIZE | (i < key.length ? Byte.toUnsignedInt(key[i]) : 0);
+            }
+            return number;
         }
     }
 

@@ -1,6 +1,6 @@
 package ringwatch.store.edges;
 
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -125,24 +125,23 @@ final class RecentLists implements Source {
         }
     }
 
-    /**
-     * Takes accounts from a heap rather than a sort, since a page needs only the first few. It looks up a batch at a
-     * time, so that the cache misses overlap.
-     */
+    /** Looks up a batch of accounts at a time, so that the cache misses overlap. */
     private final class Ascending implements Accounts {
         private static final int BATCH = 32;
 
-        private final LongHeapPriorityQueue queue;
+        private final long[] sorted;
         private final long[] batch = new long[BATCH];
         private final int[] newest = new int[2 * BATCH];
         private final int[] lengths = new int[2 * BATCH];
+        private int taken;
         private int size;
         private int current;
 
         Ascending(long[] accounts) {
             // With the top bit flipped, the order with sign is that of the keys without.
             Arrays.setAll(accounts, i -> accounts[i] ^ Long.MIN_VALUE);
-            queue = new LongHeapPriorityQueue(accounts);
+            LongArrays.radixSort(accounts);
+            sorted = accounts;
             refill();
         }
 
@@ -171,9 +170,9 @@ final class RecentLists implements Source {
 
         private void refill() {
             current = 0;
-            size = Math.min(BATCH, queue.size());
+            size = Math.min(BATCH, sorted.length - taken);
             for (int i = 0; i < size; i++) {
-                batch[i] = queue.dequeueLong() ^ Long.MIN_VALUE;
+                batch[i] = sorted[taken++] ^ Long.MIN_VALUE;
             }
             for (int list = 0; list < 2 * size; list++) {
                 newest[list] = heads.get(batch[list / 2], list % 2 == 0 ? Direction.OUT : Direction.IN);
