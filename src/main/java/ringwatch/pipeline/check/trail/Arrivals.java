@@ -3,12 +3,15 @@ package ringwatch.pipeline.check.trail;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Trails of one heading by the account where they end, without those that others make needless. */
 final class Arrivals {
-    private final Long2ObjectOpenHashMap<Trail> newest = new Long2ObjectOpenHashMap<>();
+    /** Most searches end with a trail or two. */
+    private final Long2ObjectOpenHashMap<Trail> newest = new Long2ObjectOpenHashMap<>(2);
+
     private final Dominance dominance;
     private long size;
 
@@ -65,11 +68,11 @@ final class Arrivals {
     }
 
     private void settle(long account) {
-        var rivals = new ArrayList<Trail>();
+        var oldestFirst = new ArrayList<Trail>();
         for (var trail = at(account); trail != null; trail = trail.sameAccount) {
-            rivals.add(trail);
+            oldestFirst.add(trail);
         }
-        var oldestFirst = new ArrayList<>(rivals.reversed());
+        Collections.reverse(oldestFirst);
         dominance.sweep(oldestFirst);
         Trail head = null;
         for (var trail : oldestFirst) {

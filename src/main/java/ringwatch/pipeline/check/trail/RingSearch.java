@@ -1,6 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +51,8 @@ final class RingSearch implements Search {
 
     @Override
     public void absorb(List<Probe> probes, List<Edges.Slice> slices) {
-        var ahead = new ArrayList<Trail>();
-        var behind = new ArrayList<Trail>();
+        var ahead = roomFor(Heading.FORWARD, probes, slices);
+        var behind = roomFor(Heading.BACKWARD, probes, slices);
         for (int i = 0; i < probes.size(); i++) {
             var probe = probes.get(i);
             var longer = probe.trail().heading == Heading.FORWARD ? ahead : behind;
@@ -99,27 +99,28 @@ final class RingSearch implements Search {
         return !smaller.open.isEmpty();
     }
 
-    private void advance(Side side, List<Trail> trails, Side opposite) {
-        var goingOn = new ArrayList<Trail>(trails.size());
-        for (var trail : trails) {
-            if (side.canGoOn(trail)) {
-                goingOn.add(trail);
-            } else {
-                tryToJoin(trail, opposite);
-            }
+    private static List<Trail> roomFor(Heading heading, List<Probe> probes, List<Edges.Slice> slices) {
+        int longs = 0;
+        for (int i = 0; i < probes.size(); i++) {
+            longs += probes.get(i).trail().heading == heading ? slices.get(i).edges().length : 0;
         }
-        if (overflow == null) {
-            side.admit(goingOn);
-        } else {
-            overflow.descent.admit(goingOn);
-            overflow.descent.admit(side.twinsOf(goingOn));
-        }
-        goingOn.forEach(trail -> tryToJoin(trail, opposite));
+        return new ObjectArrayList<>(longs / Edges.Slice.STRIDE);
     }
 
-    private void tryToJoin(Trail trail, Side opposite) {
-        if (join.isEmpty()) {
-            join = opposite.join(trail);
+    /** The round that finds a ring is often the widest, and its trails need not be filed. */
+    private void advance(Side side, List<Trail> trails, Side opposite) {
+        for (int i = 0; i < trails.size() && join.isEmpty(); i++) {
+            join = opposite.join(trails.get(i));
+        }
+        if (join.isPresent() || trails.isEmpty()) {
+            return;
+        }
+        trails.removeIf(trail -> !side.canGoOn(trail));
+        if (overflow == null) {
+            side.admit(trails);
+        } else {
+            overflow.descent.admit(trails);
+            overflow.descent.admit(side.twinsOf(trails));
         }
     }
 

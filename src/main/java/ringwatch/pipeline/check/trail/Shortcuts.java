@@ -5,7 +5,6 @@ import static ringwatch.store.Edges.Slice.STRIDE;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -88,8 +87,11 @@ final class Shortcuts {
             known.findNext(trail, found);
             long[] edges = found.elements();
             for (int at = 0; at < found.size() && join.isEmpty(); at += STRIDE) {
-                if (scope.sees(edges[at + 3]) && trail.mayEnter(edges[at], scope)) {
-                    arrive(trail.then(edges[at], edges[at + 1], edges[at + 2], edges[at + 3], scope), opposite);
+                var rivals = reached.get(edges[at]);
+                if (scope.sees(edges[at + 3])
+                        && !isOutdone(trail, edges[at + 1], edges[at + 2], rivals)
+                        && trail.mayEnter(edges[at], scope)) {
+                    arrive(trail.then(edges[at], edges[at + 1], edges[at + 2], edges[at + 3], scope), rivals, opposite);
                 }
             }
             return LOOKUP_LEGS + found.size() / STRIDE;
@@ -99,27 +101,26 @@ final class Shortcuts {
             return Join.find(opposite, reached.get(opposite.account), scope);
         }
 
-        private void arrive(Trail trail, Half opposite) {
-            var rivals = reached.get(trail.account);
-            if (isOutdone(trail, rivals)) {
-                return;
-            }
-            join = opposite.side.join(trail).or(() -> opposite.join(trail));
+        private void arrive(Trail trail, @Nullable Trail rivals, Half opposite) {
+            join = opposite.side.join(trail);
+            join = join.isPresent() ? join : opposite.join(trail);
             if (side.canGoOn(trail)) {
                 trail.sameAccount = rivals;
                 reached.put(trail.account, trail);
                 waiting.add(trail);
-                waiting.addAll(side.twinsOf(List.of(trail)));
+                if (side.hasTwin(trail)) {
+                    waiting.add(trail.acrossSeam(scope));
+                }
             }
         }
 
-        /** Rougher than {@link Dominance}, and far cheaper. */
-        private static boolean isOutdone(Trail trail, @Nullable Trail first) {
+        /** Of the trail that a next leg would make. Rougher than {@link Dominance}, and far cheaper. */
+        private static boolean isOutdone(Trail trail, long amount, long timeMicros, @Nullable Trail first) {
             for (var rival = first; rival != null; rival = rival.sameAccount) {
-                if (rival.time <= trail.time
-                        && rival.legs <= trail.legs
-                        && rival.stage == trail.stage
-                        && Math.abs(rival.amount - trail.amount) <= trail.amount / ALIKE_AMOUNTS) {
+                if (rival.time <= trail.heading.time(timeMicros)
+                        && rival.legs <= trail.legs + 1
+                        && rival.stage == trail.nextStage()
+                        && Math.abs(rival.amount - amount) <= amount / ALIKE_AMOUNTS) {
                     return true;
                 }
             }

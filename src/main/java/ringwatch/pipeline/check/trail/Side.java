@@ -1,6 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ final class Side {
     final Heading heading;
 
     /** Oldest first. Trails that have closed are taken out by {@link #narrow}. */
-    final List<Trail> open = new ArrayList<>();
+    final List<Trail> open = new ObjectArrayList<>();
 
     private final Scope scope;
     private final Arrivals arrivals;
@@ -29,7 +29,7 @@ final class Side {
         var dominance = new Dominance(INNER_ACCOUNTS, true);
         this.arrivals = new Arrivals(dominance);
         this.seams = new Arrivals(dominance);
-        admit(new ArrayList<>(List.of(Trail.root(heading, scope))));
+        admit(ObjectArrayList.of(Trail.root(heading, scope)));
     }
 
     long trailsHeld() {
@@ -48,21 +48,22 @@ final class Side {
 
     /** Keeps and opens the new trails that are needed, with their twins, and takes the others from the list. */
     void admit(List<Trail> trails) {
-        arrivals.admit(trails);
-        open.addAll(trails);
-        var twins = twinsOf(trails);
-        seams.admit(twins);
-        open.addAll(twins);
+        open(trails, arrivals);
+        open(twinsOf(trails), seams);
     }
 
     List<Trail> twinsOf(List<Trail> trails) {
-        var twins = new ArrayList<Trail>();
-        for (int i = 0; mayCrossSeam && i < trails.size(); i++) {
-            if (trails.get(i).stage == Stage.NEAR) {
-                twins.add(trails.get(i).acrossSeam(scope));
+        var twins = new ObjectArrayList<Trail>();
+        for (var trail : trails) {
+            if (hasTwin(trail)) {
+                twins.add(trail.acrossSeam(scope));
             }
         }
         return twins;
+    }
+
+    boolean hasTwin(Trail trail) {
+        return mayCrossSeam && trail.stage == Stage.NEAR;
     }
 
     /** Hands the open trails and their rivals over. This side can then no longer be joined against. */
@@ -95,5 +96,10 @@ final class Side {
             work += Probe.workLeft(trail);
         }
         return work;
+    }
+
+    private void open(List<Trail> trails, Arrivals among) {
+        among.admit(trails);
+        open.addAll(trails);
     }
 }

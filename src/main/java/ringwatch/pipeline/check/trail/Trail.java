@@ -100,11 +100,15 @@ final class Trail {
     }
 
     Trail then(long nextAccount, long nextAmount, long timeMicros, long nextRef, Scope scope) {
-        var nextStage = stage == Stage.NEAR ? Stage.NEAR : Stage.FAR;
+        var nextStage = nextStage();
         var next = new Trail(heading, nextStage, this, nextAccount, nextAmount, heading.time(timeMicros), nextRef);
         next.until = nextStage == Stage.NEAR ? scope.horizon(heading) : next.until;
         next.followedBy = followedBy;
         return next;
+    }
+
+    Stage nextStage() {
+        return stage == Stage.NEAR ? Stage.NEAR : Stage.FAR;
     }
 
     /** The twin that crosses the seam here. Only the window and the judged amount limit the leg on the other side. */
