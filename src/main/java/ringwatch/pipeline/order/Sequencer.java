@@ -94,7 +94,7 @@ public final class Sequencer {
         enqueue(Proposal.CODEC.encode(proposal));
     }
 
-    /** @param isBulkNow a large import has the log to itself */
+    /** With {@code isBulkNow}, a large import has the log to itself. */
     public void onApplied(Envelope.Opened entry, boolean isBulkNow) {
         isBulk = isBulkNow;
         appliedTerm = entry.term();
