@@ -50,7 +50,7 @@ class WriterBacklogsTest {
     void aNodeThatHasJustStartedLeavesTheStragglersToTheOthers() {
         var backlogs = new WriterBacklogs(Nanos.seconds(2), NODES, 1_000);
         for (int tick = 0; tick < TICKS_A_SECOND; tick++) {
-            long last = 1_000 + tick;
+            long last = 1_000L + tick;
             backlogs.tick(
                     Nanos.seconds(tick) / TICKS_A_SECOND, last, last, statuses(Set.of(0), tick, last, AMPLE_DISK));
         }
