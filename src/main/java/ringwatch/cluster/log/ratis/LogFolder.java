@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import java.nio.file.NoSuchFileException;
 import ringwatch.base.files.Folders;
 
 /** One member's files: Ratis's folder for the cluster, a lock, and whatever was last found damaged. */
@@ -29,7 +30,11 @@ final class LogFolder implements AutoCloseable {
         }
 
         boolean isStillOpen() throws IOException {
-            return Files.exists(file) && equals(at(file));
+            try {
+                return equals(at(file));
+            } catch (NoSuchFileException closed) {
+                return false;
+            }
         }
     }
 
@@ -77,7 +82,7 @@ final class LogFolder implements AutoCloseable {
         Folders.force(Objects.requireNonNull(root.getParent()));
     }
 
-    /** Ratis never syncs a folder, so a new segment could vanish with its entries. This costs two stats otherwise. */
+    /** Ratis never syncs a folder, so a new segment could vanish with its entries. This costs one stat otherwise. */
     void syncIfSegmentIsNew() throws IOException {
         if (synced != null && synced.isStillOpen()) {
             return;

@@ -58,7 +58,9 @@ final class Replica implements AutoCloseable {
                 .setStateMachine(new Hooks(context, trimPoint))
                 .build();
         try {
-            threads.runWhile(server.getDivision(context.group()).getInfo()::isAlive);
+            var division = server.getDivision(context.group());
+            threads.runWhile(division.getInfo()::isAlive);
+            LoopAsPool.install(division, context.loop());
             server.start();
             return new Replica(context, server);
         } catch (IOException | RuntimeException e) {

@@ -34,9 +34,6 @@ final class Settings {
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
         RaftConfigKeys.Rpc.setType(properties, new Rpc.Type());
         RaftServerConfigKeys.setStagingTimeout(properties, time(Duration.ofSeconds(10)));
-        // Ratis passes each answer to an append through this pool, which by default grows with every slow sync.
-        RaftServerConfigKeys.ThreadPool.setServerCached(properties, false);
-        RaftServerConfigKeys.ThreadPool.setServerSize(properties, 1);
         elections(properties);
         disk(properties);
         // Nobody retries a proposal through Ratis, so remembering its replies only costs memory.
