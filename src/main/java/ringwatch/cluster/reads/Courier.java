@@ -90,6 +90,7 @@ final class Courier {
     private final ArrayDeque<Asks> own = new ArrayDeque<>();
 
     private boolean sweeping;
+    private long sweepDueNanos;
     private long lastId;
     private int credit = MOST_HEDGES * HEDGE_COST;
 
@@ -221,7 +222,7 @@ final class Courier {
         var attempt = new Attempt(++lastId, batch, node, index, now);
         attempts.put(attempt.id, attempt);
         peers.get(node).open++;
-        sweepSoon(now);
+        sweepBy(now + 3 * sweepNanos, now);
         return attempt;
     }
 
@@ -248,7 +249,7 @@ final class Courier {
             batch.isResting = true;
             batch.dueNanos = now + (batch.refused ? doubled(FIRST_PAUSE_NANOS, batch.rounds++) : 0);
             resting.add(batch);
-            sweepSoon(now);
+            sweepBy(now + sweepNanos, now);
         }
     }
 
@@ -266,10 +267,15 @@ final class Courier {
         moveOn(batch, now);
     }
 
-    private void sweepSoon(long now) {
-        if (!sweeping) {
+    private void sweepBy(long due, long now) {
+        if (!sweeping || due - sweepDueNanos < 0) {
             sweeping = true;
-            loop.after(sweepNanos, () -> sweep(now + sweepNanos));
+            sweepDueNanos = due;
+            loop.after(due - now, () -> {
+                if (sweeping && sweepDueNanos == due) {
+                    sweep(due);
+                }
+            });
         }
     }
 
@@ -297,8 +303,12 @@ final class Courier {
         }
         flush();
         sweeping = false;
-        if (!attempts.isEmpty() || !resting.isEmpty() || !unsent.isEmpty()) {
-            sweepSoon(now);
+        if (!resting.isEmpty() || !unsent.isEmpty()) {
+            sweepBy(now + sweepNanos, now);
+        } else if (!attempts.isEmpty()) {
+            // Until the oldest message is overdue, a sweep would only wake the loop.
+            long ageNanos = now - attempts.get(attempts.firstLongKey()).sentNanos;
+            sweepBy(now + Math.max(sweepNanos, 3 * sweepNanos - ageNanos), now);
         }
     }
 
