@@ -19,7 +19,8 @@ import ringwatch.cluster.reads.Questions.Replies;
 
 /** This node's end of all reads across shards: a router and a responder on each loop that reads. */
 public final class Shards {
-    private static final long FREE_NANOS = Nanos.micros(400);
+    /** A loop with less queue than this counts as free. */
+    public static final long FREE_NANOS = Nanos.micros(400);
 
     /** Why a message of questions was sent. */
     public enum Sent {

@@ -25,6 +25,7 @@ import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.cluster.reads.Router;
+import ringwatch.cluster.reads.Shards;
 import ringwatch.cluster.uplink.Uplink;
 
 /**
@@ -136,7 +137,7 @@ public final class Worker {
 
     /** Gives head starts, all on one loop, that read as of the log's entry at this index. */
     List<EarlyRun> beginEarly(List<Subject> atBase, long index) {
-        var checkLoop = nextLoop();
+        var checkLoop = firstFreeLoop();
         var lot = new ArrayList<EarlyRun>(atBase.size());
         for (var subject : atBase) {
             lot.add(new EarlyRun(subject, checkLoop, index, loop));
@@ -251,9 +252,20 @@ public final class Worker {
             if (assigned.isLate) {
                 nextLoop().addLate(lot);
             } else {
-                nextLoop().addInTime(lot);
+                firstFreeLoop().addInTime(lot);
             }
         }
+    }
+
+    /** A light load stays on the loop that also answers questions, which then wakes once for both and finds its caches warm. */
+    private CheckLoop firstFreeLoop() {
+        for (int i = 0; i < loops.size(); i++) {
+            if (loops.get(i).queueNanos() < Shards.FREE_NANOS) {
+                turn = i;
+                return loops.get(i);
+            }
+        }
+        return nextLoop();
     }
 
     /** The one with the shortest queue, and of several such the next in turn. */
