@@ -28,7 +28,7 @@ final class Lane extends VerticleBase {
     private static final int MAX_DOUBLINGS = 5;
 
     /** More would make a queue of checks at the node that takes them. */
-    static final int MOST_TOGETHER = 8;
+    private static final int MOST_TOGETHER = 8;
 
     private static final int REFUSED = 429;
     private static final int UNAVAILABLE = 503;
@@ -109,9 +109,9 @@ final class Lane extends VerticleBase {
         return exchange.reply;
     }
 
-    /** Any thread may call: whether one more call would leave together with some that are waiting. */
-    boolean isGathering() {
-        return waitingCount.get() % MOST_TOGETHER != 0;
+    /** Any thread may call: whether one more call would leave with the next that go. */
+    boolean hasRoom() {
+        return waitingCount.get() < MOST_TOGETHER;
     }
 
     /**

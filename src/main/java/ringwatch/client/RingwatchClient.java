@@ -27,6 +27,8 @@ import tools.jackson.databind.json.JsonMapper;
  * silence. When {@link ClientSettings#retryFor} has passed, the last answer stands, or else {@link CallFailed}.
  */
 public final class RingwatchClient implements AutoCloseable {
+    private static final long FIRST_LANE_NANOS = MILLISECONDS.toNanos(500);
+
     private final ClientSettings settings;
     private final List<Lane> lanes;
     private final AtomicInteger turn = new AtomicInteger();
@@ -63,11 +65,21 @@ public final class RingwatchClient implements AutoCloseable {
 
     /** Any call of the API. */
     public CompletableFuture<Reply> call(Call call) {
-        var last = lane(turn.get());
-        return (call.isSmallTransfer() && last.isGathering() ? last : lane(turn.incrementAndGet())).send(call);
+        return (call.isSmallTransfer() ? firstLaneWithRoom() : lane(turn.getAndIncrement())).send(call);
     }
 
-    private Lane lane(int atTurn) {
+    /** The fewer connections are in use, the more answers share a packet. Each lane has its time as the first, to stay connected. */
+    private Lane firstLaneWithRoom() {
+        long first = System.nanoTime() / FIRST_LANE_NANOS;
+        for (int i = 0; i < lanes.size(); i++) {
+            if (lane(first + i).hasRoom()) {
+                return lane(first + i);
+            }
+        }
+        return lane(turn.getAndIncrement());
+    }
+
+    private Lane lane(long atTurn) {
         return lanes.get(Math.floorMod(atTurn, lanes.size()));
     }
 

@@ -45,11 +45,11 @@ class RingwatchClientTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 8})
-    void spreadsItsCallsOverAllItsThreads(int threads) {
+    void spreadsItsLargerCallsOverAllItsThreads(int threads) {
         try (var node = new FakeNode(_ -> {});
                 var client = new RingwatchClient(FakeNode.settings(node).withThreads(threads))) {
-            var answeredOn = Stream.generate(() -> client.submit(TRANSFER).thenApply(_ -> Thread.currentThread()))
-                    .limit((long) threads * Lane.MOST_TOGETHER)
+            var answeredOn = Stream.generate(() -> client.submit(new byte[1000]).thenApply(_ -> Thread.currentThread()))
+                    .limit(threads)
                     .toList();
             while (node.seen.size() < answeredOn.size()) {
                 LockSupport.parkNanos(1_000_000);
@@ -61,6 +61,22 @@ class RingwatchClientTest {
             }
             assertThat(answeredOn.stream().map(CompletableFuture::join).distinct())
                     .hasSize(threads);
+        }
+    }
+
+    @Test
+    void transfersPassAThreadThatIsHeldUp() {
+        var answerFirst = new CompletableFuture<Boolean>();
+        try (var node = new FakeNode(call -> call.answer(answerFirst.join() ? 200 : 500, "{}"));
+                var client = new RingwatchClient(FakeNode.settings(node).withThreads(2))) {
+            // This holds one thread until the other has had an answer.
+            var passed = client.submit(TRANSFER).thenApply(_ -> CompletableFuture.anyOf(Stream.generate(() -> client.submit(TRANSFER))
+                            .limit(9)
+                            .toArray(CompletableFuture[]::new))
+                    .join());
+            answerFirst.complete(true);
+
+            assertThat(((Reply) passed.join()).status()).isEqualTo(200);
         }
     }
 
