@@ -70,10 +70,11 @@ class RingwatchClientTest {
         try (var node = new FakeNode(call -> call.answer(answerFirst.join() ? 200 : 500, "{}"));
                 var client = new RingwatchClient(FakeNode.settings(node).withThreads(2))) {
             // This holds one thread until the other has had an answer.
-            var passed = client.submit(TRANSFER).thenApply(_ -> CompletableFuture.anyOf(Stream.generate(() -> client.submit(TRANSFER))
-                            .limit(9)
-                            .toArray(CompletableFuture[]::new))
-                    .join());
+            var passed = client.submit(TRANSFER)
+                    .thenApply(_ -> CompletableFuture.anyOf(Stream.generate(() -> client.submit(TRANSFER))
+                                    .limit(9)
+                                    .toArray(CompletableFuture[]::new))
+                            .join());
             answerFirst.complete(true);
 
             assertThat(((Reply) passed.join()).status()).isEqualTo(200);

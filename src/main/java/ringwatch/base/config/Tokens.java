@@ -21,6 +21,6 @@ public final class Tokens {
     }
 
     public static String hash(String token) {
-        return HexFormat.of().formatHex(Digests.sha256().digest(token.getBytes(UTF_8)));
+        return HexFormat.of().formatHex(Digests.sha256(token.getBytes(UTF_8)));
     }
 }

@@ -27,11 +27,21 @@ public final class Times {
     private static final String OFFSET = "00:00";
     private static final int MAX_OFFSET_HOURS = 23;
 
+    private record Formatted(long micros, String text) {}
+
+    /** All the decisions of one entry of the log have the same time. */
+    private static volatile Formatted last = new Formatted(0, UTC_MICROS.format(Instant.EPOCH));
+
     private Times() {}
 
     /** In UTC, always with six decimals. */
     public static String format(long micros) {
-        return UTC_MICROS.format(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+        var known = last;
+        if (known.micros != micros) {
+            known = new Formatted(micros, UTC_MICROS.format(Instant.EPOCH.plus(micros, ChronoUnit.MICROS)));
+            last = known;
+        }
+        return known.text;
     }
 
     /** A time with no offset is in {@code zone}; in the hour that its clocks repeat, it is the earlier of the two. */

@@ -3,6 +3,7 @@ package ringwatch.cluster.log.ratis;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.NoSuchFileException;
 import ringwatch.base.files.Folders;
 
 /** One member's files: Ratis's folder for the cluster, a lock, and whatever was last found damaged. */
