@@ -5,8 +5,11 @@ import static ringwatch.cluster.log.ratis.Members.FIVE;
 import static ringwatch.cluster.log.ratis.Members.SPARE;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.cluster.log.ReplicatedLog;
 
 class SeatsTest extends OnMembers {
@@ -54,8 +57,10 @@ class SeatsTest extends OnMembers {
         assertLogHolds(seats, "first");
     }
 
-    @Test
-    void aNewMemberThatLosesItsDiskCatchesUpFromATrimPointOlderThanItsSeat() throws IOException {
+    /** The delay lets its election timer run out after it has the trim point, and before it has the seats. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1500})
+    void aNewMemberThatLosesItsDiskCatchesUpFromATrimPointOlderThanItsSeat(int delayMillis) throws IOException {
         members.commit("trimmed", FIVE);
         long point = members.tip(a);
         members.fill(FIVE);
@@ -71,7 +76,10 @@ class SeatsTest extends OnMembers {
 
         members.stop(SPARE);
         members.wipe(SPARE);
-        members.start(SPARE);
+        try (var delay = new Delay("set new configuration", Duration.ofMillis(delayMillis))) {
+            members.start(SPARE);
+            members.await("it has been told the seats", delay::isOver);
+        }
 
         members.awaitCounting(seats);
         members.stop(List.of(a, b));
