@@ -74,7 +74,11 @@ fail just before Ratis's time is up, which makes it a follower again.
 
 **A newly seated node with an empty disk once exited**, because Ratis had closed it though its log listed it. Three tries on real nodes did not bring that back.
 By our reading, Ratis closes a member that times out before its log lists it, and the entry that seats it can arrive during the close. Such a member now never stands.
-`SeatsTest` shows that it is no longer closed. **That this was the cause of the exit is an inference.**
+`SeatsTest` shows that it is no longer closed.
+
+We later staged the exit, with six members in one process. Forty tries with a silent leader or a slow disk closed the member at times, but never made it exit. The way in is a trim point:
+Ratis takes over its seats in a second step, so a member that times out in between is closed and then seated. With that thread held up for 1.5 s, `1812168` exited with
+the same message in 3 of 5 tries, and the cured code in none of 5. `SeatsTest` now has that delay, and fails 3 of 3 times with the cure reverted.
 
 **A node died in its warm-up**, on one of five real machines. The drill had closed its leader, and Ratis closes its log without waiting for the thread that
 commits. That thread threw, and a node halts at any uncaught exception. Ratis's threads now have a group of their own, where a failure is fatal only while the server runs.

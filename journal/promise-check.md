@@ -343,3 +343,46 @@ At `be8af0c` all 24 checks of safety held and 33 of 38 in all. The flood timed o
 That second run failed "saved needs three nodes". The node that was cut off for 1.5 s acknowledged 19 transfers while the record still had the cut in force. The eight that the report
 lists were answered within 2 ms of each other, over a second after they were sent, which is how the end of a cut looks. The machines lift a cut by their own clocks, and the recorder notes it by its
 own, with 0.15 s of slack. The nodes' logs date the same elections up to 0.22 s apart, and this node's clock was about 0.15 s ahead of the slowest. So we suspect the note. We gave the machines back before reading the record, and so cannot show it. The check should take both ends of a cut from the machine that made it.
+
+That run held 32 of 38 checks. Ordinary load had a p99 of 164 ms and 0.54 percent of timeouts, 467 of 9,549 timed out after power loss on all, and hard searches cost another sender 60 refusals.
+
+## Dating a cut without clocks
+
+**The product first.** A node says 200 or 202 only for a row or position that it read in the committed log, or that a shard's copy has, which follows that log. Nodes dial only
+the two ports that a cut drops, and both ends drop them. So nothing that we read lets a node that is cut off acknowledge.
+
+| Option | Verdict |
+| --- | --- |
+| More slack | Weaker: the cut lasts only 1.5 s, and any slack can be outgrown |
+| Measure each machine's offset, and correct its own times | Sound only within the measurement's error, and if no clock is stepped |
+| Report to the recorder after a fault is in force and before it is lifted, and wait for the reply | Chosen. It holds however slow a report is, and the judged cut grew from 1.20 to 1.46 s |
+
+Faults are now also noted on the monotonic clock of the calls. Before, they were converted with the wall clock's offset at the end of the run.
+
+The machines' clocks began within 16 ms of each other, and drifted from the recorder's by up to 13 ms in 12 minutes. That would be 0.13 s in two hours. We then set them ahead. One run each, on `39c8443`:
+
+| Nodes' clocks | Check | Sent into the cut, and acknowledged by that node | Inside the noted cut | The first, from its noted end |
+| --- | --- | --- | --- | --- |
+| As they were | New | 75 | 0 | +48 ms |
+| 0.20 to 0.23 s ahead | Old | 70 | 0 | +122 ms |
+| The same | New | 71 | 0 | +148 ms |
+| 0.37 to 0.41 s ahead | Old | 58 | **57** | -149 ms |
+| The same | New | 77 | 0 | +41 ms |
+| As they were; one node built to say 202 after 0.6 s without the log | New | 78 | **62** | -855 ms |
+
+So skew alone makes the old check fail sound code, with the same picture: a burst of answers, a second after they were sent. A node is back 0.04 to 0.19 s after a cut ends, so that takes 0.2 to 0.35 s of skew.
+Our first try, with 0.22 s, did not. The lost record cannot be read again, so **that skew caused that failure remains an inference.** The partition by another tool is now judged by the same check.
+
+## Tests tried on the code before their cures
+
+Each of these tests had only been seen to pass. They were ported to `1812168`, or run with their fix reverted, once each unless a count is given. All pass with the cure.
+
+| Test | Without the cure |
+| --- | --- |
+| `HardSearchesIT`, its first 500 payments | On `1812168`, 466 checks were still owed when the last was saved, and they outlasted the 5 s. Eight seconds later another bank and an admin's flag both got 429 |
+| `RouterTest`: ten questions wait at busy copies for two minutes | On `1812168` each of three copies worked on them 450 times, or about 1,840 in the quick lane, for 10 |
+| `RouterTest`: 2,000 queries are given up | On `1812168` a copy worked on all 2,000, where 16 are allowed |
+| `StreamsTest` | On `1812168` a thousand cancelled streams reset the connection, and 12.6 MB of paused bodies never met the budget |
+| `SeatsTest`: a former leader's trim point | The follower took that leader's seats |
+| `MuleLegsTest`: a hub that is flagged again | Four of five new neighbours were lost, so `near_mule` was missed. Our first form passed all the same, because the filter was built anew |
+| `SeatsTest`: [a new member with an empty disk](log-transport.md) | On `1812168` it exited in 3 of 5 tries, and with the cure in none of 5 |
