@@ -18,23 +18,23 @@ final class Meter implements Reads {
     static final int NODES = 10;
     static final int GROUPS = Integer.getInteger("groups", NODES);
 
-    /** What one piece of work took. A message is all that one round asks of one node. */
+    /** What one piece of work took. */
     static final class Cost {
         final int[] probesByNode = new int[NODES];
         final int[] edgesByNode = new int[NODES];
         int questions;
-        int messages;
         int rounds;
         int transfersRead;
         long wireBytes;
         long allocatedBytes;
         long cpuNanos;
         boolean found;
+        double verdictMillis;
     }
 
     private final OneProcessReads reads;
     private Cost cost = new Cost();
-    private int nodesAsked;
+    private ModelledTime time = new ModelledTime(0);
     private String payeeCountry;
 
     Meter(OneProcessReads.Node node) {
@@ -51,18 +51,26 @@ final class Meter implements Reads {
     public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
         int node = shard % NODES;
         cost.questions++;
-        nodesAsked |= 1 << node;
         var asked = question instanceof Listing.Onward(var listing, var _) ? listing : question;
-        cost.probesByNode[node] += asked instanceof Listing listing ? listing.size() : 0;
+        int probes = asked instanceof Listing listing ? listing.size() : 0;
+        cost.probesByNode[node] += probes;
         cost.transfersRead += asked instanceof ShardQuestions.TransferAt ? 1 : 0;
-        reads.ask(shard, question, answer -> {
+        // The dead ends have heard of every transfer here, where a real node's do so only after the notice.
+        var answerable = time.now() < time.announcedAt ? (Question<A>) asked : question;
+        Consumer<A> absorb = answer -> {
+            int before = cost.edgesByNode[node];
             if (answer instanceof Listed listed) {
                 listed.forEach((_, slice) -> cost.edgesByNode[node] += slice.edges().length / Edges.Slice.STRIDE);
             }
+            time.absorb(probes, cost.edgesByNode[node] - before);
             then.accept(
                     answer instanceof ShardQuestions.Description
                             ? (A) new ShardQuestions.Description(false, payeeCountry)
                             : answer);
+        };
+        time.afterRoundTrip(probes, () -> {
+            reads.ask(shard, answerable, absorb);
+            reads.runRound();
         });
     }
 
@@ -75,22 +83,19 @@ final class Meter implements Reads {
 
     @Override
     public void slowly(Consumer<Reads> rest) {
-        reads.slowly(_ -> rest.accept(this));
+        time.at(time.now(), () -> rest.accept(this));
     }
 
     /** Runs work to its end. */
-    Cost measure(Consumer<Cost> start) {
+    Cost measure(ModelledTime clock, Consumer<Cost> start) {
+        time = clock;
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         cost = new Cost();
         cost.wireBytes = -reads.bytes();
         cost.allocatedBytes = -threads.getCurrentThreadAllocatedBytes();
         long began = threads.getCurrentThreadCpuTime();
         start.accept(cost);
-        do {
-            cost.rounds += Math.min(1, Integer.bitCount(nodesAsked));
-            cost.messages += Integer.bitCount(nodesAsked);
-            nodesAsked = 0;
-        } while (reads.runRound());
+        time.runAll();
         cost.cpuNanos = threads.getCurrentThreadCpuTime() - began;
         cost.wireBytes += reads.bytes();
         cost.allocatedBytes += threads.getCurrentThreadAllocatedBytes();

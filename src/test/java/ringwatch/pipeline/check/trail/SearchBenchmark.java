@@ -4,20 +4,31 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.LogTail;
 import ringwatch.pipeline.check.OneProcessReads;
+import ringwatch.pipeline.check.RecentLegs;
 import ringwatch.pipeline.check.trail.Meter.Cost;
 import ringwatch.tools.generate.Meridian;
 
@@ -32,6 +43,13 @@ public final class SearchBenchmark {
     private static final int NODES = Integer.getInteger("nodes", 32);
     private static final long MOST_CPU_NANOS = 15_000_000;
 
+    private static final boolean HEAD_START = !Boolean.getBoolean("noHeadStart");
+
+    /** At 30,000 a second, so many transfers share an entry of the log, and so many lie between a base and a transfer. */
+    private static final int ENTRY = 120;
+
+    private static final int RECENT = 1700;
+
     private record Costs(Cost ring, Cost flow) {}
 
     private final MeridianGraph graph;
@@ -40,12 +58,22 @@ public final class SearchBenchmark {
     private final Policy policy = new Policy(new Rules(0, window, window, 2, false), List.of(Bank.RISKY));
     private final Check rings;
     private final Check flows;
+    private final LogTail tail;
+    private final List<Saved> entry = new ArrayList<>();
+    private final Set<Name> riskyIds = new HashSet<>();
+    private long lastSaved;
 
     private SearchBenchmark(MeridianGraph graph) {
         this.graph = graph;
         var hard = Bank.neverHard(graph.keys);
         this.rings = new RingCheck(graph.keys, graph, graph, hard);
-        this.flows = new FlowCheck(graph.keys, graph, graph, hard);
+        this.flows = new FlowCheck(
+                graph.keys,
+                graph,
+                graph,
+                hard,
+                one -> riskyIds.contains(one.transfer().id()));
+        this.tail = new LogTail(graph.keys);
         var node = new OneProcessReads.Node();
         rings.serve(node);
         this.meters = Stream.generate(() -> new Meter(node)).limit(THREADS).toList();
@@ -68,13 +96,23 @@ public final class SearchBenchmark {
         while (costs.size() < checks) {
             var notice = graph.saveLive(CHECKS_PER_NOTICE * NODES);
             var upkeep = meters.getFirst();
-            upkeep.measure(_ -> rings.onAnnounced(graph.announced(), notice, upkeep::slowly));
+            var time = new ModelledTime(0);
+            upkeep.measure(
+                    time,
+                    _ -> time.at(time.announcedAt, () -> rings.onAnnounced(graph.announced(), notice, upkeep::slowly)));
+            var recent = recentLegsOfOurs(notice);
+            riskyIds.clear();
+            notice.stream()
+                    .filter(saved -> isOurs(saved) && graph.paysIntoHighRisk(saved))
+                    .forEach(saved ->
+                            riskyIds.add(((Event.Live) saved.event()).transfer().id()));
             var waiting = new ConcurrentLinkedQueue<>(
                     notice.stream().filter(SearchBenchmark::isOurs).toList());
             costs.addAll(meters.parallelStream()
                     .flatMap(meter -> Stream.generate(waiting::poll)
                             .takeWhile(Objects::nonNull)
-                            .map(saved -> new Costs(judge(rings, meter, saved), judge(flows, meter, saved))))
+                            .map(saved ->
+                                    new Costs(judge(rings, meter, saved, recent), judge(flows, meter, saved, recent))))
                     .toList());
         }
         return costs;
@@ -85,10 +123,47 @@ public final class SearchBenchmark {
         return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(saved.position()), NODES) == 0;
     }
 
-    private Cost judge(Check check, Meter meter, Saved saved) {
+    /** By position. It saves the events as the log's entries would, with a self-payment in the place of each resend. */
+    private Map<Long, RecentLegs> recentLegsOfOurs(List<Saved> notice) {
+        var recent = new HashMap<Long, RecentLegs>();
+        var filler = new Event.Live(new Transfer(Name.of("A"), Name.of("A"), Name.of("A"), 1, 1, false, null));
+        for (var saved : notice) {
+            for (long position = Math.max(lastSaved + 1, saved.position() - ENTRY); position <= saved.position(); ) {
+                entry.add(new Saved(position, position++ == saved.position() ? saved.event() : filler));
+            }
+            lastSaved = saved.position();
+            if (entry.size() >= ENTRY || saved.equals(notice.getLast())) {
+                tail.onSaved(List.copyOf(entry));
+                entry.stream()
+                        .filter(one -> isOurs(one) && tail.reaches(one.position() - RECENT))
+                        .forEach(one -> recent.put(one.position(), tail.above(one.position() - RECENT)));
+                entry.clear();
+            }
+        }
+        return recent;
+    }
+
+    private Cost judge(Check check, Meter meter, Saved saved, Map<Long, RecentLegs> recent) {
         var subject = new Subject(saved.position(), ((Event.Live) saved.event()).transfer(), policy);
         meter.setPayeeCountry(graph.paysIntoHighRisk(saved) ? Bank.RISKY : null);
-        return meter.measure(cost -> check.judge(subject, meter, verdict -> cost.found = verdict.isPresent()));
+        var time = new ModelledTime(saved.position());
+        var legs = recent.get(saved.position());
+        return meter.measure(time, cost -> {
+            Consumer<Optional<Evidence>> done = verdict -> {
+                cost.found = verdict.isPresent();
+                cost.rounds = time.rounds();
+                cost.verdictMillis = time.now();
+            };
+            var start = HEAD_START && legs != null
+                    ? check.headStart(new Subject(saved.position() - RECENT, subject.transfer(), policy), meter)
+                    : null;
+            if (start == null) {
+                time.beginJobAt(time.announcedAt, () -> check.judge(subject, meter, done));
+            } else {
+                time.beginJobAt(time.savedAt, () -> start.onSaved(saved.position(), legs, meter));
+                time.at(time.announcedAt, () -> start.judge(subject, meter, done));
+            }
+        });
     }
 
     private static void report(String check, List<Cost> costs) {
@@ -101,10 +176,15 @@ public final class SearchBenchmark {
                 percent(costs, cost -> cost.cpuNanos > MOST_CPU_NANOS),
                 MOST_CPU_NANOS / 1_000_000,
                 imbalance(costs));
+        System.out.printf(
+                "  modelled: %.3f%% over 90 ms, %.3f%% over 110, %.3f%% over the deadline of 130%n",
+                percent(costs, cost -> cost.verdictMillis > 90),
+                percent(costs, cost -> cost.verdictMillis > 110),
+                percent(costs, cost -> cost.verdictMillis > 130));
         row("edges", costs, cost -> IntStream.of(cost.edgesByNode).sum());
         row("probes", costs, cost -> IntStream.of(cost.probesByNode).sum());
         row("questions", costs, cost -> cost.questions);
-        row("messages", costs, cost -> cost.messages);
+        row("modelled ms", costs, cost -> cost.verdictMillis);
         row("rounds", costs, cost -> cost.rounds);
         row("transfers read", costs, cost -> cost.transfersRead);
         row("wire bytes", costs, cost -> cost.wireBytes);
