@@ -5,9 +5,6 @@ public interface Answers {
     /** Runs on any of the lane's threads, several at once, and only when this node's copy of the shard is whole and has seen the asker's notice. */
     interface Handler<Q, A> {
         A answer(int shard, Q question);
-
-        /** Runs for all the questions of a message before any is answered, so that their cache misses can overlap. */
-        default void prefetch(Q question) {}
     }
 
     <A, Q extends Question<A>> void serve(Class<Q> kind, Class<A> answerKind, Handler<Q, A> handler);

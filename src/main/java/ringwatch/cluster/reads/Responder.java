@@ -104,7 +104,6 @@ final class Responder {
         }
         var questions = asks.questions();
         var answers = new Slots(questions.kinds(), new Object[questions.size()]);
-        prefetch(questions, whole);
         for (int i = 0; i < questions.size(); i++) {
             var question = questions.values()[i];
             if (question != null) {
@@ -112,19 +111,6 @@ final class Responder {
             }
         }
         return copies.whole() == whole ? answers : Slots.NONE;
-    }
-
-    private void prefetch(Slots questions, BitSet whole) {
-        try {
-            for (int i = 0; i < questions.size(); i++) {
-                var question = questions.values()[i];
-                if (question != null) {
-                    questions.kinds()[i].handler().prefetch(question);
-                }
-            }
-        } catch (RuntimeException failure) {
-            onFailure(failure, whole);
-        }
     }
 
     /** A question that fails gets no answer, so its asker tries other copies. */
