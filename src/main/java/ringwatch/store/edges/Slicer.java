@@ -24,6 +24,9 @@ final class Slicer implements Source.Parts {
 
     private static final long[] NO_EDGES = {};
 
+    /** Where a thread's slices grow, so that each is allocated once, at its size. */
+    private static final ThreadLocal<long[]> SCRATCH = ThreadLocal.withInitial(() -> new long[1024 * STRIDE]);
+
     private final Band band;
     private final boolean earliestFirst;
     private final int limit;
@@ -106,7 +109,7 @@ final class Slicer implements Source.Parts {
         }
         long farEnd = earliestFirst ? band.maxTime() : band.minTime();
         return new Slice(
-                count * STRIDE == found.length ? found : Arrays.copyOf(found, count * STRIDE),
+                count == 0 ? NO_EDGES : Arrays.copyOf(found, count * STRIDE),
                 remaining == 0 ? farEnd : rank(cutRank),
                 remaining);
     }
@@ -185,7 +188,7 @@ final class Slicer implements Source.Parts {
     private void keep(long other, long amount, long time, long ref) {
         int at = count++ * STRIDE;
         if (at == found.length) {
-            found = Arrays.copyOf(found, STRIDE * (count > limit ? 2 * count : Math.min(limit, 4 * count)));
+            found = at == 0 ? SCRATCH.get() : Arrays.copyOf(found, 2 * at);
         }
         found[at] = other;
         found[at + 1] = amount;

@@ -44,6 +44,7 @@ final class Shortcuts {
             // Known legs run between busy accounts, so none leads to a side that has met no such account.
             return join;
         }
+        found.ensureCapacity(LegTable.MAX_ALIKE * STRIDE);
         long left = LEAST_LEGS + work;
         while (left > 0 && join.isEmpty() && !(ahead.waiting.isEmpty() && behind.waiting.isEmpty())) {
             left -= ahead.step(behind) + behind.step(ahead);
