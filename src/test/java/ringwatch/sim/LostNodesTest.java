@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,5 +169,21 @@ class LostNodesTest {
         impatient.save(List.of(ring.closingLeg()));
         impatient.healAndCheck();
         assertThat(impatient.alertsFor(ring.closingLeg())).hasSize(1);
+    }
+
+    @Test
+    void aLogOnlyNodeThatWasGivenUpGetsItsSeatBack() {
+        var hub = SimulatedCluster.withSeed(1, new Shape(8, 5, 8, Duration.ofMillis(500), Duration.ofSeconds(1)));
+        var ring = hub.openRing(4);
+        var restart = hub.faults.kill(hub.hosts.get(2));
+        hub.runUntil("a graph node has its seat", () -> hub.log.seats().contains(5));
+
+        restart.run();
+        hub.runUntil("the seat is back", () -> !hub.log.seats().contains(5));
+
+        assertThat(hub.log.seats()).containsExactly(0, 1, 2, 3, 4);
+        hub.save(List.of(ring.closingLeg()));
+        hub.healAndCheck();
+        assertThat(hub.alertsFor(ring.closingLeg())).hasSize(1);
     }
 }

@@ -114,7 +114,7 @@ public final class HandOver {
         if (isOwed()) {
             LOG.info(
                     "Passing the lead on, since this node {}",
-                    stopping ? "is stopping" : isLeaving() ? "is leaving" : "has a stuck writer");
+                    stopping ? "is stopping" : isLeaving() ? "gives up its seat" : "has a stuck writer");
             triedNanos = now;
             log.handOver(successor());
         } else if (isWanted && state.leader() != self && couldLead()) {
@@ -157,7 +157,11 @@ public final class HandOver {
                 && writerLagNanos <= (isBackedUp.getAsBoolean() ? BACKED_UP_NANOS : STUCK_WRITER_NANOS);
     }
 
+    /** Whether its seat is about to go to another node. */
     private boolean isLeaving() {
-        return ledger.placement().retired().contains(self);
+        var placement = ledger.placement();
+        return placement.retired().contains(self)
+                || (placement.unseated().anyMatch(presence::isUp)
+                        && placement.holders().contains(self));
     }
 }

@@ -67,6 +67,13 @@ public record Placement(
         return members.stream().filter(member -> seats.contains(member.id())).toList();
     }
 
+    /** The nodes that are there only for the log, and have no seat in it. */
+    public IntStream unseated() {
+        return staying().stream()
+                .filter(member -> !member.holdsGraph() && !seats.contains(member.id()))
+                .mapToInt(Member::id);
+    }
+
     /** How many shards are being copied to another node. */
     public long moving() {
         return copies.stream().filter(nodes -> nodes.size() > COPIES).count();

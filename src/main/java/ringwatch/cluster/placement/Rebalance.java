@@ -68,12 +68,16 @@ final class Rebalance {
         return Optional.of(new Placement(current.version() + 1, members, seats, copies, current.retired()));
     }
 
-    /** The log moves its seats at its own pace, and has done so when all five that are named sit in it. */
     private boolean hasLeft(int node) {
         return current.retired().contains(node)
                 && current.shardsOf(node).isEmpty()
                 && !current.seats().contains(node)
-                && current.seats().stream().allMatch(seat -> isUp.test(seat) && hasSeat.test(seat));
+                && areAllSeated();
+    }
+
+    /** The log moves its seats at its own pace, and has done so when all five that are named sit in it. */
+    private boolean areAllSeated() {
+        return current.seats().stream().allMatch(seat -> isUp.test(seat) && hasSeat.test(seat));
     }
 
     /** By more than zones of unequal size are. */
@@ -132,7 +136,21 @@ final class Rebalance {
                 .iterator();
         var seats = new ArrayList<>(current.seats());
         seats.replaceAll(node -> isGone.test(node) && spares.hasNext() ? spares.next() : node);
+        if (seats.equals(current.seats()) && areAllSeated()) {
+            giveBackOne(seats);
+        }
         return seats;
+    }
+
+    /** A node with shards has a seat only while no node without them can take it, since its checks slow the log. */
+    private void giveBackOne(List<Integer> seats) {
+        seats.stream()
+                .filter(current.holders()::contains)
+                .findFirst()
+                .ifPresent(lent -> current.unseated()
+                        .filter(isUp)
+                        .findFirst()
+                        .ifPresent(node -> seats.set(seats.indexOf(lent), node)));
     }
 
     private void count(int node, int change) {
