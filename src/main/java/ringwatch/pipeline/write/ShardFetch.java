@@ -10,7 +10,7 @@ import ringwatch.store.Table;
 
 /**
  * Copies one shard's past from other nodes: its edges through a position, then its facts. One page is under way at a
- * time, which spares live traffic. Facts that came from the log meanwhile are the same, so the union is the whole shard.
+ * time, which spares live traffic, and it travels while the one before is stored. Facts that came from the log meanwhile are the same, so the union is the whole shard.
  */
 final class ShardFetch {
     private final GraphWriter.Stores stores;
@@ -52,10 +52,11 @@ final class ShardFetch {
         fetch(new ShardPages.EdgesFrom(position, from), answer -> {
             stores.cutoffs().onErased(answer.erasedSince());
             var page = answer.edges();
-            into.append(page);
             if (page.next().length > 0) {
                 fetchEdges(into, page.next());
-            } else {
+            }
+            into.append(page);
+            if (page.next().length == 0) {
                 into.finish();
                 loader = null;
                 fetchFacts(0, FactKey.NONE);
@@ -70,11 +71,12 @@ final class ShardFetch {
         }
         fetch(new ShardPages.FactsFrom(Table.values()[table], from), page -> {
             stores.cutoffs().onErased(page.erasedSince());
+            if (!page.isLast()) {
+                fetchFacts(table, FactKey.after(page.facts().getLast().key()));
+            }
             stores.facts().write(page.facts());
             if (page.isLast()) {
                 fetchFacts(table + 1, FactKey.NONE);
-            } else {
-                fetchFacts(table, FactKey.after(page.facts().getLast().key()));
             }
         });
     }
