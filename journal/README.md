@@ -51,7 +51,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [backup-and-restore](backup-and-restore.md) | A backup at one entry of the log | Current |
 | [import-in-chunks](import-in-chunks.md) | Parallel imports that keep a file's order | Current |
 | [a-nodes-share-of-an-import](a-nodes-share-of-an-import.md) | A node unpacks only its own rows | Current |
-| [import-depth](import-depth.md) | How many chunks are under way | Current |
+| [import-depth](import-depth.md) | How many chunks are under way | Current, but for its limits |
+| [relaying-an-import](relaying-an-import.md) | Graph nodes pass an import on, and a few may straggle | Current |
 
 ## The way in and the way out
 
