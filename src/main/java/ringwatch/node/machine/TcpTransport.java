@@ -193,6 +193,7 @@ final class TcpTransport implements Transport, AutoCloseable {
     private void addFraming(Channel channel, int peer) {
         channel.pipeline()
                 .addLast(
+                        new DelayedAcks(),
                         new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
                         new Inbound(peer),
                         new CloseOnError());

@@ -41,6 +41,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final AtomicBoolean stopped = new AtomicBoolean();
     private final AtomicReference<@Nullable Shown> shown = new AtomicReference<>();
     private final Thread keeping;
+    private final boolean hadFirstSeat;
 
     private volatile Runnable listener = () -> {};
     private volatile List<Seat> named = List.of();
@@ -71,6 +72,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 this::show,
                 this::passTheLead,
                 this::fail);
+        hadFirstSeat = Seat.among(Seating.first(config).current(), node);
         peers = new MemberLinks(context);
         guard = new Guard(context, gate, peers);
         keeper = new ReplicaKeeper(context, gate, peers, guard);
@@ -133,12 +135,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     public State state() {
         var running = keeper.replica();
         if (running == null) {
-            return new State(
-                    0,
-                    NOBODY,
-                    Seat.among(Seating.first(context.config()).current(), context.node()) && !guard.foundUnseated(),
-                    false,
-                    List.of());
+            return new State(0, NOBODY, hadFirstSeat && !guard.foundUnseated(), false, List.of());
         }
         boolean seated = running.isSeated() && !guard.foundUnseated();
         long term = running.info().getCurrentTerm();
