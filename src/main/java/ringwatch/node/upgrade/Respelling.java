@@ -106,7 +106,10 @@ public final class Respelling {
                     && now.position() > ledger.erasable().records()) {
                 Transfers.factsOf(keys.shard(payment.transfer().id()), now.position(), payment).stream()
                         .filter(fact -> fact.table() == Table.TRANSFERS && whole.get(fact.shard()))
-                        .forEach(fresh::add);
+                        .forEach(fact -> {
+                            gone.add(fact);
+                            fresh.add(fact);
+                        });
             }
         }
         facts.erase(gone);

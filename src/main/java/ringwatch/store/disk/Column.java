@@ -6,8 +6,12 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** One column family of an open store. */
-record Column(RocksDB db, ColumnFamilyHandle family, WriteOptions unlogged) {
+/**
+ * One column family of an open store.
+ *
+ * @param filteredPrefixBytes its filters serve scans of a prefix of this length or more
+ */
+record Column(RocksDB db, ColumnFamilyHandle family, WriteOptions unlogged, int filteredPrefixBytes) {
     void write(WriteBatch batch) throws RocksDBException {
         db.write(unlogged, batch);
     }

@@ -16,7 +16,6 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 import ringwatch.base.model.Invariant;
 import ringwatch.store.Damaged;
-import ringwatch.store.Table;
 
 /** An open RocksDB. It is used only inside {@link #call} and {@link #step}, which guard it and translate its failures. */
 final class Database implements AutoCloseable {
@@ -61,12 +60,8 @@ final class Database implements AutoCloseable {
         return families.get(family.ordinal());
     }
 
-    ColumnFamilyHandle familyOf(Table table) {
-        return handle(Family.of(table));
-    }
-
-    Column columnOf(Table table) {
-        return new Column(db, familyOf(table), unlogged);
+    Column column(Family family) {
+        return new Column(db, handle(family), unlogged, RocksSettings.filteredPrefixBytes(family));
     }
 
     void flush() throws RocksDBException {

@@ -2,7 +2,6 @@ package ringwatch.store.disk;
 
 import static ringwatch.store.disk.StoredKeys.firstOf;
 import static ringwatch.store.disk.StoredKeys.lastOf;
-import static ringwatch.store.disk.StoredKeys.stored;
 
 import java.util.List;
 import java.util.Queue;
@@ -13,7 +12,6 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
-import ringwatch.store.Table;
 
 /** Deletes ranges of keys, and remembers them until a compaction has given their disk space back. Any thread may call. */
 final class Deletions {
@@ -48,11 +46,10 @@ final class Deletions {
         }
     }
 
-    void eraseBelow(int shard, Table table, byte[] end) throws RocksDBException {
-        var first = stored(shard, table, new byte[0]);
-        var last = stored(shard, table, end);
-        database.db.deleteRange(database.familyOf(table), database.unlogged, first, last);
-        unreclaimed.add(() -> compact(database.familyOf(table), first, last));
+    /** Erases from the first key to below the end. The space will be given back through the last, which may lie beyond. */
+    void erase(Column column, byte[] first, byte[] end, byte[] last) throws RocksDBException {
+        database.db.deleteRange(column.family(), database.unlogged, first, end);
+        unreclaimed.add(() -> compact(column.family(), first, last));
     }
 
     /** Returns whether there was an erased range left. */

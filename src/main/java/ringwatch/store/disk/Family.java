@@ -8,7 +8,9 @@ import ringwatch.store.Table;
 enum Family {
     /** Small, random keys. Nearly every read is for one that is not there. */
     IDS("ids-v2"),
-    /** Keys that rise within each shard and table. Most of the bytes, and seldom read. */
+    /** Keys that rise within each shard and table, in {@linkplain Pack packs}. Most of the bytes, and seldom read. */
+    PACKS("packs-v1"),
+    /** The same tables as release 0.1.0 stored them, with a key for each fact. They are only read and erased. */
     SEQUENCES("sequences-v2"),
     /** Random keys that are read by short scans of a prefix. */
     LOOKUPS("lookups-v1");
@@ -23,7 +25,7 @@ enum Family {
     static Family of(Table table) {
         return switch (table) {
             case IDS -> IDS;
-            case TRANSFERS, ROWS, ROW_FEED, ALERTS, CASE_FEED, TRANSFER_ALERTS, TIMEOUTS, COUNTRIES -> SEQUENCES;
+            case TRANSFERS, ROWS, ROW_FEED, ALERTS, CASE_FEED, TRANSFER_ALERTS, TIMEOUTS, COUNTRIES -> PACKS;
             case CASE_ALERTS, REFERENCE, ACTIONS, WORKLISTS, SELF_PAYERS -> LOOKUPS;
         };
     }

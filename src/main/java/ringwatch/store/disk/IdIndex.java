@@ -67,6 +67,7 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         this.seen = seen;
     }
 
+    @Override
     void add(Fact fact) throws RocksDBException {
         Invariant.check(fact.key().length == STEM_BYTES + Long.BYTES, "an id's fact is a stem and a position");
         int generation = ByteBuffer.wrap(fact.key()).getInt();

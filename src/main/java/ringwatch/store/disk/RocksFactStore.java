@@ -1,10 +1,5 @@
 package ringwatch.store.disk;
 
-import static ringwatch.store.disk.RocksSettings.FILTERED_PREFIX_BYTES;
-import static ringwatch.store.disk.StoredKeys.HEADER_BYTES;
-import static ringwatch.store.disk.StoredKeys.afterAllWith;
-import static ringwatch.store.disk.StoredKeys.stored;
-
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,30 +9,30 @@ import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.Slice;
-import org.rocksdb.WriteBatch;
-import ringwatch.base.model.Invariant;
 import ringwatch.store.Damaged;
 import ringwatch.store.FactStore;
-import ringwatch.store.Ids;
 import ringwatch.store.Scrub;
 import ringwatch.store.Table;
 
 /** Facts in RocksDB, with no write-ahead log. Closing does not flush. Any call may throw {@link Damaged}. */
 public final class RocksFactStore implements FactStore, AutoCloseable {
     private final Database database;
-    private final WriteBuffers writeBuffers;
+    private final StoredTables tables;
     private final Deletions deletions;
+
+    /** Erasing writes back what it spares of a pack, which must not undo a drop or another erasure. */
+    private final Object erasing = new Object();
+
     private final ExecutorService sorter = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("sort").daemon().factory());
 
     private RocksFactStore(Database database, long memoryBytes) {
         this.database = database;
         Executor background = task -> sorter.execute(() -> database.ifOpen(task));
-        writeBuffers = new WriteBuffers(database, memoryBytes, background);
         deletions = new Deletions(database);
+        tables = new StoredTables(database, deletions, memoryBytes, background);
     }
 
     /**
@@ -51,50 +46,18 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
 
     @Override
     public byte @Nullable [] get(int shard, Table table, byte[] key) {
-        Invariant.check(table != Table.IDS, "ids are scanned");
-        return database.<byte @Nullable []>call(
-                () -> writeBuffers.of(table).get(shard, key, stored(shard, table, key)));
+        return database.<byte @Nullable []>call(() -> tables.of(table).get(shard, key));
     }
 
     @Override
     public void scan(int shard, Table table, byte[] prefix, byte[] from, Visitor visitor) {
-        if (table != Table.IDS) {
-            scanStored(shard, table, prefix, from, visitor);
-            return;
-        }
-        Visitor onward = (key, value) -> Arrays.compareUnsigned(key, from) < 0 || visitor.visit(key, value);
-        if (prefix.length == Ids.STEM_BYTES) {
-            database.step(() -> writeBuffers.ids().find(shard, prefix, onward));
-        } else {
-            var first = Arrays.copyOf(from, Math.min(from.length, Ids.STEM_BYTES));
-            scanStored(shard, table, prefix, first, IdIndex.unpacking(onward));
-        }
-    }
-
-    private void scanStored(int shard, Table table, byte[] prefix, byte[] from, Visitor visitor) {
-        var storedPrefix = stored(shard, table, prefix);
-        var start = Arrays.compareUnsigned(from, prefix) > 0 ? stored(shard, table, from) : storedPrefix;
-        database.step(() -> {
-            writeBuffers.drain(table);
-            try (var end = new Slice(afterAllWith(storedPrefix));
-                    var options = new ReadOptions()
-                            .setIterateUpperBound(end)
-                            .setTotalOrderSeek(storedPrefix.length < FILTERED_PREFIX_BYTES);
-                    var facts = database.db.newIterator(database.familyOf(table), options)) {
-                for (facts.seek(start); facts.isValid(); facts.next()) {
-                    var key = facts.key();
-                    if (!visitor.visit(Arrays.copyOfRange(key, HEADER_BYTES, key.length), facts.value())) {
-                        break;
-                    }
-                }
-                facts.status();
-            }
-        });
+        var start = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
+        database.step(() -> tables.of(table).scan(shard, prefix, start, visitor));
     }
 
     @Override
     public void write(List<Fact> batch) {
-        database.step(() -> writeBuffers.add(batch));
+        database.step(() -> tables.add(batch));
     }
 
     /** Also gives back the disk space of the shards that were dropped. */
@@ -102,7 +65,7 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     public void flush() {
         database.step(() -> {
             var dropped = deletions.takeDropped();
-            writeBuffers.drainAll();
+            tables.drainAll();
             database.flush();
             for (int shard : dropped) {
                 deletions.reclaim(shard);
@@ -114,30 +77,26 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     public void drop(int shard) {
         // Looking also drains the write buffers, so nothing of the shard is written after the deletion.
         if (!isEmpty(shard)) {
-            database.step(() -> deletions.drop(shard));
+            erase(() -> deletions.drop(shard));
         }
     }
 
     @Override
     public void erase(List<Fact> gone) {
-        database.step(() -> {
-            try (var deletes = new WriteBatch()) {
-                for (var fact : gone) {
-                    Invariant.check(fact.table() != Table.IDS, "ids are not erased one by one");
-                    writeBuffers.drain(fact.table());
-                    deletes.delete(database.familyOf(fact.table()), stored(fact.shard(), fact.table(), fact.key()));
-                }
-                database.db.write(database.unlogged, deletes);
-            }
-        });
+        gone.stream()
+                .collect(Collectors.groupingBy(Fact::table))
+                .forEach((table, facts) -> erase(() -> tables.of(table).erase(facts)));
     }
 
     @Override
     public void eraseBelow(int shard, Table table, byte[] end) {
-        database.step(() -> {
-            writeBuffers.drain(table);
-            deletions.eraseBelow(shard, table, end);
-        });
+        erase(() -> tables.of(table).eraseBelow(shard, end));
+    }
+
+    private void erase(Database.Step step) {
+        synchronized (erasing) {
+            database.step(step);
+        }
     }
 
     @Override
@@ -147,11 +106,11 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
 
     @Override
     public Scrub scrub() {
-        var tables = new TableFiles(database.db);
-        var files = new ArrayDeque<>(database.call(tables::live));
+        var tableFiles = new TableFiles(database.db);
+        var files = new ArrayDeque<>(database.call(tableFiles::live));
         return () -> files.isEmpty()
                 ? OptionalLong.empty()
-                : OptionalLong.of(database.call(() -> tables.verify(files.remove())));
+                : OptionalLong.of(database.call(() -> tableFiles.verify(files.remove())));
     }
 
     /** Waits for the calls in progress. Later ones throw. */

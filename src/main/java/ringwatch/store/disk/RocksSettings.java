@@ -4,8 +4,6 @@ import static ringwatch.store.disk.StoredKeys.HEADER_BYTES;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -41,7 +39,7 @@ final class RocksSettings implements AutoCloseable {
     private static final int FILES_TO_MERGE = 16;
 
     /**
-     * The filters of {@link Family#SEQUENCES} know only which stretches of 65,536 numbers a file has. That takes next to no
+     * The filters of rising keys know only which stretches of 65,536 numbers a file has. That takes next to no
      * memory, and lets a read pass over the files of level 0, each of which spans all shards.
      */
     private static final int STRETCH_PREFIX_BYTES = HEADER_BYTES + 6;
@@ -50,6 +48,7 @@ final class RocksSettings implements AutoCloseable {
     private static final int SEQUENCES_FANOUT = 1000;
 
     private static final double MEMTABLE_FILTER_SHARE = 0.02;
+    private static final double STRETCH_FILTER_SHARE = 0.0002;
 
     private final List<AbstractNativeReference> owned = new ArrayList<>();
     private final long memoryBytes;
@@ -63,6 +62,10 @@ final class RocksSettings implements AutoCloseable {
         cache = own(new LRUCache(memoryBytes));
     }
 
+    static int filteredPrefixBytes(Family family) {
+        return family == Family.PACKS ? STRETCH_PREFIX_BYTES : FILTERED_PREFIX_BYTES;
+    }
+
     <T extends AbstractNativeReference> T own(T object) {
         owned.add(object);
         return object;
@@ -71,7 +74,8 @@ final class RocksSettings implements AutoCloseable {
     DBOptions database(boolean mayCreate) {
         return own(new DBOptions())
                 .setCreateIfMissing(mayCreate)
-                .setCreateMissingColumnFamilies(mayCreate)
+                // Release 0.1.0 had no packs.
+                .setCreateMissingColumnFamilies(true)
                 // The replicated log is the write-ahead log. Flushing all families as one keeps a drop whole.
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
@@ -91,6 +95,7 @@ final class RocksSettings implements AutoCloseable {
         for (var family : Family.values()) {
             var options = switch (family) {
                 case IDS -> ids();
+                case PACKS -> packs();
                 case SEQUENCES -> sequences();
                 case LOOKUPS -> lookups();
             };
@@ -115,9 +120,17 @@ final class RocksSettings implements AutoCloseable {
                 .setTableFormatConfig(blocks(4 << 10, 64).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_ID))));
     }
 
-    /** Files are cut between tables and shards, so that they never overlap and sink through the levels unread. */
+    private ColumnFamilyOptions packs() {
+        return forRisingKeys(4 << 10, 16);
+    }
+
     private ColumnFamilyOptions sequences() {
-        return common(forRisingKeys())
+        return forRisingKeys(16 << 10, 64);
+    }
+
+    /** Files are cut between tables and shards, so that they never overlap and sink through the levels unread. */
+    private ColumnFamilyOptions forRisingKeys(int blockBytes, int restartKeys) {
+        return common(new ColumnFamilyOptions())
                 .setCompressionType(CompressionType.ZSTD_COMPRESSION)
                 // Level 0 is soon rewritten.
                 .setCompressionPerLevel(List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
@@ -129,16 +142,10 @@ final class RocksSettings implements AutoCloseable {
                 .setSoftPendingCompactionBytesLimit(0)
                 .setHardPendingCompactionBytesLimit(0)
                 .useCappedPrefixExtractor(STRETCH_PREFIX_BYTES)
-                .setTableFormatConfig(blocks(16 << 10, 64)
+                .setMemtablePrefixBloomSizeRatio(STRETCH_FILTER_SHARE)
+                .setTableFormatConfig(blocks(blockBytes, restartKeys)
                         .setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY)))
                         .setWholeKeyFiltering(false));
-    }
-
-    /** The memtable remembers where each shard's table ends, and seeks a key's place from there. Java has no setter for it. */
-    private static ColumnFamilyOptions forRisingKeys() {
-        var named = new Properties();
-        named.setProperty("memtable_insert_with_hint_prefix_extractor", "rocksdb.FixedPrefix." + HEADER_BYTES);
-        return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(named));
     }
 
     private ColumnFamilyOptions lookups() {

@@ -10,7 +10,7 @@ import org.rocksdb.RocksDBException;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore.Fact;
 
-/** One table's facts on their way into RocksDB. A {@code get} looks here first, and a scan drains it. */
+/** A look-up table's facts on their way into RocksDB. A {@code get} looks here first, and a scan drains it. */
 final class TableWriteBuffer extends WriteBuffer<TableWriteBuffer.Buffer> {
     /** A larger fact counts as several, which bounds the write buffer's memory. */
     private static final int USUAL_FACT_BYTES = 256;
@@ -81,14 +81,9 @@ final class TableWriteBuffer extends WriteBuffer<TableWriteBuffer.Buffer> {
         this.column = column;
     }
 
+    @Override
     synchronized void add(Fact fact) {
         fill(1 + fact.value().length / USUAL_FACT_BYTES).add(fact);
-    }
-
-    /** Looks in the order that a fact moves, so that none is missed. */
-    byte @Nullable [] get(int shard, byte[] key, byte[] storedKey) throws RocksDBException {
-        var buffered = buffered(shard, key);
-        return buffered != null ? buffered : column.db().get(column.family(), storedKey);
     }
 
     @Override
@@ -108,7 +103,7 @@ final class TableWriteBuffer extends WriteBuffer<TableWriteBuffer.Buffer> {
         out.flush();
     }
 
-    private synchronized byte @Nullable [] buffered(int shard, byte[] key) {
+    synchronized byte @Nullable [] get(int shard, byte[] key) {
         var filling = filling();
         var draining = draining();
         var value = filling == null ? null : filling.get(shard, key);

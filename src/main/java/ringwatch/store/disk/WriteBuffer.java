@@ -4,6 +4,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import ringwatch.store.FactStore.Fact;
 
 /**
  * Gathers facts, so that they enter RocksDB sorted, many at once, and on another thread than the writer. One by one, each
@@ -12,7 +13,7 @@ import org.rocksdb.RocksDBException;
  * @param <B> a buffer of facts. The buffers are guarded by this object's lock, but one that is draining never changes
  */
 abstract class WriteBuffer<B> {
-    /** How many more facts may gather while the other thread is busy, if the limit itself is less. */
+    /** How much more may gather while the other thread is busy, if the limit itself is less. */
     private static final int LEAST_SLACK = 32_768;
 
     final int limit;
@@ -33,6 +34,8 @@ abstract class WriteBuffer<B> {
         this.limit = limit;
         this.background = background;
     }
+
+    abstract void add(Fact fact) throws RocksDBException;
 
     abstract B newBuffer();
 

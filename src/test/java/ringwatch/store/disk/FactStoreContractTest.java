@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,34 @@ class FactStoreContractTest {
                     .isEqualTo(expected.tailSet(name(shard, table, from)).stream()
                             .filter(name -> name.startsWith(wanted))
                             .toList());
+        }
+    }
+
+    @Test
+    void risingNumbersThatComeLateOrAgainInOtherGroupsAreEachFoundOnceAndInOrder() {
+        var expected = new TreeSet<Long>();
+        for (int round = 0; round < 300; round++) {
+            long newest = 63_000 + round / 3 * 200L;
+            var numbers = LongStream.concat(random.longs(40, newest - 2_000, newest), LongStream.of(newest));
+            numbers.forEach(number -> {
+                facts.write(List.of(new Fact(0, Table.ROWS, FactKey.of(number), value((int) number))));
+                expected.add(number);
+            });
+            if (round % 50 == 49) {
+                facts.flush();
+                crash();
+            } else if (round % 20 == 13) {
+                long end = newest - random.nextInt(12_000);
+                facts.eraseBelow(0, Table.ROWS, FactKey.of(end));
+                expected.headSet(end).clear();
+            }
+            long wanted = random.nextLong(newest - 3_000, newest + 1);
+            assertThat(facts.get(0, Table.ROWS, FactKey.of(wanted)))
+                    .isEqualTo(expected.contains(wanted) ? value((int) wanted) : null);
+            long from = round % 10 == 0 ? 0 : wanted;
+            var found = new ArrayList<Long>();
+            facts.scan(0, Table.ROWS, FactKey.NONE, FactKey.of(from), (key, _) -> found.add(FactKey.number(key)));
+            assertThat(found).isEqualTo(List.copyOf(expected.tailSet(from)));
         }
     }
 

@@ -1,0 +1,86 @@
+package ringwatch.store.disk;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.rocksdb.RocksDBException;
+import ringwatch.store.FactStore.Fact;
+import ringwatch.store.Table;
+
+/** Lays each table out as its {@link Family} has it, behind a {@link WriteBuffer} of its own. */
+final class StoredTables {
+    /** How many random keys are gathered goes with the store's memory: one for each so many bytes. */
+    private static final int MEMORY_PER_ID = 4 << 10;
+
+    private static final int MEMORY_PER_REFERENCE = 16 << 10;
+
+    /** Of any other look-up table. More would gain little, and lengthen the collector's pauses and the wait of a scan. */
+    private static final int MOST_FACTS = 2048;
+
+    /** Enough for full packs in every shard. */
+    private static final int MOST_PACKED_BYTES = 512 << 10;
+
+    private static final int MEMORY_PER_PACKED_BYTE = 256;
+
+    /** A new store takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
+    private static final int SEEN_IDS_DIVISOR = 4;
+
+    private final Map<Table, StoredTable> tables = new EnumMap<>(Table.class);
+
+    StoredTables(Database database, Deletions deletions, long memoryBytes, Executor background) {
+        var seen = database.db.getLatestSequenceNumber() == 0 ? new SeenIds(memoryBytes / SEEN_IDS_DIVISOR) : null;
+        int references = (int) (memoryBytes / MEMORY_PER_REFERENCE);
+        int packedBytes = (int) Math.min(memoryBytes / MEMORY_PER_PACKED_BYTE, MOST_PACKED_BYTES);
+        for (var table : Table.values()) {
+            var column = database.column(Family.of(table));
+            tables.put(
+                    table,
+                    switch (Family.of(table)) {
+                        case IDS ->
+                            new IdTable(
+                                    new IdIndex(column, seen, (int) (memoryBytes / MEMORY_PER_ID), background),
+                                    new SingleFacts(column, table, deletions));
+                        case PACKS, SEQUENCES ->
+                            new PackedTable(
+                                    new PackWriteBuffer(column, table, packedBytes, background),
+                                    column,
+                                    new SingleFacts(database.column(Family.SEQUENCES), table, deletions));
+                        case LOOKUPS -> {
+                            int limit = table == Table.REFERENCE ? references : Math.min(references, MOST_FACTS);
+                            yield new LookupTable(
+                                    new TableWriteBuffer(column, limit, background),
+                                    new SingleFacts(column, table, deletions));
+                        }
+                    });
+        }
+    }
+
+    StoredTable of(Table table) {
+        return Objects.requireNonNull(tables.get(table));
+    }
+
+    /** The ids come last, so that none is readable before its transfer. */
+    void add(List<Fact> batch) throws RocksDBException {
+        for (var fact : batch) {
+            if (fact.table() != Table.IDS) {
+                of(fact.table()).buffer().add(fact);
+            }
+        }
+        for (var fact : batch) {
+            if (fact.table() == Table.IDS) {
+                of(Table.IDS).buffer().add(fact);
+            }
+        }
+        for (var table : tables.values()) {
+            table.buffer().keepBounded();
+        }
+    }
+
+    void drainAll() throws RocksDBException {
+        for (var table : tables.values()) {
+            table.buffer().drain();
+        }
+    }
+}
