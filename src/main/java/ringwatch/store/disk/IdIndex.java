@@ -9,8 +9,11 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -30,10 +33,18 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
     private static final Codec<Long> POSITION = Codec.of(Long.class);
     private static final long NONE = 0;
 
-    /** Ids of the generation that came first, and one position for each place, which is a shard and a digest. */
+    /** An id that does not fit a buffer's main table takes this many times the memory. */
+    private static final int OTHER_WEIGHT = 16;
+
+    /** A place is a shard and a digest. */
+    private record Stem(int generation, long place) {}
+
     static final class Buffer {
-        /** Negated where the stem is certainly new. */
+        /** For the generation that came first, the first position of each place. Negated where the stem is certainly new. */
         private final Long2LongOpenHashMap positions;
+
+        /** Stored after those, so that no put overwrites them. */
+        private final Map<Stem, LongSet> others = new HashMap<>();
 
         private int generation;
 
@@ -41,18 +52,28 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
             positions = new Long2LongOpenHashMap(capacity);
         }
 
-        /** Returns whether it had room. */
+        /** Returns whether it went into the main table. */
         boolean add(int ofGeneration, long place, long position, boolean isNew) {
             generation = positions.isEmpty() ? ofGeneration : generation;
-            if (generation != ofGeneration) {
-                return false;
+            if (generation == ofGeneration) {
+                long other = positions.putIfAbsent(place, isNew ? -position : position);
+                if (other == NONE || Math.abs(other) == position) {
+                    return true;
+                }
             }
-            long other = positions.putIfAbsent(place, isNew ? -position : position);
-            return other == NONE || Math.abs(other) == position;
+            others.computeIfAbsent(new Stem(ofGeneration, place), _ -> new LongArraySet())
+                    .add(position);
+            return false;
         }
 
-        long get(int ofGeneration, long place) {
-            return generation == ofGeneration ? Math.abs(positions.get(place)) : NONE;
+        void find(int ofGeneration, long place, LongSet found) {
+            long position = generation == ofGeneration ? Math.abs(positions.get(place)) : NONE;
+            if (position != NONE) {
+                found.add(position);
+            }
+            if (!others.isEmpty()) {
+                found.addAll(others.getOrDefault(new Stem(ofGeneration, place), LongSets.EMPTY_SET));
+            }
         }
     }
 
@@ -61,6 +82,9 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
     /** Guarded by the write buffer's lock. */
     private final @Nullable SeenIds seen;
 
+    /** Likewise. */
+    private final MissedIds missed = new MissedIds();
+
     IdIndex(Column column, @Nullable SeenIds seen, int limit, Executor background) {
         super(limit, background);
         this.column = column;
@@ -68,25 +92,16 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
     }
 
     @Override
-    void add(Fact fact) throws RocksDBException {
+    synchronized void add(Fact fact) {
         Invariant.check(fact.key().length == STEM_BYTES + Long.BYTES, "an id's fact is a stem and a position");
         int generation = ByteBuffer.wrap(fact.key()).getInt();
         long place = placeOf(fact.shard(), fact.key());
         long position = FactKey.number(fact.key());
-        LongSet waiting;
-        synchronized (this) {
-            boolean isNew = seen != null && seen.add(place);
-            if (fill(1).add(generation, place, position, isNew)) {
-                return;
-            }
-            waiting = new LongArraySet();
-            addBuffered(filling(), generation, place, waiting);
-            addBuffered(draining(), generation, place, waiting);
+        boolean wasMissed = missed.onAdded(generation, place);
+        boolean isNew = (seen != null && seen.add(place)) || wasMissed;
+        if (!fill(1).add(generation, place, position, isNew)) {
+            var _ = fill(OTHER_WEIGHT);
         }
-        if (!waiting.isEmpty()) {
-            drain(); // A put of this stem that came later would overwrite the position.
-        }
-        column.db().merge(column.family(), column.unlogged(), storedKey(generation, place), POSITION.encode(position));
     }
 
     /** Visits the facts of one stem, buffered or stored. */
@@ -94,6 +109,7 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         int generation = ByteBuffer.wrap(stem).getInt();
         long place = placeOf(shard, stem);
         var positions = new LongArraySet();
+        long added;
         // In the order that a fact moves, so that none is missed.
         synchronized (this) {
             if (seen != null && !seen.mayHave(place)) {
@@ -101,10 +117,15 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
             }
             addBuffered(filling(), generation, place, positions);
             addBuffered(draining(), generation, place, positions);
+            added = missed.added();
         }
         var stored = column.db().get(column.family(), storedKey(generation, place));
         if (stored != null || !positions.isEmpty()) {
             visit(stem, stored == null ? FactKey.NONE : stored, positions, visitor);
+        } else {
+            synchronized (this) {
+                missed.onMissed(generation, place, added);
+            }
         }
     }
 
@@ -138,6 +159,11 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
                 out.merge(key, POSITION.encode(positions[i]));
             }
         }
+        for (var other : buffer.others.entrySet()) {
+            for (long position : other.getValue().toLongArray()) {
+                out.merge(storedKey(other.getKey().generation, other.getKey().place), POSITION.encode(position));
+            }
+        }
         out.flush();
     }
 
@@ -152,9 +178,8 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
     }
 
     private static void addBuffered(@Nullable Buffer buffer, int generation, long place, LongSet positions) {
-        long position = buffer == null ? NONE : buffer.get(generation, place);
-        if (position != NONE) {
-            positions.add(position);
+        if (buffer != null) {
+            buffer.find(generation, place, positions);
         }
     }
 

@@ -152,6 +152,8 @@ final class RocksSettings implements AutoCloseable {
         return common(new ColumnFamilyOptions())
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxBytesForLevelMultiplier(RANDOM_KEYS_FANOUT)
+                // Or else the alerts' indexes would have the reference data between them rewritten.
+                .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(HEADER_BYTES)))
                 .useCappedPrefixExtractor(FILTERED_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE)
                 .setTableFormatConfig(blocks(4 << 10, 16)

@@ -35,7 +35,7 @@ abstract class WriteBuffer<B> {
         this.background = background;
     }
 
-    abstract void add(Fact fact) throws RocksDBException;
+    abstract void add(Fact fact);
 
     abstract B newBuffer();
 

@@ -156,6 +156,32 @@ class FactStoreContractTest {
     }
 
     @Test
+    void anIdThatWasLookedForInVainNeverReplacesAnotherWithItsDigest() {
+        facts.write(batch(0));
+        facts.flush();
+        crash();
+        var racing =
+                CompletableFuture.runAsync(() -> IntStream.range(1, 3_000).forEach(number -> lookAndAdd(number, 1)));
+        IntStream.range(1, 3_000).forEach(number -> lookAndAdd(number, 2));
+        racing.join();
+        IntStream.range(1, 3_000).forEach(number -> facts.write(id(number, 3)));
+        facts.flush();
+
+        IntStream.range(1, 3_000)
+                .forEach(number -> assertThat(scan(0, Table.IDS, stem(number), FactKey.NONE))
+                        .hasSize(3));
+    }
+
+    private void lookAndAdd(int number, long position) {
+        scan(0, Table.IDS, stem(number), FactKey.NONE);
+        facts.write(id(number, position));
+    }
+
+    private static List<Fact> id(int number, long position) {
+        return List.of(new Fact(0, Table.IDS, FactKey.of(stem(number), position), FactKey.NONE));
+    }
+
+    @Test
     void twoIdsWithOneDigestAreToldApart() {
         var first = Name.of("T2ee18x");
         var second = Name.of("T2ca92fx");

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
@@ -96,6 +97,7 @@ public final class LiveFactBenchmark {
         var payment = FactBenchmark.payment(number);
         var transfer = payment.transfer();
         int shard = keys.shard(transfer.id());
+        Invariant.check(Transfers.positionOf(facts, shard, transfer.id()).isEmpty(), "a new id is unknown");
         batch.addAll(Transfers.factsOf(shard, number, payment));
         if (live) {
             batch.addAll(RowSink.factsOf(
