@@ -13,7 +13,7 @@ interface StoredTable {
 
     byte @Nullable [] get(int shard, byte[] key) throws RocksDBException;
 
-    /** @param start not below the prefix */
+    /** The start is not below the prefix. */
     void scan(int shard, byte[] prefix, byte[] start, Visitor visitor) throws RocksDBException;
 
     void erase(List<Fact> gone) throws RocksDBException;
