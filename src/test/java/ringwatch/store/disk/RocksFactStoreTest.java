@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
@@ -148,7 +149,7 @@ class RocksFactStoreTest {
         }
     }
 
-    private static void assertHolds(RocksFactStore facts, TreeSet<Long> expected) {
+    private static void assertHolds(RocksFactStore facts, NavigableSet<Long> expected) {
         for (long after : new long[] {-1, 25_500, 29_997, 29_998}) {
             var numbers = new ArrayList<Long>();
             facts.scanNumbers(
