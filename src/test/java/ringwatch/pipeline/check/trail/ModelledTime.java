@@ -36,6 +36,7 @@ final class ModelledTime {
     private double now;
     private double jobBeganAt;
     private int rounds;
+    int urgent, hedges, hp, seen;
 
     ModelledTime(long seed) {
         random = new SplittableRandom(seed);
@@ -65,13 +66,24 @@ final class ModelledTime {
     }
 
     void afterRoundTrip(int probes, Runnable task) {
-        double ticks = now - jobBeganAt > URGENT_AGE ? 0 : random.nextDouble(TICK) + random.nextDouble(TICK);
+        boolean u = now - jobBeganAt > URGENT_AGE || seen >= Integer.getInteger("urgentEdges", 1 << 30);
+        urgent += u ? 1 : 0;
+        double ticks = u ? 0 : random.nextDouble(TICK) + random.nextDouble(TICK);
         double hedge = random.nextInt(HEDGED_ONE_IN) == 0 ? HEDGE : 0;
         double trip = slowness * (ROUND_TRIP * spread(ROUND_TRIP_SIGMA) + probes * ANSWER_PER_PROBE);
-        events.add(new Event(now + ticks + hedge + trip, rounds + 1, task));
+        double after = now - jobBeganAt > Integer.getInteger("old", 9999) ? Integer.getInteger("after") : 18;
+        trip += ticks + (hedge > 0 ? 100 : 0);
+        double second = after + slowness * (ROUND_TRIP * spread(ROUND_TRIP_SIGMA) + probes * ANSWER_PER_PROBE);
+        if (trip > after) {
+            hedges++;
+            hp += probes;
+            trip = Math.min(trip, second);
+        }
+        events.add(new Event(now + trip, rounds + 1, task));
     }
 
     void absorb(int probes, int edges) {
+        seen += edges;
         now += slowness * (probes * ABSORB_PER_PROBE + edges * ABSORB_PER_EDGE);
     }
 
