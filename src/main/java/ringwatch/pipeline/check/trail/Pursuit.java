@@ -1,11 +1,8 @@
 package ringwatch.pipeline.check.trail;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +10,6 @@ import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Subject;
-import ringwatch.store.Edges;
 
 /**
  * Runs a search round by round and confirms what it finds. If colliding keys misled it, it searches again by name. Once it
@@ -76,8 +72,6 @@ final class Pursuit {
         boolean isHard = claim != null && claim.isHard();
         var probes = search.nextRound(isHard ? HardSearches.STEP_WORK : Probe.MAX_ROUND_WORK);
         if (probes.isEmpty()) {
-            asked.clear();
-            ended = search;
             end(search, graph);
         } else {
             askIfItMay(probes, search, graph);
@@ -100,51 +94,7 @@ final class Pursuit {
         }
     }
 
-    // An experiment, for the benchmark only: it knows nothing of hard searches, or of those that run out of memory.
-    private static final int EARLY_FROM_ROUND = Integer.getInteger("earlyFromRound", Integer.MAX_VALUE);
-    private static final int STRAGGLERS_PERCENT = Integer.getInteger("stragglers", 25);
-    private final Set<Trail> asked = new HashSet<>();
-    private List<Probe> answered = new ArrayList<>();
-    private List<Edges.Slice> answers = new ArrayList<>();
-    private @Nullable Search ended;
-    private int rounds;
-    private int groupsOut;
-    private int stragglers;
-
-    /** An unanswered trail is still open. It is planned again, but not asked again. */
-    private void askAndGoOnEarly(List<Probe> planned, Search search, KeyedGraph graph) {
-        var probes = planned.stream().filter(probe -> asked.add(probe.trail())).toList();
-        var wanted = probes.stream()
-                .map(probe ->
-                        new Wanted(probe.trail().band(probe.trail().account), probe.limit(), probe.trail().followedBy))
-                .toList();
-        int groups = probes.isEmpty()
-                ? 0
-                : reader.listEach(wanted, graph.skipExempt(), (slots, slices) -> {
-                    groupsOut--;
-                    if (search.equals(ended)) {
-                        return;
-                    }
-                    Arrays.stream(slots).forEach(slot -> answered.add(probes.get(slot)));
-                    answers.addAll(slices);
-                    if (groupsOut <= stragglers) {
-                        stragglers = -1;
-                        answered.forEach(probe -> asked.remove(probe.trail()));
-                        search.absorb(answered, answers);
-                        answered = new ArrayList<>();
-                        answers = new ArrayList<>();
-                        advance(search, graph);
-                    }
-                });
-        groupsOut += groups;
-        stragglers = groups * STRAGGLERS_PERCENT / 100;
-    }
-
     private void ask(List<Probe> probes, Search search, Graph graph) {
-        if (++rounds >= EARLY_FROM_ROUND && kind == Reason.RING && graph instanceof KeyedGraph keyed) {
-            askAndGoOnEarly(probes, search, keyed);
-            return;
-        }
         graph.list(probes, slices -> {
             if (mayGoOn(0, graph)) {
                 inTurn(() -> {

@@ -5,7 +5,6 @@ import static ringwatch.store.Edges.Slice.STRIDE;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -176,33 +175,6 @@ final class Reader {
                 then.accept(withRecent(wanted, slices));
             }
         });
-    }
-
-    /** Gives each group's slices as they come, and returns how many groups it asked. Only once saved. */
-    int listEach(List<Wanted> wanted, boolean skipExempt, BiConsumer<int[], List<Edges.Slice>> then) {
-        work += (long) Probe.LOOKUP_WORK * wanted.size();
-        var shards = new int[wanted.size()];
-        Arrays.setAll(shards, slot -> keys.shard(wanted.get(slot).band().account()));
-        int[] groups = {0};
-        reads.askGroups(
-                shards,
-                slots -> {
-                    groups[0]++;
-                    return listingOf(wanted, slots, skipExempt);
-                },
-                (slots, listed) -> {
-                    var slices = new Edges.Slice[slots.length];
-                    Arrays.fill(slices, Listed.NOTHING);
-                    listed.forEach((probe, slice) -> {
-                        work += slice.edges().length / STRIDE;
-                        slices[probe] = slice.above(forgottenThrough);
-                    });
-                    then.accept(
-                            slots,
-                            withRecent(
-                                    Arrays.stream(slots).mapToObj(wanted::get).toList(), slices));
-                });
-        return groups[0];
     }
 
     void transfers(long[] refs, Consumer<List<Transfer>> then) {

@@ -24,7 +24,6 @@ final class Meter implements Reads {
         final int[] edgesByNode = new int[NODES];
         int questions;
         int rounds;
-        int urgent, hedges, hp;
         int transfersRead;
         long wireBytes;
         long allocatedBytes;
@@ -97,9 +96,6 @@ final class Meter implements Reads {
         long began = threads.getCurrentThreadCpuTime();
         start.accept(cost);
         time.runAll();
-        cost.urgent = time.urgent;
-        cost.hedges = time.hedges;
-        cost.hp = time.hp;
         cost.cpuNanos = threads.getCurrentThreadCpuTime() - began;
         cost.wireBytes += reads.bytes();
         cost.allocatedBytes += threads.getCurrentThreadAllocatedBytes();

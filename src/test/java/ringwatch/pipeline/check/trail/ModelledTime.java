@@ -17,7 +17,12 @@ final class ModelledTime {
     /** One answer in so many comes only by a hedge. */
     private static final int HEDGED_ONE_IN = 200;
 
-    private static final double HEDGE = 15;
+    private static final double HEDGE = 18;
+
+    /** A job that is this old hedges after the next time. */
+    private static final double OLD_AGE = Integer.getInteger("oldMillis", 45);
+
+    private static final double EARLY_HEDGE = 6.5;
     private static final double ANSWER_PER_PROBE = 0.003;
     private static final double ABSORB_PER_PROBE = 0.002;
     private static final double ABSORB_PER_EDGE = 0.0006;
@@ -36,7 +41,6 @@ final class ModelledTime {
     private double now;
     private double jobBeganAt;
     private int rounds;
-    int urgent, hedges, hp, seen;
 
     ModelledTime(long seed) {
         random = new SplittableRandom(seed);
@@ -66,24 +70,13 @@ final class ModelledTime {
     }
 
     void afterRoundTrip(int probes, Runnable task) {
-        boolean u = now - jobBeganAt > URGENT_AGE || seen >= Integer.getInteger("urgentEdges", 1 << 30);
-        urgent += u ? 1 : 0;
-        double ticks = u ? 0 : random.nextDouble(TICK) + random.nextDouble(TICK);
-        double hedge = random.nextInt(HEDGED_ONE_IN) == 0 ? HEDGE : 0;
-        double trip = slowness * (ROUND_TRIP * spread(ROUND_TRIP_SIGMA) + probes * ANSWER_PER_PROBE);
-        double after = now - jobBeganAt > Integer.getInteger("old", 9999) ? Integer.getInteger("after") : 18;
-        trip += ticks + (hedge > 0 ? 100 : 0);
-        double second = after + slowness * (ROUND_TRIP * spread(ROUND_TRIP_SIGMA) + probes * ANSWER_PER_PROBE);
-        if (trip > after) {
-            hedges++;
-            hp += probes;
-            trip = Math.min(trip, second);
-        }
-        events.add(new Event(now + trip, rounds + 1, task));
+        double ticks = now - jobBeganAt > URGENT_AGE ? 0 : random.nextDouble(TICK) + random.nextDouble(TICK);
+        double first = random.nextInt(HEDGED_ONE_IN) == 0 ? Double.MAX_VALUE : ticks + trip(probes);
+        double second = (now - jobBeganAt > OLD_AGE ? EARLY_HEDGE : HEDGE) + trip(probes);
+        events.add(new Event(now + Math.min(first, second), rounds + 1, task));
     }
 
     void absorb(int probes, int edges) {
-        seen += edges;
         now += slowness * (probes * ABSORB_PER_PROBE + edges * ABSORB_PER_EDGE);
     }
 
@@ -93,6 +86,10 @@ final class ModelledTime {
             rounds = Math.max(rounds, event.rounds);
             event.task.run();
         }
+    }
+
+    private double trip(int probes) {
+        return slowness * (ROUND_TRIP * spread(ROUND_TRIP_SIGMA) + probes * ANSWER_PER_PROBE);
     }
 
     private double spread(double sigma) {

@@ -181,9 +181,6 @@ public final class SearchBenchmark {
                 percent(costs, cost -> cost.verdictMillis > 90),
                 percent(costs, cost -> cost.verdictMillis > 110),
                 percent(costs, cost -> cost.verdictMillis > 130));
-        row("urgent", costs, c -> c.urgent);
-        row("urgent hedges", costs, c -> c.hedges);
-        row("urgent hedged probes", costs, c -> c.hp);
         row("edges", costs, cost -> IntStream.of(cost.edgesByNode).sum());
         row("probes", costs, cost -> IntStream.of(cost.probesByNode).sum());
         row("questions", costs, cost -> cost.questions);
