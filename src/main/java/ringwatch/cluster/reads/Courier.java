@@ -42,6 +42,15 @@ final class Courier {
      */
     private static final long URGENT_NANOS = Nanos.millis(15);
 
+    /**
+     * A check this old has no time left for slow answers, and each of its rounds waits for the slowest of many. So its messages are
+     * hedged <em>early</em>, after half a usual round trip. They have a budget of their own, which leaves the other for stalls.
+     */
+    private static final long OLD_NANOS = Nanos.millis(45);
+
+    private static final long EARLIEST_HEDGE_NANOS = Nanos.millis(5);
+    private static final int EARLY_HEDGE_COST = 25;
+
     private static final long FIRST_PAUSE_NANOS = Nanos.millis(10);
     private static final int MOST_DOUBLINGS = 5;
 
@@ -93,6 +102,7 @@ final class Courier {
     private long sweepDueNanos;
     private long lastId;
     private int credit = MOST_HEDGES * HEDGE_COST;
+    private int earlyCredit = MOST_HEDGES * EARLY_HEDGE_COST;
 
     Courier(Loop loop, Lane lane, LongFunction<Label> labels, Shards shards) {
         this.loop = loop;
@@ -164,6 +174,7 @@ final class Courier {
 
     private void flush() {
         long now = loop.nowNanos();
+        var ofOldChecks = new ArrayList<QuestionBatch>(0);
         for (int left = unsent.size(); left > 0; left--) {
             var batch = unsent.remove();
             int node = lane == Lane.QUICK ? peers.steered(batch, now) : peers.best(batch);
@@ -177,9 +188,17 @@ final class Courier {
             }
             if (isWanted) {
                 credit = Math.min(credit + 1, MOST_HEDGES * HEDGE_COST);
+                earlyCredit = Math.min(earlyCredit + 1, MOST_HEDGES * EARLY_HEDGE_COST);
                 send(batch, node, Sent.FIRST, now);
                 pingUnknown(batch, now);
+                if (lane == Lane.QUICK && batch.hasJobOlderThan(OLD_NANOS, now)) {
+                    ofOldChecks.add(batch);
+                }
             }
+        }
+        if (!ofOldChecks.isEmpty()) {
+            long hedgeNanos = Math.max(EARLIEST_HEDGE_NANOS, peers.timings.usualNanos() / 2);
+            loop.after(hedgeNanos, () -> hedgeEarly(ofOldChecks, hedgeNanos));
         }
         for (var asks = own.poll(); asks != null; asks = own.poll()) {
             shards.deskFor(shards.self(), asks).answerNow(asks, replies -> onReplies(replies, loop.nowNanos()));
@@ -338,20 +357,29 @@ final class Courier {
             shards.presence().doubt(attempt.node);
             sendEmpty(attempt, true);
         }
-        if (batch != null && isWanted && due - batch.dueNanos >= hedgeNanos) {
-            hedge(batch, hedgeNanos, now);
+        if (batch != null && isWanted && due - batch.dueNanos >= hedgeNanos && credit >= HEDGE_COST) {
+            credit -= hedge(batch, hedgeNanos, now) ? HEDGE_COST : 0;
         }
     }
 
-    /** Not to a copy that has a long queue itself, which would only feed an overload. */
-    private void hedge(QuestionBatch batch, long hedgeNanos, long now) {
-        int next = credit >= HEDGE_COST ? peers.best(batch) : Peers.NONE;
+    private void hedgeEarly(List<QuestionBatch> batches, long hedgeNanos) {
+        for (var batch : batches) {
+            if (earlyCredit >= EARLY_HEDGE_COST && batch.heldBy.size() == 1 && batch.isWanted()) {
+                earlyCredit -= hedge(batch, hedgeNanos, loop.nowNanos()) ? EARLY_HEDGE_COST : 0;
+            }
+        }
+    }
+
+    /** Returns whether it did: not to a copy that has a long queue itself, which would only feed an overload. */
+    private boolean hedge(QuestionBatch batch, long hedgeNanos, long now) {
+        int next = peers.best(batch);
         if (next != Peers.NONE
                 && peers.standing(next) != Standing.SILENT
                 && (peers.get(next).open == 0 || peers.get(next).queueDelayNanos < hedgeNanos)) {
-            credit -= HEDGE_COST;
             send(batch, next, Sent.HEDGE, now);
+            return true;
         }
+        return false;
     }
 
     private static long doubled(long nanos, int times) {

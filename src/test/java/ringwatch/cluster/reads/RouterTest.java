@@ -123,6 +123,31 @@ class RouterTest {
     }
 
     @Test
+    void anOldCheckIsHedgedEarly() {
+        var job = oldJob();
+        home.quick.hold(true);
+        ask(job, Lane.QUICK);
+        fleet.run(7);
+
+        assertThat(waitedMillis).containsExactly(5L);
+    }
+
+    @Test
+    void whenAllChecksAreOldOnlyABurstAndThenFourInAHundredAreHedgedEarly() {
+        var job = oldJob();
+        for (int i = 0; i < 2000; i++) {
+            copies.forEach(copy -> copy.quick.hold(true));
+            ask(job, Lane.QUICK);
+            fleet.run(8);
+            copies.forEach(copy -> copy.quick.hold(false));
+            fleet.run(2);
+        }
+
+        assertThat(waitedMillis).hasSize(asked);
+        assertThat(asker.shards.messagesSent(Sent.HEDGE)).isBetween(150L, 100L + asked * 4L / 100);
+    }
+
+    @Test
     void theBudgetDoesNotHoldForACopyThatIsGone() {
         fleet.isCut = (from, to) -> from == home.id || to == home.id;
         for (int i = 0; i < 200; i++) {
@@ -237,6 +262,13 @@ class RouterTest {
 
     private static List<Integer> allShards() {
         return IntStream.range(0, SHARDS).boxed().toList();
+    }
+
+    private Job oldJob() {
+        var job = new Job(0);
+        asker.shards.quick().getFirst().run(job, _ -> {});
+        fleet.run(50);
+        return job;
     }
 
     private void askEachMillisecond(int count, Lane lane) {
