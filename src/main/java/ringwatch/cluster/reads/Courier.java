@@ -177,7 +177,11 @@ final class Courier {
         var ofOldChecks = new ArrayList<QuestionBatch>(0);
         for (int left = unsent.size(); left > 0; left--) {
             var batch = unsent.remove();
-            int node = lane == Lane.QUICK ? peers.steered(batch, now) : peers.best(batch);
+            int node = switch (lane) {
+                case QUICK -> peers.steered(batch, now);
+                case SLOW, QUERY -> peers.best(batch);
+                case BACKGROUND -> peers.leastBusy(batch);
+            };
             boolean isWanted = batch.isWanted();
             if (isWanted && peers.get(node).open >= window) {
                 unsent.add(batch);

@@ -2,6 +2,7 @@ package ringwatch.cluster.reads;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.mesh.Presence;
 
@@ -69,6 +70,15 @@ final class Peers {
 
     /** Of the copies that neither hold the batch nor have handed it back, or {@link #NONE}. Home wins among equals. */
     int best(QuestionBatch batch) {
+        return best(batch, timings::tripNanos);
+    }
+
+    /** The same for long streams of work, which are shared among the copies when home cannot take them. */
+    int leastBusy(QuestionBatch batch) {
+        return best(batch, node -> get(node).open);
+    }
+
+    private int best(QuestionBatch batch, IntToDoubleFunction cost) {
         int[] copies = batch.group.copies();
         int best = NONE;
         for (int i = 0; i < copies.length; i++) {
@@ -78,7 +88,7 @@ final class Peers {
             }
             int order = best == NONE ? -1 : standing(node).compareTo(standing(best));
             boolean mayOvertake = best != copies[0] && i < Placement.COPIES;
-            if (order < 0 || (order == 0 && mayOvertake && timings.tripNanos(node) < timings.tripNanos(best))) {
+            if (order < 0 || (order == 0 && mayOvertake && cost.applyAsDouble(node) < cost.applyAsDouble(best))) {
                 best = node;
             }
         }

@@ -13,7 +13,9 @@ import ringwatch.cluster.reads.Router;
 /** Fetches the shards that this node was given and lacks, a few at a time. Owned by the writer. */
 public final class Rebuilder {
     private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
-    private static final int AT_ONCE = 2;
+
+    /** Two for each of a group's other copies, so that one page is read while another travels. */
+    private static final int AT_ONCE = 4;
 
     /** Pages are asked for through the router, and stored on the upkeep loop. */
     public record Loops(Loop write, Loop upkeep, Router background) {}

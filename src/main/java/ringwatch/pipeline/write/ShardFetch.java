@@ -72,9 +72,9 @@ final class ShardFetch {
         fetch(new ShardPages.FactsFrom(Table.values()[table], from), page -> {
             stores.cutoffs().onErased(page.erasedSince());
             if (!page.isLast()) {
-                fetchFacts(table, FactKey.after(page.facts().getLast().key()));
+                fetchFacts(table, page.next());
             }
-            stores.facts().write(page.facts());
+            stores.facts().write(page.facts().unpack());
             if (page.isLast()) {
                 fetchFacts(table + 1, FactKey.NONE);
             }

@@ -1,21 +1,19 @@
 package ringwatch.pipeline.write;
 
-import java.util.ArrayList;
-import java.util.List;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.retention.Cutoffs;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.FactKey;
-import ringwatch.store.FactStore;
 import ringwatch.store.Facts;
 import ringwatch.store.Table;
 
 /** Hands out a shard in pages. It keeps no state, so whoever is copying can go on at any other copy. */
 public final class ShardPages {
     private static final int EDGES_PER_PAGE = 32_768;
-    private static final int FACT_BYTES_PER_PAGE = 512 << 10;
+    private static final int FACT_BYTES_PER_PAGE = 500 << 10;
+    private static final int FIRST_PAGE_BYTES = 1 << 10;
 
     /** Asks for the next of a shard's edges at or below a position. */
     @WireId(215)
@@ -28,8 +26,16 @@ public final class ShardPages {
     @WireId(216)
     public record FactsFrom(Table table, byte[] from) implements Question.Background<FactPage> {}
 
-    /** Facts in the order of their keys, as whole as an {@link EdgePage}. */
-    public record FactPage(List<FactStore.Fact> facts, boolean isLast, long erasedSince) {}
+    /**
+     * As whole as an {@link EdgePage}.
+     *
+     * @param next where the next page starts, or empty if this is the table's last
+     */
+    public record FactPage(SortedFacts facts, byte[] next, long erasedSince) {
+        public boolean isLast() {
+            return next.length == 0;
+        }
+    }
 
     private final EdgeStore edges;
     private final Facts facts;
@@ -51,13 +57,12 @@ public final class ShardPages {
     }
 
     private FactPage factPage(int shard, FactsFrom ask) {
-        var page = new ArrayList<FactStore.Fact>();
-        int[] bytes = {0};
+        var page = new SortedFacts.Builder(FIRST_PAGE_BYTES);
         facts.scan(shard, ask.table, FactKey.NONE, ask.from, (key, value) -> {
-            page.add(new FactStore.Fact(shard, ask.table, key, value));
-            bytes[0] += key.length + value.length;
-            return bytes[0] < FACT_BYTES_PER_PAGE;
+            page.add(key, value);
+            return page.bytes() < FACT_BYTES_PER_PAGE;
         });
-        return new FactPage(page, bytes[0] < FACT_BYTES_PER_PAGE, cutoffs.erasedSince());
+        var next = page.bytes() < FACT_BYTES_PER_PAGE ? FactKey.NONE : FactKey.after(page.lastKey());
+        return new FactPage(page.build(shard, ask.table), next, cutoffs.erasedSince());
     }
 }

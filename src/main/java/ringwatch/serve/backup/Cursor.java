@@ -50,11 +50,12 @@ public record Cursor(Horizon horizon, int shard, @Nullable Table table, byte[] f
             });
         } else {
             reads.ask(shard, new ShardPages.FactsFrom(table, from), page -> {
-                var next = page.isLast()
-                        ? nextTable()
-                        : at(FactKey.after(page.facts().getLast().key()));
+                var next = page.isLast() ? nextTable() : at(page.next());
                 then.accept(new Part(
-                        null, page.facts().stream().filter(horizon::includes).toList(), page.erasedSince(), next));
+                        null,
+                        page.facts().unpack().stream().filter(horizon::includes).toList(),
+                        page.erasedSince(),
+                        next));
             });
         }
     }

@@ -131,7 +131,13 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
 
     /** Turns a visitor of facts into one of RocksDB's keys, less their header, and values. */
     static Visitor unpacking(Visitor visitor) {
-        return (stem, stored) -> visit(stem, stored, new LongArraySet(), visitor);
+        return (stem, stored) -> {
+            var in = new Input(stored);
+            long first = POSITION.read(in);
+            return in.end()
+                    ? visitor.visit(FactKey.of(stem, first), FactKey.NONE)
+                    : visit(stem, stored, new LongArraySet(), visitor);
+        };
     }
 
     @Override

@@ -24,6 +24,8 @@ final class RangeReader implements AutoCloseable {
         end = new Slice(afterAllWith(storedPrefix));
         options = new ReadOptions()
                 .setIterateUpperBound(end)
+                // A walk through a whole table would push out all that the checks read.
+                .setFillCache(storedPrefix.length > HEADER_BYTES)
                 .setTotalOrderSeek(storedPrefix.length < column.filteredPrefixBytes());
         iterator = column.db().newIterator(column.family(), options);
         start = storedStart;
