@@ -40,7 +40,11 @@ public final class Transfers {
 
     /** The transfer at a position that an edge or an id leads to. */
     public static Event.Payment at(Facts facts, int shard, long position) {
-        return ifAt(facts, shard, position)
+        return paymentIn(valueAt(facts, shard, position));
+    }
+
+    static byte[] valueAt(Facts facts, int shard, long position) {
+        return Optional.ofNullable(facts.get(shard, Table.TRANSFERS, FactKey.of(position)))
                 .orElseThrow(() -> new Damaged("Shard " + shard + " lacks the transfer at position " + position));
     }
 

@@ -10,7 +10,7 @@ import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
-import ringwatch.store.Transfers;
+import ringwatch.store.TransferCache;
 import ringwatch.store.reference.ReferenceData;
 import ringwatch.store.reference.Span;
 
@@ -23,6 +23,8 @@ final class ShardQuestions {
 
     /** The cache misses of this many probes overlap, and what they load is still in the cache when it is read. */
     private static final int PREFETCHED = 32;
+
+    private static final int CACHED_TRANSFERS = 1 << 18;
 
     @WireId(405)
     record TransferAt(long position, Question.Lane lane) implements Question<Transfer> {}
@@ -45,11 +47,8 @@ final class ShardQuestions {
     /** Both checks serve these, in the same way. */
     void serve(Answers answers) {
         answers.serve(Listing.class, Listed.class, (_, listing) -> list(listing, null));
-        answers.serve(
-                TransferAt.class,
-                Transfer.class,
-                (shard, question) ->
-                        Transfers.at(facts, shard, question.position).transfer());
+        var transfers = new TransferCache(facts, CACHED_TRANSFERS);
+        answers.serve(TransferAt.class, Transfer.class, (shard, question) -> transfers.at(shard, question.position));
         answers.serve(Describe.class, Description.class, (_, question) -> describe(question));
     }
 

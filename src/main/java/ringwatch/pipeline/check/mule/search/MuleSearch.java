@@ -24,7 +24,7 @@ import ringwatch.pipeline.check.mule.filter.MuleNeighbours;
 import ringwatch.pipeline.check.mule.hubs.Probe;
 import ringwatch.store.Facts;
 import ringwatch.store.Ref;
-import ringwatch.store.Transfers;
+import ringwatch.store.TransferCache;
 import ringwatch.store.reference.ReferenceData;
 
 /**
@@ -42,6 +42,8 @@ public final class MuleSearch {
     private static final int FIRST_LEADS = 1;
 
     private static final int FIRST_LEADS_WITH_HUBS = 32;
+
+    private static final int CACHED_TRANSFERS = 1 << 16;
 
     private final Keys keys;
     private final Filters filters;
@@ -71,10 +73,8 @@ public final class MuleSearch {
         answers.serve(Claim.Owned.class, Boolean.class, (_, claim) -> claim.holdsIn(reference));
         answers.serve(Claim.Held.class, Boolean.class, (_, claim) -> claim.holdsIn(reference));
         answers.serve(Claim.NotExempt.class, Boolean.class, (_, claim) -> claim.holdsIn(reference));
-        answers.serve(
-                LegAt.class,
-                Leg.class,
-                (shard, q) -> Leg.of(Transfers.at(facts, shard, q.position).transfer(), q.position));
+        var transfers = new TransferCache(facts, CACHED_TRANSFERS);
+        answers.serve(LegAt.class, Leg.class, (shard, q) -> Leg.of(transfers.at(shard, q.position), q.position));
     }
 
     public static void judge(
