@@ -26,8 +26,8 @@ public final class HeadStarts {
     /** Behind a longer queue, the check had better wait for its notice, when it can go to a helper. */
     private static final long MAX_QUEUE_NANOS = Nanos.millis(6);
 
-    /** A transfer with less time left has met a stall. If it times out, its head start is thrown away. */
-    private static final long LEAST_TIME_NANOS = Timeline.BUDGET_NANOS / 2;
+    /** So long a wait, to be let in or for the next notice, is a stall. The head start of a transfer that times out is wasted. */
+    private static final long STALL_NANOS = Timeline.BUDGET_NANOS / 2;
 
     private static final int MAX_UNANNOUNCED = 1024;
 
@@ -46,6 +46,9 @@ public final class HeadStarts {
     private final Long2ObjectLinkedOpenHashMap<EarlyRun> saved = new Long2ObjectLinkedOpenHashMap<>();
 
     private int unsaved;
+
+    /** The last notice, or the last moment when no head start waited for one. */
+    private long progressNanos;
 
     public HeadStarts(Loop loop, Ledger ledger, Worker worker, LogTail tail) {
         this.loop = loop;
@@ -75,6 +78,7 @@ public final class HeadStarts {
     /** Comes before the notice's checks are given out. */
     void onAnnounced(Change.Announced notice) {
         tail.onAnnounced(notice.voids());
+        progressNanos = loop.nowNanos();
         bases.add(new Base(notice.through(), ledger.index(), loop.nowNanos()));
         var _ = base();
     }
@@ -105,7 +109,7 @@ public final class HeadStarts {
 
     private List<Lot> begin(List<Transfer> transfers, long deadlineNanos) {
         var base = base();
-        if (base == null || !tail.reaches(base.position) || deadlineNanos - loop.nowNanos() < LEAST_TIME_NANOS) {
+        if (base == null || !tail.reaches(base.position) || hasMetStall(deadlineNanos)) {
             return List.of();
         }
         var lots = new ArrayList<Lot>(1);
@@ -118,6 +122,12 @@ public final class HeadStarts {
             unsaved += subjects.size();
         }
         return lots;
+    }
+
+    private boolean hasMetStall(long deadlineNanos) {
+        long now = loop.nowNanos();
+        progressNanos = unsaved + saved.size() == 0 ? now : progressNanos;
+        return now - progressNanos > STALL_NANOS || deadlineNanos - now < Timeline.BUDGET_NANOS - STALL_NANOS;
     }
 
     private boolean hasRoom() {
