@@ -71,6 +71,25 @@ class LeadTest {
         assertMovesOnceWithin(ofMillis(1200));
     }
 
+    /** As on busy hosts, whose bad spells come back. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void theLeadIsPassedToTheMemberThatHasBeenSteadyThoughAllAreQuickJustNow(long seed) {
+        start(seed, Shape.FIVE_NODES);
+        var followers = cluster.followers();
+        var cures = followers.subList(0, 3).stream()
+                .map(host -> cluster.faults.slowNetwork(host, Nanos.millis(3)))
+                .toList();
+        cluster.runFor(ofSeconds(4));
+        cures.forEach(Runnable::run);
+        cluster.runFor(ofSeconds(4));
+
+        cluster.faults.restartGently(first);
+        cluster.runFor(ofMillis(200));
+
+        assertThat(cluster.leader()).isSameAs(followers.getLast());
+    }
+
     @Test
     void aSlowLeaderOfALargeClusterLosesTheLeadToo() {
         start(1, new Shape(17, 5, 12, ofSeconds(2), ofMinutes(10)));

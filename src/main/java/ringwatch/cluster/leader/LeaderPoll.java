@@ -60,6 +60,10 @@ public final class LeaderPoll {
     /** Averages over the last four pings or so. */
     private static final class Member {
         long roundTripNanos;
+
+        /** Over the last hundred. A busy host's bad spells come back, so a member that is quick just now may not stay so. */
+        long usualRoundTripNanos;
+
         long diskNanos;
         int reach;
         int caution;
@@ -69,6 +73,11 @@ public final class LeaderPoll {
         /** An answer that is overdue already shows that the member is at least that slow. */
         long costNanos(long nowNanos) {
             return diskNanos + Math.max(MEETINGS_PER_TRIP * roundTripNanos, owesAnswer ? nowNanos - askedNanos : 0);
+        }
+
+        /** What it would cost over a longer time. */
+        long outlookNanos(long nowNanos) {
+            return costNanos(nowNanos) + 2 * MEETINGS_PER_TRIP * usualRoundTripNanos;
         }
     }
 
@@ -138,7 +147,7 @@ public final class LeaderPoll {
                 answering.stream().mapToInt(seat -> member(seat).reach).max().orElse(0);
         return answering.stream()
                 .filter(seat -> seat != leadership.current().node() && reach > 0 && member(seat).reach == reach)
-                .sorted(Comparator.comparingLong(seat -> member(seat).costNanos(nowNanos)))
+                .sorted(Comparator.comparingLong(seat -> member(seat).outlookNanos(nowNanos)))
                 .toList();
     }
 
@@ -150,6 +159,7 @@ public final class LeaderPoll {
         var member = member(from);
         long roundTripNanos = Math.clamp(loop.nowNanos() - pong.sentNanos, 0, LONGEST_ROUND_TRIP_NANOS);
         member.roundTripNanos += (roundTripNanos - member.roundTripNanos) / 4;
+        member.usualRoundTripNanos += (roundTripNanos - member.usualRoundTripNanos) / 100;
         member.diskNanos = pong.diskNanos;
         member.reach = pong.reach;
         member.caution = pong.caution;
