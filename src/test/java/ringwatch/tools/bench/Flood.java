@@ -1,109 +1,182 @@
 package ringwatch.tools.bench;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.file.Path;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Currency;
 import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
-import ringwatch.base.config.ClusterFolder;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.HdrHistogram.Recorder;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import ringwatch.base.loop.Nanos;
 import ringwatch.client.Call;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
+import ringwatch.tools.command.DirOption;
+import ringwatch.tools.generate.Meridian;
+import ringwatch.tools.generate.Rows;
+import ringwatch.tools.generate.WorkloadOptions;
 
 /**
- * Overloads the running cluster whose folder is the argument. Forty banks raise their rate until it fails, which gives the
- * capacity, and then offer 70 percent of that, three times it, and 70 percent again. They ignore {@code Retry-After}: what is
- * refused goes again after 10 ms, and then after twice as long each time, seven times in all.
+ * Offers a running cluster the workload's transfers from its forty banks, at rates that may be far beyond its capacity. The banks
+ * ignore {@code Retry-After}: what is refused goes again after 10 ms, and then after twice as long each time. One more bank stays
+ * calm. Each second gives a line of the answers that came in it. A try is in time if it is decided within 150 ms of when it was due.
  */
-final class Flood {
-    private static final int TRIES = 7;
-    private static final int ACCOUNTS = 200_000;
-    private static final long SECOND_NANOS = 1_000_000_000;
-    private static final long DEADLINE_NANOS = 150_000_000;
+@Command(name = "flood")
+final class Flood implements Runnable {
+    private static final long DEADLINE_NANOS = Nanos.millis(150);
+    private static final long LONGEST_PAUSE_NANOS = Nanos.millis(640);
+    private static final int CALM_PER_SECOND = 100;
 
-    /** Answers that came in some span. One that took over 150 ms is slow, whatever its row says. */
-    private record Answers(long inTime, long slow, long timeouts, long refused) {}
+    /** Each second of the day has so many transfers of its own, so that no run repeats another's ids. */
+    private static final long IDS_PER_SECOND = 100_000;
 
-    private final RingwatchClient client;
-    private final List<String> tokens;
-    private final LongAdder inTime = new LongAdder();
-    private final LongAdder slow = new LongAdder();
-    private final LongAdder timeouts = new LongAdder();
-    private final LongAdder refused = new LongAdder();
+    @Mixin
+    private DirOption dir = new DirOption();
 
-    private Flood(RingwatchClient client) {
-        this.client = client;
-        this.tokens = IntStream.range(0, 40)
-                .mapToObj(bank -> client.post("/v1/tokens", "{\"role\":\"bank\",\"name\":\"flood" + bank + "\"}"))
+    @Mixin
+    private WorkloadOptions workload = new WorkloadOptions();
+
+    @Option(names = "--lines", description = "Transfers in a request.")
+    private int lines = 1;
+
+    @Option(names = "--tries", description = "How often a request is sent at most.")
+    private int tries = 7;
+
+    @Option(names = "--start-at", description = "As `date +%%s` counts. Clients that use --part all need the same.")
+    private long startAt = Instant.now().getEpochSecond() + 4;
+
+    @Parameters(description = "RATE:SECONDS, or FROM-TO:SECONDS for a rate that creeps. Rates are over all clients.")
+    private List<String> phases = List.of();
+
+    private static final class Tally {
+        final AtomicLong inTime = new AtomicLong();
+        final AtomicLong slow = new AtomicLong();
+        final AtomicLong timeouts = new AtomicLong();
+        final AtomicLong refused = new AtomicLong();
+
+        String take() {
+            return "%6d %5d %5d %6d"
+                    .formatted(inTime.getAndSet(0), slow.getAndSet(0), timeouts.getAndSet(0), refused.getAndSet(0));
+        }
+    }
+
+    private final ScheduledExecutorService retries = Executors.newScheduledThreadPool(2);
+    private final Recorder micros = new Recorder(2);
+    private final Tally all = new Tally();
+    private final Tally calm = new Tally();
+    private RingwatchClient client;
+    private Meridian meridian;
+    private Currency currency;
+    private long sent;
+
+    static void main(String[] arguments) {
+        System.exit(new CommandLine(new Flood()).execute(arguments));
+    }
+
+    @Override
+    public void run() {
+        meridian = workload.meridian();
+        currency = dir.folder().config().currency();
+        client = new RingwatchClient(ClientSettings.of(dir.folder()).withThreads(6).withRetryFor(Duration.ZERO));
+        var tokens = Stream.concat(Meridian.banks().stream(), Stream.of("calm"))
+                .map(name -> client.post("/v1/tokens", "{\"role\":\"bank\",\"name\":\"" + name + "\"}"))
+                .toList()
+                .stream()
                 .map(reply -> reply.join().orThrow().json().required("token").asString())
                 .toList();
-    }
-
-    static void main(String[] folder) {
-        var settings = ClientSettings.of(new ClusterFolder(Path.of(folder[0])));
-        try (var client = new RingwatchClient(settings.withThreads(8).withRetryFor(Duration.ZERO))) {
-            new Flood(client).run();
+        long startNanos = System.nanoTime() + Nanos.millis(1000 * startAt - System.currentTimeMillis());
+        System.out.println("  s   rate | inTime  slow  late  refus | p50  p99 | calm bank");
+        int second = 0;
+        for (int rate : rates()) {
+            sendForASecond(tokens, rate, startNanos + Nanos.seconds(second));
+            var times = micros.getIntervalHistogram();
+            System.out.printf(
+                    "%3d %6d | %s | %3d %4d | %s%n",
+                    second++,
+                    rate,
+                    all.take(),
+                    times.getValueAtPercentile(50) / 1000,
+                    times.getValueAtPercentile(99) / 1000,
+                    calm.take().replaceAll(" +", " "));
         }
     }
 
-    private void run() {
-        IntStream.rangeClosed(1, 15).forEach(second -> send(200 * second, 1));
-        long capacity = 0;
-        for (int rate = 3000, failures = 0; failures < 2; rate += rate / 7) {
-            var answers = send(rate, 1);
-            boolean passed = answers.refused == 0 && 100 * (answers.timeouts + answers.slow) < answers.inTime;
-            failures = passed ? 0 : failures + 1;
-            capacity = Math.max(capacity, answers.inTime);
-        }
-        int usual = (int) (capacity * 7 / 10);
-        System.out.println("capacity " + capacity + ", the most in time in any second");
-        send(usual, 3);
-        System.out.println("70%:            " + send(usual, 1));
-        System.out.println("300%, 1st s:    " + send((int) (3 * capacity), 1));
-        System.out.println("300%, next 9 s: " + send((int) (3 * capacity), 9));
-        System.out.println("70%, first 2 s: " + send(usual, 2));
-        System.out.println("70%, next 2 s:  " + send(usual, 2));
-    }
-
-    private Answers send(int perSecond, int seconds) {
-        long startNanos = System.nanoTime();
-        for (long sent = 0; sent < (long) perSecond * seconds; sent++) {
-            long dueNanos = startNanos + sent * SECOND_NANOS / perSecond;
-            LockSupport.parkNanos(dueNanos - System.nanoTime());
-            attempt(transfer(), dueNanos, 1);
-        }
-        return new Answers(inTime.sumThenReset(), slow.sumThenReset(), timeouts.sumThenReset(), refused.sumThenReset());
-    }
-
-    private void attempt(Call call, long dueNanos, int attempt) {
-        var _ = client.call(call).whenComplete((reply, _) -> {
-            if (reply != null && reply.status() == 200) {
-                boolean isSlow = System.nanoTime() - dueNanos > DEADLINE_NANOS;
-                (reply.text().contains("timeout") ? timeouts : isSlow ? slow : inTime).increment();
-                return;
+    private List<Integer> rates() {
+        var rates = new ArrayList<Integer>();
+        for (var phase : phases) {
+            var numbers = Stream.of(phase.split("[-:]")).map(Integer::valueOf).toList();
+            int seconds = numbers.getLast();
+            int rise = numbers.get(numbers.size() - 2) - numbers.getFirst();
+            for (int second = 1; second <= seconds; second++) {
+                rates.add(numbers.getFirst() + rise * second / seconds);
             }
-            refused.increment();
-            if (attempt < TRIES) {
-                long waitMicros = (long)
-                        ((10_000 << (attempt - 1)) * ThreadLocalRandom.current().nextDouble(1, 1.5));
-                CompletableFuture.delayedExecutor(waitMicros, TimeUnit.MICROSECONDS, Runnable::run)
-                        .execute(() -> attempt(call, System.nanoTime(), attempt + 1));
+        }
+        return rates;
+    }
+
+    private void sendForASecond(List<String> tokens, int rate, long startNanos) {
+        int requests = rate / lines / workload.share().of();
+        int calmRequests = CALM_PER_SECOND / workload.share().of();
+        for (int millis = 0, request = 0, calmRequest = 0; millis < 1000; millis++) {
+            long dueNanos = startNanos + Nanos.millis(millis);
+            Sender.parkUntil(dueNanos);
+            for (; 1000L * request < (millis + 1L) * requests; request++) {
+                var token = tokens.get(meridian.sendingBank(nextIndex()));
+                attempt(request(lines).as(token), lines, all, dueNanos, 1);
+            }
+            for (; 1000 * calmRequest < (millis + 1) * calmRequests; calmRequest++) {
+                attempt(request(1).as(tokens.getLast()), 1, calm, dueNanos, 1);
+            }
+        }
+    }
+
+    private long nextIndex() {
+        long block = workload.share().piece(sent / Meridian.BLOCK);
+        return startAt % 86_400 * IDS_PER_SECOND + block * Meridian.BLOCK + sent % Meridian.BLOCK;
+    }
+
+    private Call request(int transfers) {
+        var body = new ByteArrayOutputStream();
+        for (int line = 0; line < transfers; line++, sent++) {
+            body.writeBytes(Rows.json(meridian.live(nextIndex()), currency));
+            body.write('\n');
+        }
+        return Call.transfers(transfers == 1 ? Call.JSON : Call.NDJSON, body.toByteArray());
+    }
+
+    private void attempt(Call call, int transfers, Tally tally, long dueNanos, int attempt) {
+        var _ = client.call(call).whenComplete((reply, _) -> {
+            long now = System.nanoTime();
+            if (reply != null && reply.status() == 200) {
+                int timeouts = reply.text().split("timeout", -1).length - 1;
+                tally.timeouts.addAndGet(timeouts);
+                (now - dueNanos > DEADLINE_NANOS ? tally.slow : tally.inTime).addAndGet(transfers - timeouts);
+                micros.recordValue(Math.max(0, now - dueNanos) / 1000);
+            } else if (reply == null || reply.status() == 429 || reply.status() >= 500) {
+                tally.refused.addAndGet(transfers);
+                if (attempt < tries) {
+                    long pauseNanos = Math.min(LONGEST_PAUSE_NANOS, Nanos.millis(10) << Math.min(attempt - 1, 10));
+                    pauseNanos += ThreadLocalRandom.current().nextLong(pauseNanos / 2);
+                    long againNanos = now + pauseNanos;
+                    var _ = retries.schedule(
+                            () -> attempt(call, transfers, tally, againNanos, attempt + 1),
+                            pauseNanos,
+                            TimeUnit.NANOSECONDS);
+                }
+            } else if (reply.status() == 202) {
+                tally.timeouts.addAndGet(transfers);
             }
         });
-    }
-
-    private Call transfer() {
-        var random = ThreadLocalRandom.current();
-        var json = "{\"id\":\"" + new UUID(random.nextLong(), random.nextLong()) + "\",\"payer\":\"A"
-                + random.nextInt(ACCOUNTS) + "\",\"payee\":\"A" + random.nextInt(ACCOUNTS) + "\",\"amount\":"
-                + random.nextInt(1, 1000) + "}";
-        return Call.transfers(Call.JSON, json.getBytes(UTF_8)).as(tokens.get(random.nextInt(tokens.size())));
     }
 }
