@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Alert;
+import ringwatch.cluster.feed.Broadcast;
 import ringwatch.cluster.feed.FeedServer;
 import ringwatch.cluster.feed.Follower;
 import ringwatch.cluster.leader.HandOver;
@@ -177,6 +178,10 @@ final class Parts {
                 front, mesh, machine.log(), ledger, machine::wallMicros, pace.entryGapNanos(), pace.entriesUnderWay());
         follower =
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
+        var serveLoop = machine.loop("serve");
+        storage.watchDisk(serveLoop);
+        feedServer = new FeedServer(serveLoop, mesh, machine.log(), follower.recent());
+        var broadcast = new Broadcast(mesh, ledger, follower::feeder, feedServer::readers);
         var poll = new LeaderPoll(front, mesh, ledger, leadership, outbox);
         handOver = new HandOver(front, mesh, machine.log(), ledger, presence, poll, follower::isBackedUp);
         placementController = new PlacementController(
@@ -211,8 +216,9 @@ final class Parts {
                 new Admission(
                         front,
                         mesh,
+                        broadcast,
                         ledger,
-                        new QueueDelay(id, front, quickLoops, storage.queue::lagNanos, ledger, leadership)),
+                        new QueueDelay(front, quickLoops, storage.queue::lagNanos, ledger, leadership)),
                 lookup);
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         queries = new Queries(keys, inquiries, lookup, accounts);
@@ -232,9 +238,6 @@ final class Parts {
                 config, keyring, inquiries, machine.log(), presence, placementController, new Resizer(uplink), holds);
         readiness = new Readiness(id, machine, ledger, presence, front::nowNanos, outbox, writer, checkpointer, checks);
 
-        var serveLoop = machine.loop("serve");
-        storage.watchDisk(serveLoop);
-        feedServer = new FeedServer(serveLoop, mesh, machine.log(), follower.recent());
         updateStatus();
     }
 

@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import ringwatch.base.loop.Nanos;
 
-/** A huge excess, and machines whose answers are slow though nothing waits. */
+/** An excess that is huge or slight, and machines whose answers are slow though nothing waits. */
 class OverloadAtItsEdgesTest {
     private static final long SLOW_HOP_NANOS = Nanos.millis(4);
 
@@ -33,6 +34,23 @@ class OverloadAtItsEdgesTest {
         assertThat(flooded.timeoutShare()).isLessThan(isSlow ? 0.01 : 0.001);
         assertThat(quiet.between(2, 4).refused()).isZero();
         assertThat(flood.between(6, 8).refused()).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLoadThatStaysAFifthAboveTheCapacityIsRefusedRatherThanTimedOut(Bottleneck bottleneck) {
+        var cluster = bottleneck.cluster(32);
+        var banks = new Banks(cluster);
+        banks.linesPerRequest = 20;
+        for (int percent = 85; percent < 120; percent += 5) {
+            banks.send(bottleneck.percent(percent), ofSeconds(1));
+        }
+
+        banks.send(bottleneck.percent(120), ofSeconds(5));
+
+        cluster.healAndCheck();
+        assertThat(banks.between(7, 12).inTime()).isGreaterThan(5L * bottleneck.percent(87));
+        assertThat(banks.between(7, 12).timeoutShare()).isLessThan(0.001);
     }
 
     @ParameterizedTest

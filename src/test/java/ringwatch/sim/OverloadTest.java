@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.Nanos;
@@ -51,6 +52,22 @@ class OverloadTest {
         assertThat(banks.all().timeouts()).as("1 percent of a flood of 40 s").isLessThan(bottleneck.percent(40));
         assertThat(banks.between(4, 9).inTime()).isGreaterThan(5 * bottleneck.capacity * 95 / 100);
         assertThat(banks.between(4, 9).timeoutShare()).isLessThan(0.001);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CHECKS, 70, 3", "WRITERS, 70, 3", "CHECKS, 85, 5", "WRITERS, 85, 5"})
+    void allIsNormalSoonAfterAllWritersHaveStalledForTwoSeconds(Bottleneck bottleneck, int percent, int seconds) {
+        var cluster = bottleneck.cluster(17);
+        var banks = new Banks(cluster);
+        banks.send(bottleneck.percent(percent), ofSeconds(2));
+
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "write", Nanos.seconds(2)));
+        banks.send(bottleneck.percent(percent), ofSeconds(6 + seconds));
+
+        cluster.healAndCheck();
+        assertThat(banks.between(2, 3).refused()).isZero();
+        assertThat(banks.between(4 + seconds, 6 + seconds).refused()).isZero();
+        assertThat(banks.between(4 + seconds, 6 + seconds).timeoutShare()).isLessThan(0.001);
     }
 
     /** Reading the wave keeps the nodes busy, so it has waited its time before any queue shows. */

@@ -1,17 +1,18 @@
 package ringwatch.pipeline.ingest;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.feed.Broadcast;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.Mesh;
 
 /**
- * The rule for overload. All that the {@link Credit} covers is let in, until a queue {@linkplain StandingQueue stands} or a flood
- * is refused. From then on, until nobody is refused any more, senders that are over their {@linkplain FairShares share} get only the
- * room that a {@link Window} leaves.
+ * The rule for overload. Everything is let in until {@link Congestion} finds an overload. The node then <i>rations</i>: senders that
+ * are over their {@linkplain FairShares share} get only the room that a {@link Window} leaves. That ends once nobody is refused.
  *
- * <p>Owned by the front loop. The threads that read requests apply the rule themselves, so a refusal costs that loop nothing.
+ * <p>Owned by the front loop. The threads that read requests apply the window themselves, so a refusal costs that loop nothing.
  */
 public final class Admission {
     /** What one node takes in a stall of a second at its top speed. */
@@ -20,64 +21,68 @@ public final class Admission {
     /** How often the nodes report their load, and the windows are steered. */
     static final long PERIOD_NANOS = Nanos.millis(50);
 
+    /** The hard bound is this, and what is decided in so many periods. A lone sender gets half, which a stall of a second does not fill. */
+    private static final int LEAST_BOUND = 2000;
+
+    private static final int PERIODS_IN_BOUND = 60;
     private static final int FLOOR = 4;
     private static final long CALM_NANOS = Nanos.seconds(1);
-    private static final long HASTE_NANOS = Nanos.millis(150);
 
-    /** With this much queue delay, whatever is let in would time out. */
+    /** Behind a queue this long, whatever is let in would time out. A smaller window would not shorten it, so none is open. */
     private static final long HOPELESS_NANOS = Nanos.millis(80);
 
-    /** The part of the window that a sender may fill while it is ahead of the others. */
-    private static final double AHEAD_PART = 0.75;
+    /** By Little's law, a deadline holds what is decided in so many periods. */
+    private static final double PERIODS_IN_DEADLINE = 2;
 
-    private static final double PEAK_KEPT = 0.95;
+    /** A backlog keeps the queues long however small the window is. So that holds no less than is decided in this part of a period. */
+    private static final double LEAST_PERIODS = 0.6;
 
-    /** A node is ahead of its answers with more than this in the log: some on trust, and those of so many periods. */
-    private static final int TRUSTED = 40;
+    /** So many are taken to fit a deadline before any answer shows it. */
+    private static final int TRUSTED = 50;
 
-    /** What a surge may add to that without being answered, even before a queue shows. */
-    private static final int MOST_OF_SURGE = 200;
+    /** A jump may go this far beyond that before it is refused, queue or no queue. */
+    private static final int MOST_OF_JUMP = 200;
 
-    private static final double PERIODS_AHEAD = 2.5;
-
+    private static final double PEAK_KEPT = 0.99;
     private static final int OPEN = Integer.MAX_VALUE;
 
-    private final Mesh mesh;
+    private final int self;
+    private final Broadcast broadcast;
     private final Ledger ledger;
     private final QueueDelay delay;
     private final FairShares shares = new FairShares();
     private final AnswerTimes answers = new AnswerTimes();
-    private final Credit credit = new Credit();
-    private final StandingQueue queue;
+    private final Congestion congestion = new Congestion();
     private final Window window = new Window(FLOOR, MAX_UNDER_WAY);
     private final AtomicInteger underWay = new AtomicInteger();
-    private final AtomicInteger requests = new AtomicInteger();
+    private final AtomicLong squares = new AtomicLong();
     private volatile int limit = OPEN;
-    private volatile boolean refused;
+    private volatile int bound = LEAST_BOUND;
     private volatile boolean isFlooded;
+    private volatile boolean refused;
     private long periodStartNanos;
-    private long overloadedUntilNanos;
+    private long rationsUntilNanos;
     private long reportsUntilNanos;
-    private long hasteUntilNanos;
-    private long silentSinceNanos;
-    private boolean hasAnswered;
     private int inLog;
-    private int unreported;
     private int inTime;
+    private int lastOffered;
 
     /** The most that were decided in time in one of the last periods. */
     private double mostInTime;
 
-    public Admission(Loop loop, Mesh mesh, Ledger ledger, QueueDelay delay) {
-        this.mesh = mesh;
+    public Admission(Loop loop, Mesh mesh, Broadcast broadcast, Ledger ledger, QueueDelay delay) {
+        this.self = mesh.self();
+        this.broadcast = broadcast;
         this.ledger = ledger;
         this.delay = delay;
         periodStartNanos = loop.nowNanos();
-        queue = new StandingQueue(periodStartNanos);
-        silentSinceNanos = periodStartNanos;
-        overloadedUntilNanos = periodStartNanos;
+        rationsUntilNanos = periodStartNanos;
         reportsUntilNanos = periodStartNanos;
-        mesh.listen(Load.class, loop, (from, load) -> hear(from, load, loop.nowNanos()));
+        mesh.listen(Load.class, loop, (from, load) -> {
+            if (from != self) {
+                hear(from, load, loop.nowNanos());
+            }
+        });
     }
 
     /** From any thread. */
@@ -87,63 +92,84 @@ public final class Admission {
 
     /** From any thread. Threads that race may together pass the window by a few requests, which its steering absorbs. */
     boolean hasRoomFor(Sender sender, int transfers) {
-        if (!credit.covers(sender, transfers)) {
-            onFlood();
-            return false;
-        }
         int all = underWay.get();
-        int room = limit;
-        if (room == OPEN || sender.share == Sender.Share.WITHIN) {
+        if (all + sender.underWay.get() > bound) {
+            isFlooded = true;
+            return false; // Nobody gets more than is then left, so a newcomer finds room beside a flood.
+        } else if (!isRationing(sender)) {
             return true;
         }
-        double part = sender.share == Sender.Share.AHEAD ? AHEAD_PART : 1;
-        boolean fits = (all == 0 ? 0 : all + transfers / 2) < part * room;
+        boolean fits = (all == 0 ? 0 : all + transfers / 2) < sender.windowPart * limit;
         if (!fits && !refused) {
             refused = true;
         }
         return fits;
     }
 
-    /** From any thread. */
-    void onAdmitted(Sender sender, int transfers) {
-        underWay.addAndGet(transfers);
-        credit.add(sender, transfers);
-        requests.incrementAndGet();
-        sender.underWay.addAndGet(transfers);
-        sender.admitted.addAndGet(transfers);
+    /** From any thread: a request counts as demand, whether or not it finds room. */
+    void onOffered(Sender sender, int transfers) {
+        sender.offered.addAndGet(transfers);
+        squares.addAndGet((long) transfers * transfers);
     }
 
     /**
-     * From any thread: a request was refused for being far beyond what is decided. That begins an overload, queue or no queue. If it
-     * did not, the flood would soon pass for the usual rate, and its queue for a stall.
+     * From any thread: a request was refused because the node could take nothing. The refused will come back as a crowd, which must
+     * not meet a backlog unchecked.
      */
-    void onFlood() {
-        isFlooded = true;
+    void onClosed() {
+        if (!refused) {
+            refused = true;
+        }
+    }
+
+    /** From any thread. */
+    void onAdmitted(Sender sender, int transfers) {
+        underWay.addAndGet(transfers);
+        sender.underWay.addAndGet(transfers);
     }
 
     /** For admitted transfers that are refused after all. */
     void onWithdrawn(Sender sender, int transfers) {
-        underWay.addAndGet(-transfers);
-        credit.add(sender, -transfers);
-        sender.underWay.addAndGet(-transfers);
+        onAdmitted(sender, -transfers);
     }
 
     /** An admitted transfer is on its way to the log. */
-    void onLetIn() {
+    void onLetIn(Sender sender) {
         inLog++;
+        sender.given++;
     }
 
-    boolean isAhead() {
-        return ahead() >= 0;
+    void onAnswered(Sender sender, long tookNanos, boolean wasInTime) {
+        onWithdrawn(sender, 1);
+        inLog--;
+        answers.add(tookNanos);
+        inTime += wasInTime ? 1 : 0;
     }
 
-    /** A stall also leaves many unanswered, but it is no surge. */
-    boolean isFarAhead(long nowNanos) {
-        return ahead() >= MOST_OF_SURGE && queue.isSurging(nowNanos, shares.unreported());
+    /** Whether more is in the log than this node has lately seen decided in a deadline. */
+    boolean isFull() {
+        return inLog >= fitsDeadline();
     }
 
-    private double ahead() {
-        return inLog - TRUSTED - PERIODS_AHEAD * Math.max(inTime, mostInTime);
+    private double fitsDeadline() {
+        return TRUSTED + PERIODS_IN_DEADLINE * mostInTime;
+    }
+
+    /** Whether the node is full because more is coming. A stall fills it too, but waiting would then only add to the delay. */
+    boolean isFilledByJump(long nowNanos) {
+        if (!isFull() || isRationing()) {
+            return false;
+        }
+        congestion.onSign(nowNanos);
+        int unreported = shares.unreported();
+        return Math.max(unreported, lastOffered) > fitsDeadline() || congestion.isSurge(nowNanos, unreported);
+    }
+
+    /** A transfer has waited in vain for the answers to catch up with a jump. */
+    void onWaitedInVain(long nowNanos) {
+        if (inLog >= fitsDeadline() + MOST_OF_JUMP && isSurge(nowNanos)) {
+            beginRationing(nowNanos);
+        }
     }
 
     /** Whether it has over half an equal part of all that is under way. */
@@ -151,98 +177,96 @@ public final class Admission {
         return 2L * sender.underWay.get() * shares.senders() > underWay.get();
     }
 
-    void onAnswered(Sender sender, long position, long tookNanos, boolean wasInTime) {
-        onWithdrawn(sender, 1);
-        inLog--;
-        hasAnswered = true;
-        answers.add(tookNanos);
-        if (wasInTime) {
-            inTime++;
-            unreported++;
-        } else if (ledger.owed().contains(position)) {
-            credit.onOwed(sender, position);
-        }
+    private boolean isSurge(long nowNanos) {
+        return congestion.isSurge(nowNanos, shares.unreported());
     }
 
-    long slowAnswerNanos() {
-        return answers.slowNanos();
+    private void beginRationing(long nowNanos) {
+        window.resize(1.5 * mostInTime);
+        rationsUntilNanos = nowNanos + CALM_NANOS;
+        shares.findBystanders(nowNanos);
+        shares.divide(nowNanos);
+        limit = room();
     }
 
     /** From any thread. */
-    boolean isOverloaded() {
+    boolean isRationing() {
         return limit != OPEN;
     }
 
-    /** Whether a sender's requests must fit the window. */
+    /** From any thread: whether a sender's requests must fit the window. */
     boolean isRationing(Sender sender) {
-        return limit != OPEN && sender.share != Sender.Share.WITHIN;
+        return limit != OPEN && !shares.isWithin(sender);
+    }
+
+    long slowAnswerNanos() {
+        return answers.quantileNanos(0.97);
     }
 
     long queueDelayNanos() {
         return delay.totalNanos();
     }
 
-    void tick(long nowNanos) {
-        delay.measure(nowNanos, answers, isOverloaded());
-        queue.onSilence(nowNanos, nowNanos - silentSinceNanos);
-        silentSinceNanos = hasAnswered || underWay.get() == 0 ? nowNanos : silentSinceNanos;
-        hasAnswered = false;
-        boolean wasOverloaded = limit != OPEN;
-        if (queue.stands(nowNanos, delay.totalNanos(), delay.longestNanos(), underWay.get() >= TRUSTED)
-                || isFlooded
-                || (wasOverloaded && (refused || delay.totalNanos() > Window.TARGET_NANOS))) {
-            overloadedUntilNanos = nowNanos + CALM_NANOS;
-            isFlooded = false;
+    void tick(long nowNanos, int hardChecks) {
+        delay.sample();
+        if (isFlooded && !isRationing()) {
+            beginRationing(nowNanos);
         }
-        boolean isOverloaded = overloadedUntilNanos - nowNanos > 0;
-        if (isOverloaded && !wasOverloaded) {
-            // By Little's law, what is decided in a period or two is what fits in about that time.
-            window.resize(1.5 * mostInTime);
-            hasteUntilNanos = nowNanos + HASTE_NANOS;
-            shares.divide(true);
+        isFlooded = false;
+        long elapsedNanos = nowNanos - periodStartNanos;
+        if (elapsedNanos < PERIOD_NANOS) {
+            return;
         }
-        boolean isHopeless = delay.longestNanos() > HOPELESS_NANOS;
-        if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
-            if (isOverloaded) {
-                steer(nowNanos, isHopeless);
-            }
-            endPeriod(nowNanos);
-        } else if (!isOverloaded && delay.isRising()) {
-            report(nowNanos); // In a surge, each tick that the others lose costs timeouts.
-        }
-        limit = !isOverloaded ? OPEN : isHopeless ? 0 : window.size();
-    }
-
-    private void steer(long nowNanos, boolean isHopeless) {
-        if (limit > 0) {
-            window.steer(delay.totalNanos(), refused || 2 * underWay.get() > window.size());
-        }
-        shares.divide(isHopeless || hasteUntilNanos - nowNanos > 0);
-    }
-
-    private void endPeriod(long nowNanos) {
-        report(nowNanos);
-        answers.fade();
-        credit.endPeriod(nowNanos - periodStartNanos, inTime, ledger.owed());
-        shares.fade(nowNanos - periodStartNanos);
         periodStartNanos = nowNanos;
-        mostInTime = Math.max(inTime, PEAK_KEPT * mostInTime);
+        report(nowNanos);
+        delay.estimate(nowNanos);
+        congestion.endPeriod(
+                nowNanos, elapsedNanos, delay, isFull(), ledger.owed().size() - hardChecks);
+        shares.fade(elapsedNanos, isRationing());
+        if (isRationing()) {
+            steer(nowNanos);
+        } else if (isOverload(nowNanos)) {
+            beginRationing(nowNanos);
+        }
+        answers.fade();
+        mostInTime = Math.max((inTime + mostInTime) / 2, PEAK_KEPT * mostInTime);
+        bound = (int) Math.min(MAX_UNDER_WAY, LEAST_BOUND + PERIODS_IN_BOUND * mostInTime);
         inTime = 0;
         refused = false;
     }
 
+    private boolean isOverload(long nowNanos) {
+        return (delay.isLong() && (congestion.stands() || isSurge(nowNanos))) || (refused && congestion.isBackedUp());
+    }
+
+    private void steer(long nowNanos) {
+        if (limit > 0) {
+            boolean wasNeeded = refused || 2 * underWay.get() > window.size();
+            window.steer(delay.totalNanos(), wasNeeded && window.size() < fitsDeadline());
+            window.resize(Math.max(window.exactSize(), LEAST_PERIODS * mostInTime));
+        }
+        shares.divide(nowNanos);
+        rationsUntilNanos = refused || delay.isLong() ? nowNanos + CALM_NANOS : rationsUntilNanos;
+        limit = rationsUntilNanos - nowNanos > 0 ? room() : OPEN;
+    }
+
+    private int room() {
+        return delay.longestNanos() > HOPELESS_NANOS || congestion.isBackedUp() ? 0 : window.size();
+    }
+
     private void report(long nowNanos) {
-        var load = new Load(delay.own(), unreported, requests.getAndSet(0), shares.takeDemands());
-        unreported = 0;
-        if (!load.demands().isEmpty() || reportsUntilNanos - nowNanos > 0) {
-            ledger.placement().members().forEach(member -> mesh.send(member.id(), load));
+        var load = new Load(delay.own(), answers.summary(), inTime, squares.getAndSet(0), shares.takeDemands());
+        lastOffered = load.offered();
+        hear(self, load, nowNanos);
+        if (reportsUntilNanos - nowNanos > 0) {
+            broadcast.send(load);
         }
     }
 
     private void hear(int from, Load load, long nowNanos) {
-        delay.hear(from, load.waits());
+        delay.hear(from, load);
         shares.hear(load);
-        queue.onAdmitted(load.demands().stream().mapToInt(Load.Demand::admitted).sum(), load.requests());
+        congestion.hear(load);
         if (!load.demands().isEmpty()) {
             reportsUntilNanos = nowNanos + CALM_NANOS;
         }

@@ -10,50 +10,54 @@ import ringwatch.base.loop.Nanos;
 /**
  * Finds the senders that are within their max-min fair share of the whole cluster: those that offer less than the largest
  * sender is given. Refusing begins with that one, and as what it is given falls, reaches the next. So nobody has to know the
- * capacity. Owned by the front loop, but for {@link #sender}.
+ * capacity. Owned by the front loop, but for {@link #sender} and {@link #isWithin}.
  */
 final class FairShares {
-    private static final long MEMORY_NANOS = Nanos.seconds(1);
-
-    /** The largest of several equal senders is ahead by chance, so the share is this part of what it is given. */
-    private static final double OF_LARGEST = 0.9;
-
-    /** The same while there is no time to go from one sender to the next. */
-    private static final double OF_LARGEST_IN_HASTE = 0.5;
-
-    /** Many small senders could grow at once. So the shares add up to no more than this many times what is decided in time. */
-    private static final double MOST_GROWTH = 1.5;
-
     /**
      * So many transfers a second are shared out whatever is decided. Any cluster can carry them, so a queue beside them has another
      * cause, such as hard searches or a flood, and refusing them would not shorten it.
      */
-    private static final double LEAST_TOTAL = 500;
+    private static final double LEAST_PER_SECOND = 500;
 
-    private static final double PEAK_FADING = 0.2;
-    private static final double AHEAD_FACTOR = 1.1;
+    private static final long MEMORY_NANOS = Nanos.millis(400);
+    private static final long USUAL_MEMORY_NANOS = Nanos.seconds(2);
+    private static final long BYSTANDER_NANOS = Nanos.seconds(3);
+
+    /** The largest of several equal senders is ahead by chance, so the share is this part of what it is given. */
+    private static final double OF_LARGEST = 0.9;
+
+    /** Going from one sender to the next is too slow when many grow at once. So the rest share no more than this many times what is decided in time. */
+    private static final double MOST_GROWTH = 1.5;
+
+    private static final double PEAK_FADING = 0.1;
     private static final double FORGOTTEN = 0.1;
 
     private final Map<String, Sender> senders = new ConcurrentHashMap<>();
+    private volatile double share;
+    private long bystandersUntilNanos;
     private double recentlyInTime;
 
     /** The timeouts with which an overload begins must not shrink the shares, so the highest figure fades slowly. */
     private double mostInTime;
 
-    /** From any thread. */
     Sender sender(String name) {
         var known = senders.get(name);
         return known != null ? known : senders.computeIfAbsent(name, Sender::new);
+    }
+
+    /** As of the last {@link #divide}. */
+    boolean isWithin(Sender sender) {
+        return sender.isBystander || sender.demand() < share;
     }
 
     int senders() {
         return senders.size();
     }
 
-    /** How many this node has admitted since it last reported. */
+    /** How many were offered to this node since it last reported. */
     int unreported() {
         return senders.values().stream()
-                .mapToInt(sender -> sender.admitted.get())
+                .mapToInt(sender -> sender.offered.get())
                 .sum();
     }
 
@@ -61,8 +65,9 @@ final class FairShares {
     List<Load.Demand> takeDemands() {
         var demands = new ArrayList<Load.Demand>();
         for (var sender : senders.values()) {
-            var demand = new Load.Demand(sender.name, sender.offered.getAndSet(0), sender.admitted.getAndSet(0));
-            if (demand.offered() + demand.admitted() > 0) {
+            var demand = new Load.Demand(sender.name, sender.offered.getAndSet(0), sender.given);
+            sender.given = 0;
+            if (demand.offered() + demand.given() > 0) {
                 demands.add(demand);
             }
         }
@@ -73,61 +78,58 @@ final class FairShares {
     void hear(Load load) {
         recentlyInTime += load.inTime();
         for (var demand : load.demands()) {
-            var sender = sender(demand.sender());
-            sender.recentlyOffered += demand.offered();
-            sender.recentlyAdmitted += demand.admitted();
+            sender(demand.sender()).add(demand);
         }
     }
 
-    void fade(long elapsedNanos) {
+    void fade(long elapsedNanos, boolean isRationing) {
         double kept = Math.exp(-(double) elapsedNanos / (double) MEMORY_NANOS);
-        mostInTime = Math.max(recentlyInTime, mostInTime * Math.pow(kept, PEAK_FADING));
+        double keptOfUsual = isRationing ? 1 : Math.exp(-(double) elapsedNanos / (double) USUAL_MEMORY_NANOS);
         recentlyInTime *= kept;
-        for (var sender : senders.values()) {
-            sender.recentlyOffered *= kept;
-            sender.recentlyAdmitted *= kept;
-        }
-        senders.values()
-                .removeIf(sender -> sender.recentlyOffered < FORGOTTEN
-                        && sender.offered.get() == 0
-                        && sender.unfinished.get() == 0);
+        mostInTime = Math.max(recentlyInTime, mostInTime * Math.pow(kept, PEAK_FADING));
+        senders.values().forEach(sender -> sender.fade(kept, keptOfUsual));
+        senders.values().removeIf(sender -> sender.demand() < FORGOTTEN && sender.underWay.get() == 0);
     }
 
-    void divide(boolean inHaste) {
+    /**
+     * When rationing begins. The estimates take a moment, and a newcomer's transfers may be far dearer than their number says. So if
+     * most of the growth is that of some senders, the others are spared at first.
+     */
+    void findBystanders(long nowNanos) {
+        double lead = senders.values().stream()
+                .mapToDouble(sender -> sender.hasGrown() ? sender.growth() : -sender.growth())
+                .sum();
+        senders.values().forEach(sender -> sender.isBystander = lead > 0);
+        bystandersUntilNanos = nowNanos + BYSTANDER_NANOS;
+    }
+
+    void divide(long nowNanos) {
         var all = senders.values();
-        double largest = all.stream()
-                .mapToDouble(sender -> sender.recentlyAdmitted)
-                .max()
-                .orElse(0);
-        double share =
-                Math.min((inHaste ? OF_LARGEST_IN_HASTE : OF_LARGEST) * largest, waterLevel(MOST_GROWTH * mostInTime));
-        double least = Math.min(LEAST_TOTAL, waterLevel(LEAST_TOTAL));
+        double[] demands = all.stream().mapToDouble(Sender::demand).sorted().toArray();
+        double largest =
+                all.stream().mapToDouble(sender -> sender.recentlyGiven).max().orElse(0);
+        double least = Math.max(mostInTime / 2, LEAST_PER_SECOND * MEMORY_NANOS / Nanos.seconds(1));
+        share = Math.max(
+                Math.min(OF_LARGEST * largest, waterLevel(demands, demands.length - 1, MOST_GROWTH * mostInTime)),
+                Math.min(least, waterLevel(demands, demands.length, least)));
+        all.forEach(sender -> sender.isBystander &= bystandersUntilNanos - nowNanos > 0 && !sender.hasGrown());
         double mean = all.stream()
-                .filter(sender -> sender.recentlyOffered >= share)
-                .mapToDouble(sender -> sender.recentlyAdmitted)
+                .filter(sender -> !isWithin(sender))
+                .mapToDouble(sender -> sender.recentlyGiven)
                 .average()
                 .orElse(0);
-        for (var sender : all) {
-            // The head of a flood is under way before any report tells of it.
-            sender.share = sender.recentlyOffered < share || sender.recentlyOffered + sender.underWay.get() < least
-                    ? Sender.Share.WITHIN
-                    : sender.recentlyAdmitted > AHEAD_FACTOR * mean ? Sender.Share.AHEAD : Sender.Share.OVER;
-        }
+        all.forEach(sender -> sender.windowPart = Math.max(0.5, 1.5 - sender.recentlyGiven / (2 * mean + 1)));
     }
 
-    /** The most that any sender gets if so much is divided equally, and what the small ones leave is divided again. */
-    private double waterLevel(double total) {
-        double[] offers = senders.values().stream()
-                .mapToDouble(sender -> sender.recentlyOffered)
-                .sorted()
-                .toArray();
+    /** The most that any of the first so many gets if a total is divided equally, and what the small ones leave is divided again. */
+    private static double waterLevel(double[] risingDemands, int count, double total) {
         double left = total;
-        for (int i = 0; i < offers.length; i++) {
-            double part = left / (offers.length - i);
-            if (offers[i] > part) {
+        for (int i = 0; i < count; i++) {
+            double part = left / (count - i);
+            if (risingDemands[i] > part) {
                 return part;
             }
-            left -= offers[i];
+            left -= risingDemands[i];
         }
         return Double.POSITIVE_INFINITY;
     }

@@ -12,6 +12,7 @@ import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.RecentPast;
+import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.uplink.Outbox;
@@ -51,6 +52,7 @@ public final class Headroom {
     private volatile @Nullable String refusal = "This node is starting";
     private volatile Backlogs backlogs = Backlogs.NONE;
     private long backlogsNanos;
+    private int hardChecks;
     private boolean hasLiveTraffic;
 
     public Headroom(
@@ -89,6 +91,11 @@ public final class Headroom {
         return cause != null ? cause : backlogs.cause(sender, transfers);
     }
 
+    /** From any thread: whether every sender is refused. */
+    boolean isClosed() {
+        return refusal != null;
+    }
+
     /** From any thread. */
     boolean isRefusing() {
         return refusal != null || !backlogs.causes().isEmpty();
@@ -124,6 +131,11 @@ public final class Headroom {
         return presence.statuses();
     }
 
+    /** How many of the owed checks are hard searches. */
+    int hardChecks() {
+        return hardChecks;
+    }
+
     boolean hasLiveTraffic() {
         return hasLiveTraffic;
     }
@@ -139,6 +151,7 @@ public final class Headroom {
             var hard = presence.statuses()
                     .flatMap(status -> status.hardChecks().stream())
                     .toList();
+            hardChecks = hard.stream().mapToInt(HardChecks::count).sum();
             backlogs = Backlogs.of(hard, ledger.owed(), saved.at(nowNanos - OVERDUE_NANOS));
         }
     }
@@ -151,7 +164,7 @@ public final class Headroom {
         } else if (!own.ready()) {
             return own.problem();
         }
-        boolean isBehind = ledger.announcedThrough() < saved.at(nowNanos - StandingQueue.STALL_NANOS);
+        boolean isBehind = ledger.announcedThrough() < saved.at(nowNanos - Congestion.STALL_NANOS);
         return shortage(own, cause -> !cause.isEmpty()).orElse(isBehind ? "Every copy of some shard is behind" : null);
     }
 

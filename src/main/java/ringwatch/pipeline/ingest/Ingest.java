@@ -68,10 +68,10 @@ public final class Ingest implements Intake {
         var sender = admission.sender(name);
         var cause = headroom.refusalOf(name);
         if (cause == null && !admission.hasRoomFor(sender, 1)) {
-            cause = OVERLOADED;
-        }
-        if (cause != null) {
-            sender.offered.addAndGet(sender.lastRequestSize);
+            admission.onOffered(sender, sender.lastRequestSize);
+            return OVERLOADED;
+        } else if (headroom.isClosed()) {
+            admission.onClosed();
         }
         return cause;
     }
@@ -83,8 +83,11 @@ public final class Ingest implements Intake {
         }
         var submission = new Submission(admission.sender(name), transfers, arrivedNanos);
         var cause = headroom.refusalOf(name, transfers);
-        if (!submission.isPaced()) {
-            cause = admit(submission.sender, transfers.size(), cause);
+        if (cause == null && !submission.isPaced() && !admit(submission.sender, transfers.size())) {
+            cause = OVERLOADED;
+        }
+        if (headroom.isClosed()) {
+            admission.onClosed();
         }
         if (cause != null) {
             submission.refuseRest(cause);
@@ -125,7 +128,7 @@ public final class Ingest implements Intake {
 
     /** From any thread: whether some sender would be refused or rationed now. */
     public boolean isRefusing() {
-        return headroom.isRefusing() || admission.isOverloaded();
+        return headroom.isRefusing() || admission.isRationing();
     }
 
     /** From any thread. */
@@ -149,7 +152,7 @@ public final class Ingest implements Intake {
     public void tick() {
         long now = loop.nowNanos();
         headroom.tick(now);
-        admission.tick(now);
+        admission.tick(now, headroom.hardChecks());
         pacer.tick(now, headroom::backlogOf);
         if (pacer.canLetIn()) {
             outbox.wake();
@@ -158,17 +161,17 @@ public final class Ingest implements Intake {
         importer.tick();
     }
 
-    /** On any thread. Gives the cause if it is refused. */
-    private @Nullable String admit(Sender sender, int transfers, @Nullable String otherCause) {
-        sender.offered.addAndGet(transfers);
+    /** On any thread. */
+    private boolean admit(Sender sender, int transfers) {
         if (sender.lastRequestSize != transfers) {
             sender.lastRequestSize = transfers;
         }
-        if (otherCause != null || !admission.hasRoomFor(sender, transfers)) {
-            return otherCause != null ? otherCause : OVERLOADED;
+        admission.onOffered(sender, transfers);
+        boolean hasRoom = admission.hasRoomFor(sender, transfers);
+        if (hasRoom) {
+            admission.onAdmitted(sender, transfers);
         }
-        admission.onAdmitted(sender, transfers);
-        return null;
+        return hasRoom;
     }
 
     private void gather() {
@@ -202,7 +205,7 @@ public final class Ingest implements Intake {
             // It has used up its time just to get here, and its check would take another's place.
             refuse(submission, OVERLOADED);
         } else {
-            slowStart.offer(submission);
+            slowStart.offer(submission, now);
         }
     }
 
@@ -221,7 +224,7 @@ public final class Ingest implements Intake {
             }
             batch.add(ticket);
             replies.expect(ticket);
-            admission.onLetIn();
+            admission.onLetIn(submission.sender);
         }
         if (batch.size() >= MAX_TRANSFERS_PER_BATCH) {
             send();
@@ -249,7 +252,7 @@ public final class Ingest implements Intake {
 
     private void onAnswered(Ticket ticket, Outcome outcome) {
         boolean inTime = outcome instanceof Outcome.Decided(Row row) && !row.timedOut();
-        admission.onAnswered(ticket.submission.sender, ticket.position, loop.nowNanos() - ticket.arrivedNanos, inTime);
+        admission.onAnswered(ticket.submission.sender, loop.nowNanos() - ticket.arrivedNanos, inTime);
         if (ticket.submission.isPaced()) {
             pacer.onAnswered();
             if (pacer.canLetIn()) {

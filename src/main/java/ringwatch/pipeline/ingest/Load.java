@@ -4,14 +4,22 @@ import java.util.List;
 import ringwatch.base.wire.WireId;
 
 /**
- * What a node tells all nodes, itself too, once a period while transfers flow. The counts are since its last, so a lost
+ * What a node tells all nodes once a period while transfers flow. The counts are since its last, so a lost
  * one only makes the rates a little low.
  *
  * @param inTime how many of the transfers that it took were decided without a timeout
- * @param requests how many requests it let in
+ * @param squares the sum of the squared sizes of the requests that it was offered, which is the variance of their sum
  */
 @WireId(300)
-record Load(QueueDelay.Waits waits, int inTime, int requests, List<Demand> demands) {
+record Load(QueueDelay.Waits waits, AnswerTimes.Summary answers, int inTime, long squares, List<Demand> demands) {
     /** How many transfers one sender offered to that node, and how many of them were let in. */
-    record Demand(String sender, int offered, int admitted) {}
+    record Demand(String sender, int offered, int given) {}
+
+    int offered() {
+        return demands.stream().mapToInt(Demand::offered).sum();
+    }
+
+    int given() {
+        return demands.stream().mapToInt(Demand::given).sum();
+    }
 }

@@ -76,7 +76,7 @@ final class Pacer {
                 passes++;
             } else if (count > 0) {
                 underWay += count;
-                next.sender.offered.addAndGet(count);
+                admission.onOffered(next.sender, count);
                 admission.onAdmitted(next.sender, count);
                 lines.accept(next, count);
             }

@@ -10,7 +10,6 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.Leadership;
-import ringwatch.pipeline.check.Timeline;
 
 /**
  * Estimates how long a transfer that this node took now would wait in queues: at this node, at the leader, and at the
@@ -22,20 +21,15 @@ public final class QueueDelay {
      * on the data. So the queues count for what slow answers take beyond an allowance, but for no more than so many visits. With
      * no queue that is nothing, however slow the answers are.
      */
-    private static final int MOST_VISITS = 4;
+    private static final int MOST_VISITS = 8;
 
-    /** With this allowance, short queues add up to a long one only when slow answers miss the deadline. */
-    private static final long ALLOWANCE_NANOS = Timeline.BUDGET_NANOS - StandingQueue.LONG_NANOS;
+    private static final long LONG_NANOS = Nanos.millis(40);
 
-    /** Once transfers are refused anyway, fast machines keep further from the deadline: they allow this beyond fast answers,
-     * and the loops may count twice as often.
-     */
-    private static final long SPREAD_NANOS = Nanos.millis(30);
+    /** With this allowance, the window's target keeps slow answers at 100 ms. */
+    private static final long ALLOWANCE_NANOS = Nanos.millis(100) - Window.TARGET_NANOS;
 
     /** A node that has been silent for this long is not being asked, so its queues do not matter. */
     private static final long STALE_NANOS = Nanos.millis(200);
-
-    private static final long RISE_NANOS = Nanos.millis(4);
 
     /** The age of the oldest work in each of one node's queues. */
     record Waits(long frontNanos, long checkNanos, long writerNanos) {
@@ -51,9 +45,8 @@ public final class QueueDelay {
         }
     }
 
-    private record Heard(Waits waits, long atNanos) {}
+    private record Heard(Waits waits, AnswerTimes.Summary answers, long atNanos) {}
 
-    private final int self;
     private final Loop front;
     private final List<Loop> checkLoops;
     private final LongSupplier writerLagNanos;
@@ -63,18 +56,11 @@ public final class QueueDelay {
     private List<List<Integer>> groups = List.of();
     private long groupsVersion = -1;
     private Waits own = Waits.NONE;
-    private boolean isRising;
     private volatile long totalNanos;
     private long longestNanos;
 
     public QueueDelay(
-            int self,
-            Loop front,
-            List<Loop> checkLoops,
-            LongSupplier writerLagNanos,
-            Ledger ledger,
-            Leadership leadership) {
-        this.self = self;
+            Loop front, List<Loop> checkLoops, LongSupplier writerLagNanos, Ledger ledger, Leadership leadership) {
         this.front = front;
         this.checkLoops = checkLoops;
         this.writerLagNanos = writerLagNanos;
@@ -91,27 +77,28 @@ public final class QueueDelay {
         return totalNanos;
     }
 
+    boolean isLong() {
+        return totalNanos >= LONG_NANOS;
+    }
+
     /** In the longest of them. */
     long longestNanos() {
         return longestNanos;
     }
 
-    /** Whether one of this node's queues is growing fast, and is on its way to being long. */
-    boolean isRising() {
-        return isRising;
+    void hear(int node, Load load) {
+        peers.put(node, new Heard(load.waits(), load.answers(), front.nowNanos()));
     }
 
-    void hear(int node, Waits waits) {
-        peers.put(node, new Heard(waits, front.nowNanos()));
-    }
-
-    void measure(long nowNanos, AnswerTimes answers, boolean isOverloaded) {
-        long before = own.longestNanos();
+    /** On every tick. */
+    void sample() {
         long ownCheckNanos =
                 checkLoops.stream().mapToLong(Loop::queueDelayNanos).sum() / checkLoops.size();
         own = own.towards(new Waits(front.queueDelayNanos(), ownCheckNanos, writerLagNanos.getAsLong()));
-        isRising = own.longestNanos() - before > RISE_NANOS && before < 2 * StandingQueue.LONG_NANOS;
-        hear(self, own);
+    }
+
+    /** Once a period. */
+    void estimate(long nowNanos) {
         peers.values().removeIf(heard -> nowNanos - heard.atNanos > STALE_NANOS);
         var leader = peers.get(leadership.current().node());
         long frontNanos = Math.max(own.frontNanos, leader == null ? 0 : leader.waits.frontNanos);
@@ -125,16 +112,31 @@ public final class QueueDelay {
                 writerNanos = Math.max(writerNanos, waits(copies, Waits::writerNanos)[0]);
             }
         }
-        long loopsNanos = frontNanos + checkNanos;
-        long leastNanos = writerNanos + loopsNanos;
-        long allowanceNanos = isOverloaded
-                ? Math.clamp(answers.fastNanos() - leastNanos + SPREAD_NANOS, SPREAD_NANOS, ALLOWANCE_NANOS)
-                : ALLOWANCE_NANOS;
-        // One starved machine is no reason to begin refusing, so until then the front loops count only once.
-        long mostNanos =
-                2 * writerNanos + (isOverloaded ? 2 * MOST_VISITS * loopsNanos : frontNanos + MOST_VISITS * checkNanos);
-        totalNanos = Math.clamp(answers.slowNanos() - allowanceNanos, leastNanos, mostNanos);
+        long leastNanos = frontNanos + 2 * writerNanos + 3 * checkNanos;
+        // One starved machine is no reason to refuse, so the front loops count only once.
+        long mostNanos = frontNanos + 2 * writerNanos + MOST_VISITS * checkNanos;
+        totalNanos = Math.clamp(slowNanos() - ALLOWANCE_NANOS, leastNanos, mostNanos);
         longestNanos = new Waits(frontNanos, checkNanos, writerNanos).longestNanos();
+    }
+
+    /** Of all nodes' answers. With a figure of its own for each node, their windows would drift apart. */
+    long slowNanos() {
+        return (long) perAnswer(answers -> answers.count() * answers.slowNanos());
+    }
+
+    /** The share of all nodes' answers that came late, or that the longest queue is about to make late. */
+    double harm() {
+        return Math.clamp((double) longestNanos / LONG_NANOS - 1, perAnswer(AnswerTimes.Summary::late), 1);
+    }
+
+    private double perAnswer(ToLongFunction<AnswerTimes.Summary> sumAtNode) {
+        long sum = 0;
+        long count = 0;
+        for (var heard : peers.values()) {
+            sum += sumAtNode.applyAsLong(heard.answers);
+            count += heard.answers.count();
+        }
+        return (double) sum / (double) Math.max(1, count);
     }
 
     /** The sets of nodes that hold a shard. While no other node reports, this node's own writer says nothing of them. */

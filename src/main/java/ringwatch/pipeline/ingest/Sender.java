@@ -2,37 +2,58 @@ package ringwatch.pipeline.ingest;
 
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** One token's traffic. Any thread may use the counters and read the share. The rates belong to the front loop. */
+/** One token's traffic. Any thread may use the atomic counters and read the volatile fields. The rest belongs to the front loop. */
 final class Sender {
-    /** How it stands against the others, in the whole cluster. */
-    enum Share {
-        /** It offers no more than its fair share. */
-        WITHIN,
-        OVER,
-        /** It is over, and has lately had more let in than the others that are. */
-        AHEAD
-    }
-
     final String name;
 
     // At this node. The first two are since its last report.
     final AtomicInteger offered = new AtomicInteger();
-    final AtomicInteger admitted = new AtomicInteger();
+    int given;
     final AtomicInteger underWay = new AtomicInteger();
-
-    /** Those under way, and those that are answered but still owed their check. */
-    final AtomicInteger unfinished = new AtomicInteger();
 
     /** Stands for the size of a request that is refused unread. */
     volatile int lastRequestSize = 1;
 
-    volatile Share share = Share.WITHIN;
-
     // In the whole cluster, as sums that fade.
-    double recentlyOffered;
-    double recentlyAdmitted;
+    volatile double recentlyOffered;
+    double recentlyGiven;
+
+    /** What {@link #recentlyGiven} was in the seconds before the rationing. */
+    double usuallyGiven;
+
+    /** It is offering about as much as ever, while others have grown. */
+    volatile boolean isBystander;
+
+    /** How much of the window it may fill: the more, the less it has been given beside the others who are over their share. */
+    volatile double windowPart = 1;
 
     Sender(String name) {
         this.name = name;
+    }
+
+    /** With the head of a flood, which no report has told of yet. */
+    double demand() {
+        return recentlyOffered + offered.get();
+    }
+
+    double growth() {
+        return Math.max(0, demand() - usuallyGiven);
+    }
+
+    boolean hasGrown() {
+        return demand() > 2 * usuallyGiven;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the front loop writes.
+    void add(Load.Demand demand) {
+        recentlyOffered += demand.offered();
+        recentlyGiven += demand.given();
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the front loop writes.
+    void fade(double kept, double keptOfUsual) {
+        usuallyGiven = keptOfUsual * usuallyGiven + (1 - keptOfUsual) * recentlyGiven;
+        recentlyOffered *= kept;
+        recentlyGiven *= kept;
     }
 }

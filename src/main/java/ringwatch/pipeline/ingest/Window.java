@@ -8,7 +8,7 @@ final class Window {
     static final long TARGET_NANOS = Nanos.millis(30);
 
     /** A step shows in the delay only after a period or two. With less damping than that, the size would swing. */
-    private static final long DAMPING_NANOS = Nanos.millis(150);
+    private static final long DAMPING_NANOS = Nanos.millis(250);
 
     private static final double SHARPEST_CUT = 0.7;
 
@@ -24,6 +24,10 @@ final class Window {
 
     int size() {
         return (int) size;
+    }
+
+    double exactSize() {
+        return size;
     }
 
     void resize(double newSize) {

@@ -88,7 +88,8 @@ final class Flood implements Runnable {
     public void run() {
         meridian = workload.meridian();
         currency = dir.folder().config().currency();
-        client = new RingwatchClient(ClientSettings.of(dir.folder()).withThreads(6).withRetryFor(Duration.ZERO));
+        client = new RingwatchClient(
+                ClientSettings.of(dir.folder()).withThreads(6).withRetryFor(Duration.ZERO));
         var tokens = Stream.concat(Meridian.banks().stream(), Stream.of("calm"))
                 .map(name -> client.post("/v1/tokens", "{\"role\":\"bank\",\"name\":\"" + name + "\"}"))
                 .toList()
