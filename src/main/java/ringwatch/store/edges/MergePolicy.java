@@ -1,41 +1,61 @@
 package ringwatch.store.edges;
 
-/** Keeps each run of a shard well larger than all newer ones together, so that their number is a small logarithm. */
-enum MergePolicy {
-    /** While edges pour in, rewriting is what limits the rate. */
-    BUSY(2, 3),
-    /** Otherwise there is time to spare, and each run that a read need not touch saves two cache misses. */
-    CALM(8, 2);
-
-    /** Either policy keeps a full-size shard within this. */
+/**
+ * Keeps each run of a shard well larger than all newer ones together, so that their number is a small logarithm. While edges
+ * pour in, rewriting is what limits the rate, so it merges lazily. Otherwise it is eager, since each run that a read need not touch
+ * saves two cache misses. An import leaves nearly all edges due for an eager merge, so beside live traffic the large ones are
+ * spread out. Owned by the slow thread.
+ */
+final class MergePolicy {
+    /** It keeps a full-size shard within this. */
     static final int MOST_USUAL_RUNS = 7;
+
+    private record Rule(int growth, int minRuns) {}
+
+    private static final Rule LAZY = new Rule(2, 3);
+    private static final Rule EAGER = new Rule(8, 2);
 
     /** Live traffic leaves less than this between two freezes, and an import more. */
     private static final long BUSY_RECENT_BYTES = 64 << 20;
 
+    /** Merging this many takes about a quarter of a second. */
+    private static final long LARGE_EDGES = 1_000_000;
+
+    private static final int SEALS_PER_LARGE_MERGE = 6;
+
     /** Keeps the numbers of a run's edges and slots within an int. */
     private static final long MAX_EDGES = 1L << 30;
 
-    private final int growth;
-    private final int minRuns;
+    private long recentBytes = BUSY_RECENT_BYTES;
+    private int sealsSinceLargeMerge;
 
-    MergePolicy(int growth, int minRuns) {
-        this.growth = growth;
-        this.minRuns = minRuns;
+    /** The recent part grew this large before it was sealed. */
+    void onSealed(long bytes) {
+        recentBytes = bytes;
+        sealsSinceLargeMerge = Math.min(sealsSinceLargeMerge + 1, SEALS_PER_LARGE_MERGE);
     }
 
-    /** The policy that suits a store whose recent part grew this large before it was sealed. */
-    static MergePolicy after(long recentBytes) {
-        return recentBytes >= BUSY_RECENT_BYTES ? BUSY : CALM;
+    void onMerged(long edges) {
+        sealsSinceLargeMerge = edges > LARGE_EDGES ? 0 : sealsSinceLargeMerge;
     }
 
-    /** How many of the newest runs to merge now, or 0. */
-    int newestToMerge(Run[] runs) {
+    /** How many of the newest runs to merge now, or 0. The sizes are in edges, oldest first. */
+    int newestToMerge(long[] sizes) {
+        int lazily = newestToMerge(sizes, LAZY, MAX_EDGES);
+        if (recentBytes >= BUSY_RECENT_BYTES) {
+            return lazily;
+        }
+        boolean mayBeLarge = recentBytes == 0 || sealsSinceLargeMerge == SEALS_PER_LARGE_MERGE;
+        int eagerly = newestToMerge(sizes, EAGER, mayBeLarge ? MAX_EDGES : LARGE_EDGES);
+        return sizes.length - Math.max(0, eagerly - 1) > MOST_USUAL_RUNS ? Math.max(lazily, eagerly) : eagerly;
+    }
+
+    private static int newestToMerge(long[] sizes, Rule rule, long mostEdges) {
         int chosen = 0;
         long newer = 0;
-        for (int count = 1; count <= runs.length; count++) {
-            long size = runs[runs.length - count].size();
-            if (count >= minRuns && size <= growth * newer && size + newer <= MAX_EDGES) {
+        for (int count = 1; count <= sizes.length; count++) {
+            long size = sizes[sizes.length - count];
+            if (count >= rule.minRuns && size <= rule.growth * newer && size + newer <= mostEdges) {
                 chosen = count;
             }
             newer += size;

@@ -34,7 +34,7 @@ final class RunKeeper {
     private long minRef;
 
     private long replacedBytes;
-    private MergePolicy policy = MergePolicy.BUSY;
+    private final MergePolicy policy = new MergePolicy();
 
     RunKeeper(Disk disk, ShardStates shards, Manifest manifest) {
         this.shards = shards;
@@ -59,7 +59,7 @@ final class RunKeeper {
         if (work == null) {
             throw new IllegalStateException("A freeze is sealed only once");
         }
-        policy = MergePolicy.after(shards.recentBytes());
+        policy.onSealed(shards.recentBytes());
         var entries = new ArrayList<Manifest.Entry>();
         for (int shard = 0; shard < work.shards().size(); shard++) {
             for (var run : seal(shard, work)) {
@@ -93,7 +93,8 @@ final class RunKeeper {
         int chosen = 0;
         int most = 0;
         for (int shard = 0; shard < states.size(); shard++) {
-            int count = policy.newestToMerge(states.get(shard).runs());
+            int count = policy.newestToMerge(
+                    Stream.of(states.get(shard).runs()).mapToLong(Run::size).toArray());
             if (count > most) {
                 chosen = shard;
                 most = count;
@@ -103,6 +104,7 @@ final class RunKeeper {
             var runs = List.of(states.get(chosen).runs());
             int kept = runs.size() - most;
             var merged = files.write(chosen, runs.subList(kept, runs.size()), minRef, Shard.MAX_REF);
+            policy.onMerged(merged.stream().mapToLong(Run::size).sum());
             setRuns(chosen, states.get(chosen).epoch(), concat(runs.subList(0, kept), merged));
         }
         return most > 0 || eraseFromOneRun(states);
