@@ -17,8 +17,8 @@ public final class Rebuilder {
     /** Two for each of a group's other copies, so that one page is read while another travels. */
     private static final int AT_ONCE = 4;
 
-    /** Pages are asked for through the router, and stored on the upkeep loop. */
-    public record Loops(Loop write, Loop upkeep, Router background) {}
+    /** Pages are asked for through the router, and edges are stored on the upkeep loop. Facts have a loop of their own, since that one waits for each checkpoint. */
+    public record Loops(Loop write, Loop upkeep, Loop fetch, Router background) {}
 
     private final GraphWriter.Stores stores;
     private final Loops loops;

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.write;
 
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.reads.Job;
@@ -49,7 +50,7 @@ final class ShardFetch {
     }
 
     private void fetchEdges(EdgeStore.Loader into, byte[] from) {
-        fetch(new ShardPages.EdgesFrom(position, from), answer -> {
+        fetch(new ShardPages.EdgesFrom(position, from), loops.upkeep(), answer -> {
             stores.cutoffs().onErased(answer.erasedSince());
             var page = answer.edges();
             if (page.next().length > 0) {
@@ -69,7 +70,7 @@ final class ShardFetch {
             done.run();
             return;
         }
-        fetch(new ShardPages.FactsFrom(Table.values()[table], from), page -> {
+        fetch(new ShardPages.FactsFrom(Table.values()[table], from), loops.fetch(), page -> {
             stores.cutoffs().onErased(page.erasedSince());
             if (!page.isLast()) {
                 fetchFacts(table, page.next());
@@ -81,14 +82,14 @@ final class ShardFetch {
         });
     }
 
-    private <A> void fetch(Question<A> question, Consumer<A> store) {
+    private <A> void fetch(Question<A> question, Executor where, Consumer<A> store) {
         loops.background()
                 .run(
                         job,
                         reads -> reads.ask(
                                 shard,
                                 question,
-                                page -> loops.upkeep().execute(() -> {
+                                page -> where.execute(() -> {
                                     if (!job.isCalledOff()) {
                                         store.accept(page);
                                     }
