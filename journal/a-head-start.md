@@ -97,3 +97,4 @@ These were tried in a working copy, on an earlier model that had no ordinary hed
 - We expected each round gained to cut the tail sevenfold, and so about fortyfold from two rounds. The model gives ninefold. What is left are checks of five or six rounds at a slow moment, and at such a moment the log is slow too.
 - At first every transfer got a head start if the queue was short. In the simulator a cluster that thawed from a freeze then refused a load that it could carry. Its old transfers spent their head starts, timed out and
   were checked again. There are now none for old transfers, and a node with a long queue at the notice gives its head starts up for a helper. The two changes were made together.
+- Recent legs were at first all added, whatever a probe's limit. A flood of like payments at one account would then have made each slice of it a thousand edges long. The cut now moves back instead.

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
+import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.SavedEvents;
@@ -64,6 +65,7 @@ public final class LogTail {
 
     /** For a base that it reaches. They learn of their voids for as long as it does. */
     public RecentLegs above(long base) {
+        Invariant.check(reaches(base), "no leg above a base is missing", base);
         var recent = new ArrayList<LegIndex>();
         for (var older = indexes.descendingIterator(); older.hasNext(); ) {
             var index = older.next();

@@ -2,7 +2,6 @@ package ringwatch.pipeline.check.trail;
 
 import static ringwatch.store.Edges.Slice.STRIDE;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,7 +15,6 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.RecentLegs;
-import ringwatch.store.Direction;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
 
@@ -188,31 +186,14 @@ final class Reader {
 
     private List<Edges.Slice> withRecent(List<Wanted> wanted, Edges.Slice[] slices) {
         if (recent != null) {
-            var found = new LongArrayList();
+            var overlay = new Overlay(recent, judged);
             for (int i = 0; i < slices.length; i++) {
-                var band = wanted.get(i).band();
-                recent.find(slices[i].remaining() == 0 ? band : throughCut(band, slices[i].cutTime()), judged, found);
-                if (!found.isEmpty()) {
-                    work += found.size() / STRIDE;
-                    // They are nearly always the latest, which come first in an in-list.
-                    found.addElements(band.direction() == Direction.IN ? found.size() : 0, slices[i].edges());
-                    slices[i] = new Edges.Slice(found.toLongArray(), slices[i].cutTime(), slices[i].remaining());
-                    found.clear();
-                }
+                var slice = overlay.on(wanted.get(i), slices[i]);
+                work += Math.max(0, slice.edges().length - slices[i].edges().length) / STRIDE;
+                slices[i] = slice;
             }
         }
         return Arrays.asList(slices);
-    }
-
-    private static Edges.Band throughCut(Edges.Band band, long cutTime) {
-        boolean isOut = band.direction() == Direction.OUT;
-        return new Edges.Band(
-                band.account(),
-                band.direction(),
-                band.minAmount(),
-                band.maxAmount(),
-                isOut ? band.minTime() : cutTime,
-                isOut ? cutTime : band.maxTime());
     }
 
     private Question<Listed> listingOf(List<Wanted> wanted, int[] slots, boolean skipExempt) {

@@ -1,6 +1,7 @@
 package ringwatch.pipeline.check.trail;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.store.Edges.Slice.STRIDE;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
@@ -93,6 +96,38 @@ final class HeadStartTest {
         start.judge(subject, bank.graph.reads(), verdicts::add);
         finish(bank);
         assertThat(verdicts).containsExactly(Optional.empty());
+    }
+
+    /** A third of the flood is older than the base, and three legs share each time. */
+    @ParameterizedTest
+    @EnumSource
+    void floodOfRecentLegsIsListedOnceAndInShortSlices(Heading heading) {
+        var bank = new Bank();
+        var tail = new LogTail(bank.graph.keys());
+        var batch = new ArrayList<Saved>();
+        for (int i = 0; i < 300; i++) {
+            int time = 10 + i * 37 % 100;
+            var leg = heading == Heading.FORWARD
+                    ? bank.pay("HUB", "A" + i, 100, time)
+                    : bank.pay("A" + i, "HUB", 100, time);
+            batch.add(new Saved(leg.position(), new Event.Live(leg.transfer())));
+        }
+        tail.onSaved(batch);
+        bank.graph.announce(100);
+        var overlay = new Overlay(tail.above(100), 301);
+        long hub = bank.graph.keys().key(Name.of("HUB"));
+
+        var listed = new ArrayList<Long>();
+        for (long after = Heading.DAWN, remaining = 1; remaining > 0; ) {
+            var band = heading.band(hub, 100, 100, after, Transfer.MAX_TIME_MICROS);
+            var slice = overlay.on(new Wanted(band, 32), bank.graph.edges().slice(band, 32, 100));
+            assertThat(slice.edges().length / STRIDE).isLessThanOrEqualTo(64);
+            IntStream.range(0, slice.edges().length / STRIDE).forEach(i -> listed.add(slice.edges()[i * STRIDE]));
+            after = heading.time(slice.cutTime());
+            remaining = slice.remaining();
+        }
+
+        assertThat(listed).hasSize(300).doesNotHaveDuplicates();
     }
 
     private static HeadStart runAhead(Bank bank, Subject subject, long base) {
