@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A frozen node keeps its connections open, so only silence shows it. But silence may also mean a long call. So a
  * silent node is asked for {@code /healthz}, and its calls go elsewhere only when that stays unanswered too.
+ *
+ * <p>A node that is not ready refuses transfers just as an overloaded one does. So it is asked for {@code /readyz} before its first
+ * transfer, and again after a refusal.
  */
 final class Link {
     private static final long SILENCE_NANOS = Duration.ofMillis(100).toNanos();
@@ -34,6 +37,7 @@ final class Link {
     private static final double LEAST_TRUST = 0.02;
     private static final long ATTEMPT_LIMIT_NANOS = Duration.ofSeconds(60).toNanos();
     private static final long PROBE_LIMIT_MILLIS = 5_000;
+    private static final int REFUSED = 429;
     private static final int UNAVAILABLE = 503;
 
     /** Hears exactly once how an attempt ended. */
@@ -51,6 +55,9 @@ final class Link {
     private final URI url;
     private final CharSequence authorization;
     private final SequencedSet<Attempt> attempts = new LinkedHashSet<>();
+    private @Nullable Future<Integer> readiness;
+    private long askedReadinessNanos;
+    private boolean isKnownReady;
     private boolean everHeard;
     private boolean shunned;
     private boolean probing;
@@ -88,7 +95,33 @@ final class Link {
             heardNanos = attempt.startNanos;
         }
         attempts.add(attempt);
-        http.request(options(call)).onComplete(opened -> attempt.write(call, opened));
+        if (call.isTransfers() && !isKnownReady) {
+            askReadiness().onComplete(_ -> attempt.openIfReady(call), attempt::fail);
+        } else {
+            attempt.open(call);
+        }
+    }
+
+    /** All transfers that come meanwhile wait for the one answer. */
+    private Future<Integer> askReadiness() {
+        var asking = readiness;
+        if (asking == null || asking.isComplete()) {
+            askedReadinessNanos = System.nanoTime();
+            asking = statusOf("/readyz").onSuccess(status -> {
+                heard();
+                isKnownReady = status != UNAVAILABLE;
+                shunned |= !isKnownReady;
+            });
+            readiness = asking;
+        }
+        return asking;
+    }
+
+    private Future<Integer> statusOf(String path) {
+        return http.request(options(Call.get(path)).setIdleTimeout(PROBE_LIMIT_MILLIS))
+                // Without handlers, Vert.x logs a broken connection.
+                .compose(request -> request.exceptionHandler(_ -> {}).send())
+                .map(response -> response.exceptionHandler(_ -> {}).statusCode());
     }
 
     void tick(long nowNanos) {
@@ -117,19 +150,15 @@ final class Link {
         boolean forReadiness = shunned;
         probing = true;
         probedNanos = nowNanos;
-        http.request(options(Call.get(forReadiness ? "/readyz" : "/healthz")).setIdleTimeout(PROBE_LIMIT_MILLIS))
-                // Without handlers, Vert.x logs a broken connection.
-                .compose(request -> request.exceptionHandler(_ -> {}).send())
-                .map(response -> response.exceptionHandler(_ -> {}))
-                .onComplete(answer -> {
-                    probing = false;
-                    if (answer.succeeded()) {
-                        heard();
-                        shunned &= !(forReadiness && answer.result().statusCode() == 200);
-                    } else {
-                        shunned = true;
-                    }
-                });
+        statusOf(forReadiness ? "/readyz" : "/healthz").onComplete(answer -> {
+            probing = false;
+            if (answer.succeeded()) {
+                heard();
+                shunned &= !(forReadiness && answer.result() == 200);
+            } else {
+                shunned = true;
+            }
+        });
     }
 
     private void heard() {
@@ -154,7 +183,20 @@ final class Link {
             this.listener = listener;
         }
 
-        void write(Call call, AsyncResult<HttpClientRequest> opened) {
+        /** If no node is ready, the caller had better hear why from this one. */
+        void openIfReady(Call call) {
+            if (!isKnownReady && listener.mayMove(false)) {
+                lose("it is not ready");
+            } else if (attempts.contains(this)) {
+                open(call);
+            }
+        }
+
+        void open(Call call) {
+            http.request(options(call)).onComplete(opened -> write(call, opened));
+        }
+
+        private void write(Call call, AsyncResult<HttpClientRequest> opened) {
             if (opened.failed()) {
                 fail(opened.cause());
                 return;
@@ -181,6 +223,7 @@ final class Link {
             heard();
             if (attempts.remove(this)) {
                 shunned |= status == UNAVAILABLE;
+                isKnownReady &= status != REFUSED || heardNanos - askedReadinessNanos < SHUN_NANOS;
                 listener.answered(Link.this, status, retryAfter, body.getBytes());
             }
         }

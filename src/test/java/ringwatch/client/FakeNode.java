@@ -24,6 +24,7 @@ public final class FakeNode implements AutoCloseable {
     public final List<Seen> seen = new CopyOnWriteArrayList<>();
     public final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
     public volatile boolean frozen;
+    public volatile boolean isReady = true;
     private final URI url;
 
     public FakeNode(Handler<Seen> script) {
@@ -37,7 +38,11 @@ public final class FakeNode implements AutoCloseable {
                         seen.add(call);
                     }
                     if (!frozen) {
-                        (probe ? (Handler<Seen>) it -> it.answer(200, "{}") : script).handle(call);
+                        (probe
+                                        ? (Handler<Seen>) it -> it.answer(
+                                                isReady || !request.path().equals("/readyz") ? 200 : 503, "{}")
+                                        : script)
+                                .handle(call);
                     }
                 }))
                 .listen(0, "127.0.0.1")

@@ -163,6 +163,41 @@ class RingwatchClientTest {
         }
     }
 
+    @Test
+    void sendsNoTransferToANodeUntilItIsReady() {
+        try (var starting = new FakeNode(call -> call.answer(200, "starting"));
+                var other = new FakeNode(call -> call.answer(200, "other"));
+                var client = new RingwatchClient(FakeNode.settings(starting, other))) {
+            starting.isReady = false;
+            assertThat(answerers(client)).containsOnly("other");
+            assertThat(starting.seen).isEmpty();
+
+            starting.isReady = true;
+            assertThat(Stream.generate(() -> answerers(client)).anyMatch(names -> names.contains("starting")))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void leavesARefusingNodeThatIsNoLongerReadyAndTellsItsRefusalIfThereIsNoOther() throws InterruptedException {
+        try (var behind = new FakeNode(call -> call.answer(429, "behind"));
+                var other = new FakeNode(call -> call.answer(200, "other"));
+                var client = new RingwatchClient(FakeNode.settings(behind, other));
+                var lonely = new RingwatchClient(FakeNode.settings(behind).withRetryFor(Duration.ZERO))) {
+            answerers(client);
+            behind.isReady = false;
+            Thread.sleep(600); // Its last word that it was ready stands for half a second.
+            behind.seen.clear();
+
+            for (int i = 0; i < 50; i++) {
+                assertThat(answerers(client)).containsOnly("other");
+            }
+
+            assertThat(behind.seen).hasSize(1);
+            assertThat(lonely.submit(TRANSFER).join().text()).isEqualTo("behind");
+        }
+    }
+
     /** A server takes a few hundred cancelled calls for an attack, and hangs up. */
     @Test
     void movingManyCallsFromASilentNodeSparesAChangeThatMustWaitThere() {
