@@ -48,6 +48,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [edge-storage](edge-storage.md) | Sorted runs under a recent part | Current |
 | [fact-storage](fact-storage.md) | RocksDB's settings | Current, as changed by the next |
 | [the-writers-cost](the-writers-cost.md) | What storing a live transfer costs | Current |
+| [packs](packs.md) | Many facts under one key of RocksDB | Current |
+| [ten-minutes-on-one-machine](ten-minutes-on-one-machine.md) | What grows while a high rate is held | Current |
 | [retention](retention.md) | Forgetting | Current |
 | [backup-and-restore](backup-and-restore.md) | A backup at one entry of the log | Current |
 | [import-in-chunks](import-in-chunks.md) | Parallel imports that keep a file's order | Current |
