@@ -12,6 +12,9 @@ final class SliceWriter {
     /** Others' writes wait for one slice at most. */
     private static final int SLICE_KEYS = 256;
 
+    /** RocksDB copies a slice, and the C library would map and unmap memory for a much larger one. */
+    private static final int SLICE_BYTES = 32 << 10;
+
     /** A sequence number, which RocksDB fills in, and the count of keys. */
     private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
@@ -60,7 +63,7 @@ final class SliceWriter {
         out.writeBytes(key);
         out.writeVarInt(value.length, true);
         out.writeBytes(value);
-        if (++keys == SLICE_KEYS) {
+        if (++keys == SLICE_KEYS || out.position() >= SLICE_BYTES) {
             flush();
         }
     }
