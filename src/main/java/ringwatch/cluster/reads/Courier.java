@@ -211,9 +211,10 @@ final class Courier {
 
     /** A copy that gets no questions is asked whether, and how soon, it could answer them. */
     private void pingUnknown(QuestionBatch batch, long now) {
+        int home = batch.group.copies()[0];
         for (int node : batch.group.copies()) {
             var peer = peers.get(node);
-            boolean isUnknown = peer.stalled || (lane == Lane.QUICK && peers.timings.isStale(node, now));
+            boolean isUnknown = peer.stalled || (lane == Lane.QUICK && peers.timings.isStale(node, home, now));
             if (isUnknown && peer.open == 0 && peers.standing(node) != Standing.SILENT) {
                 sendEmpty(begin(null, node, batch.index(), now), false);
             }

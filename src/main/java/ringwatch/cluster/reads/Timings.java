@@ -23,6 +23,9 @@ final class Timings {
     /** A copy that has not been timed for this long is pinged, so that no question is risked on finding out. */
     private static final long STALE_NANOS = Nanos.millis(400);
 
+    /** The same while home gives no cause to leave. Each ping and its answer take a packet, on a link that is otherwise idle. */
+    private static final long STALE_AT_EASE_NANOS = Nanos.seconds(3);
+
     /** A timing's weight grows with the time since the last one, until after this long it replaces all before it. */
     private static final long MEMORY_NANOS = Nanos.seconds(1);
 
@@ -78,9 +81,10 @@ final class Timings {
         return node(node).trip.nanos();
     }
 
-    boolean isStale(int node, long now) {
+    boolean isStale(int node, int home, long now) {
         var trip = node(node).trip;
-        return !trip.isTimed || now - trip.timedNanos >= STALE_NANOS;
+        boolean isAtEase = node(home).awayShare == 0 && tripNanos(home) <= SLOWER * overall.nanos() + MARGIN_NANOS;
+        return !trip.isTimed || now - trip.timedNanos >= (isAtEase ? STALE_AT_EASE_NANOS : STALE_NANOS);
     }
 
     /** The copy for one more message. With only one other copy to choose, name it twice. */
