@@ -168,7 +168,7 @@ final class Parts {
         var stages = new Stages(metrics);
         worker = new Worker(front, mesh, ledger, uplink, presence, shards.quick(), checks, storage.queue::lagNanos);
         recorder = new Recorder(front, ledger, uplink, outbox, found -> AlertSink.shardOf(keys, Alert.caseIdOf(found)));
-        var helpers = new Helpers(id, () -> ledger.placement().holders(), presence::isUp);
+        var helpers = new Helpers(id, () -> ledger.placement().holders(), presence::canCheck);
         headStarts = new HeadStarts(front, ledger, worker, new LogTail(keys));
         dispatcher = new Dispatcher(front, id, worker, headStarts, helpers, recorder, stages);
         outbox.setOwner(dispatcher);
@@ -286,6 +286,7 @@ final class Parts {
                 durable.shards(),
                 storage.room.freeDiskBytes(),
                 storage.room.shortage(),
-                !machine.isWarm());
+                !machine.isWarm(),
+                presence.reachesEveryShard());
     }
 }

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,6 +104,24 @@ class AnyOneNodeTest {
         send(ofSeconds(3));
 
         assertNoRefusalAndAllInTimeFrom(0);
+    }
+
+    /** It follows the log and gets its batches saved, so it is ready, and it is the least busy of all. */
+    @Test
+    void aNodeThatReachesNoCopyOfSomeShardHasOthersCheckItsTransfersAndChecksNoneOfTheirs() {
+        start(Victim.GRAPH_NODE);
+        var farSide = cluster.witness.placement().copies().stream()
+                .filter(copies -> !copies.contains(victim.id))
+                .findFirst()
+                .orElseThrow();
+
+        var cure = cluster.faults.cutOff(
+                List.of(victim), farSide.stream().map(cluster.hosts::get).toList(), Faults.Way.BOTH);
+        send(ofSeconds(3));
+
+        assertThat(victim.isReady()).isTrue();
+        cure.run();
+        assertNoRefusalAndAllInTimeFrom(1.5);
     }
 
     private void send(Duration duration) {

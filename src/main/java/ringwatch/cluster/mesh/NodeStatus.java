@@ -15,6 +15,7 @@ import ringwatch.base.wire.WireId;
  * @param durableShards those that its last checkpoint, at {@code checkpointIndex}, holds whole
  * @param shortage why it has no room for more, for people; empty if it has
  * @param rehearsing its cores are busy with the warm-up
+ * @param reachesEveryShard some copy of each answers it
  */
 @WireId(4)
 public record NodeStatus(
@@ -33,7 +34,8 @@ public record NodeStatus(
         int[] durableShards,
         long freeDiskBytes,
         String shortage,
-        boolean rehearsing) {
+        boolean rehearsing,
+        boolean reachesEveryShard) {
     public boolean ready() {
         return problem.isEmpty();
     }
@@ -55,6 +57,7 @@ public record NodeStatus(
                 durableShards,
                 freeDiskBytes,
                 shortage,
-                rehearsing);
+                rehearsing,
+                reachesEveryShard);
     }
 }

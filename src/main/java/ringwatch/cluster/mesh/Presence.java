@@ -11,6 +11,7 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Placement;
 
 /**
  * Which nodes answer, and what they say of themselves. It asks everyone a few times a second, and at once when work
@@ -93,7 +94,7 @@ public final class Presence {
     /** Tells everyone how this node is, without being asked. */
     public void tellAll() {
         var own = lastStatus(mesh.self()).orElseThrow();
-        members().forEach(member -> mesh.send(member.id(), own));
+        members().forEach(member -> mesh.send(member.id(), own, Transport.Way.AT_ONCE));
     }
 
     /** Something that the node should have done is overdue. */
@@ -111,6 +112,22 @@ public final class Presence {
         var peer = peer(node);
         var status = peer.status;
         return !peer.silent && status != null && status.ready();
+    }
+
+    /** It is up, and its questions would be answered. A node on one side of a partition may still reach the leader. */
+    public boolean canCheck(int node) {
+        return isUp(node) && lastStatus(node).orElseThrow().reachesEveryShard();
+    }
+
+    /** Whether this node hears some copy of each. */
+    public boolean reachesEveryShard() {
+        int silent = 0;
+        for (var peer : peers.values()) {
+            silent += peer.silent ? 1 : 0;
+        }
+        return silent < Placement.COPIES
+                || ledger.placement().copies().stream()
+                        .noneMatch(nodes -> nodes.stream().allMatch(this::isSilent));
     }
 
     /** It is up, and its writer kept pace when it last spoke. */

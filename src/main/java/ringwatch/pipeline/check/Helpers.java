@@ -38,14 +38,14 @@ public final class Helpers {
 
     private final int self;
     private final Supplier<List<Integer>> holders;
-    private final IntPredicate isUp;
+    private final IntPredicate canCheck;
     private final Int2ObjectOpenHashMap<Helper> helpers = new Int2ObjectOpenHashMap<>();
     private int turn;
 
-    public Helpers(int self, Supplier<List<Integer>> holders, IntPredicate isUp) {
+    public Helpers(int self, Supplier<List<Integer>> holders, IntPredicate canCheck) {
         this.self = self;
         this.holders = holders;
-        this.isUp = isUp;
+        this.canCheck = canCheck;
         this.turn = self;
     }
 
@@ -59,7 +59,7 @@ public final class Helpers {
         turn = (turn + 1) % nodes.size();
         for (int i = 0; i < nodes.size() && least > 0; i++) {
             int node = nodes.get((turn + i) % nodes.size());
-            if (node != self && isUp.test(node) && queueNanos(node, nowNanos) < least) {
+            if (node != self && canCheck.test(node) && queueNanos(node, nowNanos) < least) {
                 best = node;
                 least = queueNanos(node, nowNanos);
             }
@@ -72,7 +72,7 @@ public final class Helpers {
         var nodes = holders.get();
         for (int i = 0; i < nodes.size(); i++) {
             turn = (turn + 1) % nodes.size();
-            if (isUp.test(nodes.get(turn))) {
+            if (canCheck.test(nodes.get(turn))) {
                 return nodes.get(turn);
             }
         }

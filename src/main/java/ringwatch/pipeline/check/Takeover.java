@@ -59,7 +59,8 @@ public final class Takeover {
     }
 
     private void sweep(long nowNanos) {
-        var up = ledger.placement().holders().stream().filter(presence::isUp).toList();
+        var up =
+                ledger.placement().holders().stream().filter(presence::canCheck).toList();
         int place = up.indexOf(self);
         if (place < 0) {
             return;

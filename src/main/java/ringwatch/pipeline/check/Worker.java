@@ -167,7 +167,7 @@ public final class Worker {
 
     /** How long a check would wait here. */
     long queueNanos() {
-        if (loops.isEmpty() || !presence.isUp(mesh.self())) {
+        if (loops.isEmpty() || !presence.canCheck(mesh.self())) {
             return UNABLE_NANOS;
         }
         long least = Long.MAX_VALUE;

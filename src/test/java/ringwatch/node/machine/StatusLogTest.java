@@ -63,6 +63,22 @@ class StatusLogTest {
 
     private static NodeStatus status(int id, String problem, int leader, String shortage) {
         return new NodeStatus(
-                id, problem, 7, leader, true, 0, 0, 0, 0, List.of(), 0, new int[0], new int[0], 0, shortage, false);
+                id,
+                problem,
+                7,
+                leader,
+                true,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                0,
+                new int[0],
+                new int[0],
+                0,
+                shortage,
+                false,
+                true);
     }
 }

@@ -80,6 +80,22 @@ class WriterBacklogsTest {
     private static NodeStatus status(int id, String problem, long index, long freeDisk) {
         int[] shards = {id / 3};
         return new NodeStatus(
-                id, problem, 1, 0, id >= NODES - 5, 0, 0, index, 0, List.of(), 0, shards, shards, freeDisk, "", false);
+                id,
+                problem,
+                1,
+                0,
+                id >= NODES - 5,
+                0,
+                0,
+                index,
+                0,
+                List.of(),
+                0,
+                shards,
+                shards,
+                freeDisk,
+                "",
+                false,
+                true);
     }
 }

@@ -151,7 +151,8 @@ class FakeService implements Service, Intake, Results {
                 new int[0],
                 0,
                 "",
-                false);
+                false,
+                true);
     }
 
     @Override
