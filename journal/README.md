@@ -20,6 +20,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [asking-the-shards](asking-the-shards.md) | Groups of three, and hedges | Current |
 | [ticks-and-wake-ups](ticks-and-wake-ups.md) | When packets leave and threads wake | Current |
 | [changing-members](changing-members.md) | Adding and removing nodes | Current |
+| [copying-a-shard](copying-a-shard.md) | How a node with an empty disk gets its shards | Current |
 | [surviving-a-bug](surviving-a-bug.md) | What an exception stops | Current |
 | [passing-the-lead](passing-the-lead.md) | Draining before a hand-over | Replaced by where-the-lead-goes |
 | [strained-nodes](strained-nodes.md) | Taking checks from a slow node | Replaced by who-owns-a-deadline |

@@ -43,7 +43,7 @@ On the 32 nodes, one run each, with the same machines:
 | Before | 660,000 | 550,000 | 490,000 |
 | Relays; a node that is behind hands its chunks back; 11 s of lag allowed; accounts and identifiers in columns | 1,260,000 | 1,050,000 | 780,000 |
 
-The second row also had eight loaders for four. We did not run its parts apart. The columns took an account from 36 bytes to under 16. Before them each node had decoded each such row three times, which was 22 percent of its samples.
+The whole load then took 34.5 minutes, with a member of the log lost midway. The second row also had eight loaders for four. We did not run its parts apart. The columns took an account from 36 bytes to 14. Before them each node had decoded each such row three times, which was 22 percent of its samples.
 
 Now one machine at a time set the pace, while the median node was 55 percent busy. One that lost 1.2 cores to its host held history at 540,000 to 780,000 for minutes. We had expected such spells to last seconds.
 So up to one node in ten may *straggle* by 100 s. It is the log that makes a row safe, and the log is not trimmed until three disks hold the row. On 16 graph nodes, eight busy loops for 50 s put one node
@@ -68,3 +68,16 @@ Together, with cheaper pings that came in between, on 16 graph nodes with flags 
 | `84e0067` | 935,000 | 3.5 µs | 340 |
 
 We did not measure these six apart. Each of 16 nodes keeps twice the share of one of 32.
+
+## What an import leaves
+
+Edges merge lazily during an import and eagerly after it. So the first small checkpoint made nearly all of them due: one full-size node rewrote 5 of its 6 GB in the three minutes
+in which traffic began. That was 0.14 of a core on the average node, and RocksDB's compactions took as much. Dropping those merges would cost a fifth of each read and 5 percent of the memory
+([edge-storage](edge-storage.md#how-many-runs)). So an idle node still makes them all, and one that serves makes one in six checkpoints.
+
+Our first version spread only the eager merges. A node's shards grow in step, and in `MergePolicyTest` nine checkpoints then still rewrote half of all edges. Now a large lazy merge waits too, until its shard has
+too many runs, "large" is a million edges and not two, and they rewrite under a quarter. This was measured only in that model.
+
+## Not cured
+
+On real machines the lead changed up to five times in two minutes of an import, most often with members of two cores. We did not trace why.
