@@ -2,6 +2,7 @@ package ringwatch.client;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * How much of its turn each node gets, steered by how long its answers to transfers take beside the others'. Weights move
@@ -66,8 +67,22 @@ final class NodeWeights {
                 next[node] = Math.clamp(next[node] * step, LEAST, 1);
             }
         }
-        shares = next;
+        shares = lifted(next);
         Arrays.fill(sumNanos, 0);
         Arrays.fill(answers, 0);
+    }
+
+    /**
+     * Gives the better half of the nodes a whole share. In an overload, whichever node gets the most is the slowest. So all
+     * would sink in turn, and the last one left would get all the calls.
+     */
+    private double[] lifted(double[] next) {
+        var known = IntStream.range(0, next.length)
+                .filter(node -> meanNanos[node] > 0)
+                .mapToDouble(node -> next[node])
+                .sorted()
+                .toArray();
+        double median = known.length == 0 ? 1 : known[known.length / 2];
+        return Arrays.stream(next).map(share -> Math.min(1, share / median)).toArray();
     }
 }

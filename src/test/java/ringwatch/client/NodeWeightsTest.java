@@ -38,6 +38,17 @@ class NodeWeightsTest {
         assertThat(IntStream.range(0, 5).mapToDouble(shares::of)).containsOnly(1.0);
     }
 
+    @Test
+    void whenEachInTurnHasBeenSlowHalfOfThemStillHaveAWholeShare() {
+        for (int slow = 0; slow < 4; slow++) {
+            int[] millis = {40, 40, 40, 40, 40};
+            millis[slow] = 300;
+            offerMillis(600, millis);
+        }
+
+        assertThat(IntStream.range(0, 5).filter(node -> shares.of(node) == 1)).hasSizeGreaterThanOrEqualTo(3);
+    }
+
     private void offer(int seconds, int... millis) {
         offerMillis(1000 * seconds, millis);
     }
