@@ -78,6 +78,32 @@ These were tried in a working copy, on an earlier model that had no ordinary hed
 | Do not hold the first answers, as if the position were known at once | 0.035% | It needs the second run that we had avoided. Part of the gain is only from skipping ticks sooner |
 | Ask two copies at once to confirm an old check's ring | 0.055% | The early hedge does nearly that. Over half of the slowest checks find no ring |
 
+## The schedule is spent
+
+With all times in the model a quarter longer, which is nearer to a loaded cluster, we tried the schedule again. These were switches in a working copy. None gains what it costs, where the processor is short.
+
+| Change | Over 130 ms | Over 110 | Probes | Edges |
+| --- | ---: | ---: | ---: | ---: |
+| None | 0.105% | 0.38% | 15.8 | 114 |
+| Budgets of 512, 2,048 and 8,192 from the second plan, with longer first probes | 0.087% | 0.35% | 20.0 | 182 |
+| Budgets of 4,096 and 12,288 from the third | 0.090% | 0.34% | 21.5 | 204 |
+| A dear side gets the whole budget | 0.094% | 0.35% | 22.8 | 225 |
+| Both sides move from the second plan | 0.106% | 0.40% | 15.9 | 115 |
+| A hunt of at least 4,096 known legs | 0.106% | 0.38% | 15.7 | 112 |
+
+The benchmark does not hold a search to 2,048 units before its notice. With that limit put in, the same model gave 0.105%, against 0.103% without.
+
+## At full size
+
+On the 32 + 5 machines, with other changes of the same day in the build, so these do not show the head start alone:
+
+| Rate | Timeouts before | After | p50; p99 ms before | After |
+| ---: | ---: | ---: | --- | --- |
+| 20,000 | 0.34% | 0.027% | 72; 140 | 47; 88 |
+| 30,000 | 0.39% | 0.10% | 77; 146 | 60; 113 |
+
+Checks with many rounds are still 55 to 70 percent of the timeouts. Hedging early from an age of 30 ms, not 45, made no difference there.
+
 ## How we know that it is exact
 
 `HeadStartTest` compares with the oracle, with a recent leg at every place of rings of every length, void legs, and scans of dead ends under way. It fails any read above the base before the notice. We broke the code in eight ways, and it failed each time:
