@@ -60,6 +60,16 @@ final class LegIndex {
                         keys.key(transferOf(saved).payee())));
     }
 
+    static int side(Edges.Band band) {
+        return band.direction() == Direction.OUT ? 0 : 1;
+    }
+
+    void noteIn(LastLegs last) {
+        for (int end = 0; end < ends.length; end++) {
+            last.note(ends[end], end % 2, firstPosition + end / 2);
+        }
+    }
+
     long lastPosition() {
         return firstPosition + voids.length - 1;
     }
@@ -76,7 +86,7 @@ final class LegIndex {
 
     /** Adds the band's edges that lie strictly between two positions. */
     void find(Edges.Band band, long above, long below, LongArrayList edges) {
-        int side = band.direction() == Direction.OUT ? 0 : 1;
+        int side = side(band);
         for (int link = heads[slot(band.account(), side)]; link != 0; link = links[link - 1]) {
             int end = link - 1;
             long position = firstPosition + end / 2;

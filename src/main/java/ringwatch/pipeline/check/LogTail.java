@@ -22,6 +22,7 @@ public final class LogTail {
 
     private final Keys keys;
     private final ArrayDeque<LegIndex> indexes = new ArrayDeque<>();
+    private final LastLegs last = new LastLegs();
     private long lastPosition = -1;
 
     /** The last position of an event that bears on searches and is not kept here. */
@@ -43,6 +44,7 @@ public final class LogTail {
         lastPosition = first.position() + events.size() - 1;
         if (isAllLive(events)) {
             indexes.add(new LegIndex(keys, events, first.position()));
+            indexes.getLast().noteIn(last);
         } else if (events.size() > MAX_INSPECTED || events.stream().anyMatch(LogTail::bearsOnSearches)) {
             floor = lastPosition;
         }
@@ -74,7 +76,7 @@ public final class LogTail {
             }
             recent.add(index);
         }
-        return new RecentLegs(base, recent);
+        return new RecentLegs(base, recent, last);
     }
 
     private static boolean isAllLive(List<Saved> events) {

@@ -11,16 +11,20 @@ import ringwatch.store.Edges;
 public final class RecentLegs {
     private final long base;
     private final LegIndex[] indexes;
+    private final LastLegs last;
 
-    RecentLegs(long base, List<LegIndex> indexes) {
+    RecentLegs(long base, List<LegIndex> indexes, LastLegs last) {
+        this.last = last;
         this.base = base;
         this.indexes = indexes.toArray(new LegIndex[0]);
     }
 
     /** Adds the band's edges that lie below a position, as in a slice but in no set order. */
     public void find(Edges.Band band, long below, LongArrayList edges) {
-        for (var index : indexes) {
-            index.find(band, base, below, edges);
+        if (last.mayHaveAbove(band.account(), LegIndex.side(band), base)) {
+            for (var index : indexes) {
+                index.find(band, base, below, edges);
+            }
         }
     }
 
