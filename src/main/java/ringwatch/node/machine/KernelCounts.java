@@ -24,7 +24,7 @@ final class KernelCounts implements MultiCollector {
         var running = new TreeMap<String, Double>();
         var waiting = new TreeMap<String, Double>();
         var turns = new TreeMap<String, Double>();
-        for (var task : Objects.requireNonNullElse(new File("/proc/self/task").list(), new String[0])) {
+        for (var task : threads()) {
             var pool = pool(String.join(" ", words("/proc/self/task/" + task + "/comm")));
             var counts = words("/proc/self/task/" + task + "/schedstat");
             running.merge(pool, number(counts, 0) / 1e9, Double::sum);
@@ -49,6 +49,11 @@ final class KernelCounts implements MultiCollector {
                         "Time that the machine's cores were busy, or taken by its host",
                         "mode",
                         Map.of("busy", busy / TICKS_PER_SECOND, "steal", number(machine, 8) / TICKS_PER_SECOND)));
+    }
+
+    /** The kernel's numbers for this process's threads. */
+    static String[] threads() {
+        return Objects.requireNonNullElse(new File("/proc/self/task").list(), new String[0]);
     }
 
     /** Ratis begins the names of its threads with the member's number, and the kernel keeps too little to tell them apart. */

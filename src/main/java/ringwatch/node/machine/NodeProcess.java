@@ -125,12 +125,15 @@ public final class NodeProcess {
         try (var machine = newMachine.apply(onFailure)) {
             var node = new Node(config, self.id(), machine);
             followAdminToken(node);
-            machine.loop("settings").every(SETTINGS_NANOS, () -> followAdminToken(node));
+            var settings = machine.loop("settings");
+            settings.every(SETTINGS_NANOS, () -> followAdminToken(node));
             JvmMetrics.builder().register(node.metrics());
             node.metrics().register(new KernelCounts());
             try (var api = ApiServer.start(config, self, tls, node, node.metrics())) {
                 node.introduce(added);
                 node.start();
+                settings.execute(TimeSlices::shorten);
+                settings.every(TimeSlices.REPEAT_NANOS, TimeSlices::shorten);
                 windDown = () -> stop(node, api);
                 keepChronicle(node, end);
                 return end.join();
