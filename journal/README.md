@@ -18,7 +18,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [replacing-a-leader](replacing-a-leader.md) | Quick elections | Current, but for slow leaders |
 | [where-the-lead-goes](where-the-lead-goes.md) | One test of a leader | Current |
 | [asking-the-shards](asking-the-shards.md) | Groups of three, and hedges | Current |
-| [ticks-and-wake-ups](ticks-and-wake-ups.md) | When packets leave and threads wake | Current |
+| [ticks-and-wake-ups](ticks-and-wake-ups.md) | When packets leave and threads wake | Current, as changed by the next |
+| [fewer-packets-and-turns](fewer-packets-and-turns.md) | Reports with the feed, time slices, and one beat on one machine | Current |
 | [changing-members](changing-members.md) | Adding and removing nodes | Current |
 | [copying-a-shard](copying-a-shard.md) | How a node with an empty disk gets its shards | Current |
 | [surviving-a-bug](surviving-a-bug.md) | What an exception stops | Current |

@@ -12,13 +12,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TimeSlicesTest {
     /** A kernel that takes no slices keeps its own, or shows none. */
-    private static final boolean TAKES_SLICES = Runtime.Version.parse(System.getProperty("os.version")
-                            .replaceAll("(\\d+)\\.(\\d+).*", "$1.$2.1"))
-                    .compareTo(Runtime.Version.parse("6.12"))
-            >= 0;
+    private static final boolean TAKES_SLICES =
+            Runtime.Version.parse(System.getProperty("os.version").replaceAll("(\\d+)\\.(\\d+).*", "$1.$2.1"))
+                            .compareTo(Runtime.Version.parse("6.12"))
+                    >= 0;
 
     @ParameterizedTest
-    @CsvSource({"mesh-3-1,100000", "front,100000", "2@group-FD7B9E,100000", "check-1,700000", "mesh-background,0", "upkeep,0"})
+    @CsvSource({
+        "mesh-3-1,100000",
+        "front,100000",
+        "2@group-FD7B9E,100000",
+        "check-1,700000",
+        "mesh-background,0",
+        "upkeep,0"
+    })
     void onlyThreadsThatATransferWaitsForGetShortSlices(String name, long sliceNanos) throws Exception {
         var asking = new FutureTask<>(() -> {
             var before = ownSlice();
