@@ -1,5 +1,6 @@
 package ringwatch.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.mesh.HardChecks;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** Simulated work takes no time, but hard searches keep their pace by the work that they count. */
 class HardSearchesTest {
@@ -98,6 +100,30 @@ class HardSearchesTest {
         assertThat(cluster.rows()).filteredOn(Row::timedOut).hasSizeGreaterThan(512);
         assertThat(cluster.decide(cluster.leader(), cluster.world.harmless()).timedOut())
                 .isFalse();
+    }
+
+    /** Simulated searches take no time, so slow checks stand for the queues that they make. By number the other bank sends more. */
+    @Test
+    void whileHardSearchesMakeQueuesOnlyTheirSenderIsRefused() {
+        int size = 3 * CHUNK_PAIRS;
+        loadCrowds("F", size);
+        loadBridge("F", size, 1000);
+        cluster.runUntilCalm();
+        cluster.hosts.forEach(host -> host.checkNanos = Nanos.micros(3000));
+        var other = new Banks(cluster);
+        other.begin(Banks.ALL.subList(0, 1), 400, ofSeconds(7));
+        cluster.runFor(ofSeconds(3));
+
+        var hard = Stream.generate(() -> closing("flood", "F", size)).limit(900).toList();
+        for (var transfer : hard) {
+            cluster.clients.submitOnce("flood", cluster.scheduler.pick(cluster.hosts), List.of(transfer), 0, _ -> {});
+            cluster.runFor(ofMillis(3));
+        }
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(other.all().refused()).isZero();
+        assertThat(hard)
+                .anyMatch(transfer -> cluster.clients.outcomes(transfer.id()).getFirst() instanceof Outcome.Refused);
     }
 
     @Test

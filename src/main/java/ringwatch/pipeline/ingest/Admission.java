@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import ringwatch.base.loop.Loop;
@@ -34,7 +35,7 @@ public final class Admission {
     /** By Little's law, a deadline holds what is decided in so many periods. */
     private static final double PERIODS_IN_DEADLINE = 2;
 
-    /** A backlog keeps the queues long however small the window is. So that holds no less than is decided in this part of a period. */
+    /** A backlog keeps the queues long however small the window is, so the window is cut no further than this. */
     private static final double LEAST_PERIODS = 0.6;
 
     /** So many are taken to fit a deadline before any answer shows it. */
@@ -43,7 +44,9 @@ public final class Admission {
     /** A jump may go this far beyond that before it is refused, queue or no queue. */
     private static final int MOST_OF_JUMP = 200;
 
+    /** Nothing is in time for some seconds after a stall, so the highest rate fades slowly. */
     private static final double PEAK_KEPT = 0.99;
+
     private static final int OPEN = Integer.MAX_VALUE;
 
     private final int self;
@@ -58,8 +61,13 @@ public final class Admission {
     private final AtomicLong squares = new AtomicLong();
     private volatile int limit = OPEN;
     private volatile int bound = LEAST_BOUND;
+
+    /** The hard bound has refused a request since the last tick. */
     private volatile boolean isFlooded;
+
+    /** Some request has been refused in this period. */
     private volatile boolean refused;
+
     private long periodStartNanos;
     private long rationsUntilNanos;
     private long reportsUntilNanos;
@@ -116,7 +124,10 @@ public final class Admission {
      * From any thread: a request was refused because the node could take nothing. The refused will come back as a crowd, which must
      * not meet a backlog unchecked.
      */
-    void onClosed() {
+    void onClosed(Sender sender, int transfers) {
+        if (isRationing()) {
+            onOffered(sender, transfers);
+        }
         if (!refused) {
             refused = true;
         }
@@ -165,11 +176,13 @@ public final class Admission {
         return Math.max(unreported, lastOffered) > fitsDeadline() || congestion.isSurge(nowNanos, unreported);
     }
 
-    /** A transfer has waited in vain for the answers to catch up with a jump. */
-    void onWaitedInVain(long nowNanos) {
-        if (inLog >= fitsDeadline() + MOST_OF_JUMP && isSurge(nowNanos)) {
+    /** For a node that a jump has filled: whether the answers show that the cluster cannot follow. With a surge, that is overload. */
+    boolean cannotFollow(long nowNanos) {
+        boolean cannot = delay.isLong() || inLog >= fitsDeadline() + MOST_OF_JUMP;
+        if (cannot && isSurge(nowNanos)) {
             beginRationing(nowNanos);
         }
+        return cannot;
     }
 
     /** Whether it has over half an equal part of all that is under way. */
@@ -182,7 +195,7 @@ public final class Admission {
     }
 
     private void beginRationing(long nowNanos) {
-        window.resize(1.5 * mostInTime);
+        window.resize(mostInTime);
         rationsUntilNanos = nowNanos + CALM_NANOS;
         shares.findBystanders(nowNanos);
         shares.divide(nowNanos);
@@ -207,21 +220,28 @@ public final class Admission {
         return delay.totalNanos();
     }
 
-    void tick(long nowNanos, int hardChecks) {
+    void tick(long nowNanos, Map<String, Integer> hardChecks) {
         delay.sample();
         if (isFlooded && !isRationing()) {
             beginRationing(nowNanos);
         }
         isFlooded = false;
         long elapsedNanos = nowNanos - periodStartNanos;
-        if (elapsedNanos < PERIOD_NANOS) {
-            return;
+        if (elapsedNanos >= PERIOD_NANOS) {
+            shares.findDear(hardChecks);
+            int hard = hardChecks.values().stream().mapToInt(Integer::intValue).sum();
+            endPeriod(nowNanos, elapsedNanos, ledger.owed().size() - hard);
         }
+    }
+
+    private void endPeriod(long nowNanos, long elapsedNanos, int backlog) {
         periodStartNanos = nowNanos;
         report(nowNanos);
         delay.estimate(nowNanos);
-        congestion.endPeriod(
-                nowNanos, elapsedNanos, delay, isFull(), ledger.owed().size() - hardChecks);
+        if (delay.isLong() || isFull()) {
+            congestion.onSign(nowNanos);
+        }
+        congestion.endPeriod(nowNanos, elapsedNanos, delay, backlog);
         shares.fade(elapsedNanos, isRationing());
         if (isRationing()) {
             steer(nowNanos);
@@ -236,22 +256,24 @@ public final class Admission {
     }
 
     private boolean isOverload(long nowNanos) {
-        return (delay.isLong() && (congestion.stands() || isSurge(nowNanos))) || (refused && congestion.isBackedUp());
+        return (delay.isLong() && (congestion.stands() || isSurge(nowNanos) || shares.isGivingDear()))
+                || (refused && congestion.isBackedUp());
     }
 
     private void steer(long nowNanos) {
         if (limit > 0) {
             boolean wasNeeded = refused || 2 * underWay.get() > window.size();
             window.steer(delay.totalNanos(), wasNeeded && window.size() < fitsDeadline());
-            window.resize(Math.max(window.exactSize(), LEAST_PERIODS * mostInTime));
+            window.growTo(LEAST_PERIODS * mostInTime);
         }
         shares.divide(nowNanos);
-        rationsUntilNanos = refused || delay.isLong() ? nowNanos + CALM_NANOS : rationsUntilNanos;
+        rationsUntilNanos = refused ? nowNanos + CALM_NANOS : rationsUntilNanos;
         limit = rationsUntilNanos - nowNanos > 0 ? room() : OPEN;
     }
 
+    /** The backlog of a stall drains soonest if nothing is added to it, and its alerts are due. */
     private int room() {
-        return delay.longestNanos() > HOPELESS_NANOS || congestion.isBackedUp() ? 0 : window.size();
+        return delay.longestNanos() > HOPELESS_NANOS || congestion.isClearing() ? 0 : window.size();
     }
 
     private void report(long nowNanos) {

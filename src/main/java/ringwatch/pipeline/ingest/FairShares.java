@@ -29,13 +29,25 @@ final class FairShares {
     /** Going from one sender to the next is too slow when many grow at once. So the rest share no more than this many times what is decided in time. */
     private static final double MOST_GROWTH = 1.5;
 
-    private static final double PEAK_FADING = 0.1;
+    /** Those who are over their share get this much more or less of the window, if they have had nothing or twice the mean. */
+    private static final double PART_SPREAD = 0.3;
+
+    /** A sender is dear with so many unfinished hard searches, if they are also this share of what it has lately been given. */
+    private static final int DEAR_CHECKS = 16;
+
+    private static final double DEAR_SHARE = 0.1;
+
+    private static final double PEAK_FADING = 0.04;
     private static final double FORGOTTEN = 0.1;
 
     private final Map<String, Sender> senders = new ConcurrentHashMap<>();
     private volatile double share;
     private long bystandersUntilNanos;
     private double recentlyInTime;
+    private int newlyOffered;
+
+    /** The demands are averages, which lag by this factor while the offers rise. */
+    private double rise = 1;
 
     /** The timeouts with which an overload begins must not shrink the shares, so the highest figure fades slowly. */
     private double mostInTime;
@@ -47,7 +59,7 @@ final class FairShares {
 
     /** As of the last {@link #divide}. */
     boolean isWithin(Sender sender) {
-        return sender.isBystander || sender.demand() < share;
+        return !sender.isDear && (sender.isBystander || sender.demand() < share);
     }
 
     int senders() {
@@ -77,6 +89,7 @@ final class FairShares {
 
     void hear(Load load) {
         recentlyInTime += load.inTime();
+        newlyOffered += load.offered();
         for (var demand : load.demands()) {
             sender(demand.sender()).add(demand);
         }
@@ -85,21 +98,42 @@ final class FairShares {
     void fade(long elapsedNanos, boolean isRationing) {
         double kept = Math.exp(-(double) elapsedNanos / (double) MEMORY_NANOS);
         double keptOfUsual = isRationing ? 1 : Math.exp(-(double) elapsedNanos / (double) USUAL_MEMORY_NANOS);
+        double recentlyOffered = senders.values().stream()
+                .mapToDouble(sender -> sender.recentlyOffered)
+                .sum();
+        rise = Math.max(1, newlyOffered / (1 + (1 - kept) * recentlyOffered));
+        newlyOffered = 0;
         recentlyInTime *= kept;
         mostInTime = Math.max(recentlyInTime, mostInTime * Math.pow(kept, PEAK_FADING));
         senders.values().forEach(sender -> sender.fade(kept, keptOfUsual));
         senders.values().removeIf(sender -> sender.demand() < FORGOTTEN && sender.underWay.get() == 0);
     }
 
-    /**
-     * When rationing begins. The estimates take a moment, and a newcomer's transfers may be far dearer than their number says. So if
-     * most of the growth is that of some senders, the others are spared at first.
-     */
+    void findDear(Map<String, Integer> hardChecks) {
+        for (var sender : senders.values()) {
+            sender.isDear =
+                    hardChecks.getOrDefault(sender.name, 0) >= Math.max(DEAR_CHECKS, DEAR_SHARE * sender.recentlyGiven);
+        }
+    }
+
+    /** Whether transfers of a dear sender have lately been let in. */
+    boolean isGivingDear() {
+        return senders.values().stream().anyMatch(sender -> sender.isDear && sender.recentlyGiven >= 1);
+    }
+
+    /** When rationing begins. The estimates take a moment, so if most of the growth is that of some senders, the others are spared at first. */
     void findBystanders(long nowNanos) {
         double lead = senders.values().stream()
                 .mapToDouble(sender -> sender.hasGrown() ? sender.growth() : -sender.growth())
                 .sum();
-        senders.values().forEach(sender -> sender.isBystander = lead > 0);
+        if (lead > 0) {
+            spareAll(nowNanos);
+        }
+    }
+
+    /** For some seconds, and only until they grow. */
+    private void spareAll(long nowNanos) {
+        senders.values().forEach(sender -> sender.isBystander = true);
         bystandersUntilNanos = nowNanos + BYSTANDER_NANOS;
     }
 
@@ -110,15 +144,20 @@ final class FairShares {
                 all.stream().mapToDouble(sender -> sender.recentlyGiven).max().orElse(0);
         double least = Math.max(mostInTime / 2, LEAST_PER_SECOND * MEMORY_NANOS / Nanos.seconds(1));
         share = Math.max(
-                Math.min(OF_LARGEST * largest, waterLevel(demands, demands.length - 1, MOST_GROWTH * mostInTime)),
+                Math.min(OF_LARGEST * largest, waterLevel(demands, demands.length - 1, MOST_GROWTH * mostInTime))
+                        / rise,
                 Math.min(least, waterLevel(demands, demands.length, least)));
+        if (isGivingDear()) {
+            spareAll(nowNanos);
+        }
         all.forEach(sender -> sender.isBystander &= bystandersUntilNanos - nowNanos > 0 && !sender.hasGrown());
         double mean = all.stream()
                 .filter(sender -> !isWithin(sender))
                 .mapToDouble(sender -> sender.recentlyGiven)
                 .average()
                 .orElse(0);
-        all.forEach(sender -> sender.windowPart = Math.max(0.5, 1.5 - sender.recentlyGiven / (2 * mean + 1)));
+        all.forEach(sender ->
+                sender.windowPart = 1 + PART_SPREAD * Math.max(-1, 1 - sender.recentlyGiven / (mean + 1)));
     }
 
     /** The most that any of the first so many gets if a total is divided equally, and what the small ones leave is divided again. */

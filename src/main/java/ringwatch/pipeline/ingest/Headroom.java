@@ -1,9 +1,11 @@
 package ringwatch.pipeline.ingest;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
@@ -52,7 +54,7 @@ public final class Headroom {
     private volatile @Nullable String refusal = "This node is starting";
     private volatile Backlogs backlogs = Backlogs.NONE;
     private long backlogsNanos;
-    private int hardChecks;
+    private Map<String, Integer> hardChecks = Map.of();
     private boolean hasLiveTraffic;
 
     public Headroom(
@@ -131,8 +133,8 @@ public final class Headroom {
         return presence.statuses();
     }
 
-    /** How many of the owed checks are hard searches. */
-    int hardChecks() {
+    /** How many of the owed checks are hard searches, by sender. */
+    Map<String, Integer> hardChecks() {
         return hardChecks;
     }
 
@@ -151,7 +153,7 @@ public final class Headroom {
             var hard = presence.statuses()
                     .flatMap(status -> status.hardChecks().stream())
                     .toList();
-            hardChecks = hard.stream().mapToInt(HardChecks::count).sum();
+            hardChecks = hard.stream().collect(Collectors.toMap(HardChecks::sender, HardChecks::count, Integer::sum));
             backlogs = Backlogs.of(hard, ledger.owed(), saved.at(nowNanos - OVERDUE_NANOS));
         }
     }

@@ -71,7 +71,7 @@ public final class Ingest implements Intake {
             admission.onOffered(sender, sender.lastRequestSize);
             return OVERLOADED;
         } else if (headroom.isClosed()) {
-            admission.onClosed();
+            admission.onClosed(sender, sender.lastRequestSize);
         }
         return cause;
     }
@@ -87,7 +87,7 @@ public final class Ingest implements Intake {
             cause = OVERLOADED;
         }
         if (headroom.isClosed()) {
-            admission.onClosed();
+            admission.onClosed(submission.sender, transfers.size());
         }
         if (cause != null) {
             submission.refuseRest(cause);

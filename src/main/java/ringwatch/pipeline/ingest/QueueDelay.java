@@ -23,6 +23,7 @@ public final class QueueDelay {
      */
     private static final int MOST_VISITS = 8;
 
+    /** Queues are long from this delay on. */
     private static final long LONG_NANOS = Nanos.millis(40);
 
     /** With this allowance, the window's target keeps slow answers at 100 ms. */
@@ -112,6 +113,7 @@ public final class QueueDelay {
                 writerNanos = Math.max(writerNanos, waits(copies, Waits::writerNanos)[0]);
             }
         }
+        // Queues swing, and answers show that late. So even while those are quick, a queue counts several times.
         long leastNanos = frontNanos + 2 * writerNanos + 3 * checkNanos;
         // One starved machine is no reason to refuse, so the front loops count only once.
         long mostNanos = frontNanos + 2 * writerNanos + MOST_VISITS * checkNanos;

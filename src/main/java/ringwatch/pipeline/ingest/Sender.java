@@ -21,8 +21,11 @@ final class Sender {
     /** What {@link #recentlyGiven} was in the seconds before the rationing. */
     double usuallyGiven;
 
-    /** It is offering about as much as ever, while others have grown. */
+    /** It is offering about as much as ever, while others have grown or are dear. */
     volatile boolean isBystander;
+
+    /** Many of its transfers need hard searches, so their number says nothing of its share. */
+    volatile boolean isDear;
 
     /** How much of the window it may fill: the more, the less it has been given beside the others who are over their share. */
     volatile double windowPart = 1;

@@ -10,8 +10,11 @@ import ringwatch.base.loop.Nanos;
  * answer makes room for more than itself, so a jump that the cluster can carry gets through. Owned by the front loop.
  */
 final class SlowStart {
-    /** Long enough for every node's report to arrive. */
-    private static final long MAX_HELD_NANOS = Admission.PERIOD_NANOS + Nanos.millis(20);
+    /** After this wait a transfer can still be in time. */
+    private static final long MOST_FOR_ANSWERS_NANOS = Nanos.millis(60);
+
+    /** One that would time out anyway waits until the reports of all nodes show whether there is a surge. */
+    private static final long MOST_FOR_REPORTS_NANOS = 3 * Admission.PERIOD_NANOS;
 
     private final Admission admission;
     private final Consumer<Submission> letIn;
@@ -41,10 +44,10 @@ final class SlowStart {
     void release(long nowNanos) {
         while (isHolding()) {
             if (admission.isFilledByJump(nowNanos)) {
-                if (nowNanos - held.element().arrivedNanos < MAX_HELD_NANOS) {
+                long mostNanos = admission.cannotFollow(nowNanos) ? MOST_FOR_REPORTS_NANOS : MOST_FOR_ANSWERS_NANOS;
+                if (nowNanos - held.element().arrivedNanos < mostNanos && !admission.isRationing()) {
                     return;
                 }
-                admission.onWaitedInVain(nowNanos);
             }
             pass(held.remove());
         }

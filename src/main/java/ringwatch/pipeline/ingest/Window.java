@@ -7,7 +7,7 @@ final class Window {
     /** Enough to keep every stage busy, and small beside the deadline. */
     static final long TARGET_NANOS = Nanos.millis(30);
 
-    /** A step shows in the delay only after a period or two. With less damping than that, the size would swing. */
+    /** A step shows in the delay only after three periods or so. With less damping than that, the size would swing. */
     private static final long DAMPING_NANOS = Nanos.millis(250);
 
     private static final double SHARPEST_CUT = 0.7;
@@ -26,8 +26,8 @@ final class Window {
         return (int) size;
     }
 
-    double exactSize() {
-        return size;
+    void growTo(double leastSize) {
+        resize(Math.max(size, leastSize));
     }
 
     void resize(double newSize) {

@@ -36,7 +36,6 @@ import ringwatch.tools.generate.WorkloadOptions;
 final class Flood implements Runnable {
     private static final long DEADLINE_NANOS = Nanos.millis(150);
     private static final long LONGEST_PAUSE_NANOS = Nanos.millis(640);
-    private static final int CALM_PER_SECOND = 100;
 
     /** Each second of the day has so many transfers of its own, so that no run repeats another's ids. */
     private static final long IDS_PER_SECOND = 100_000;
@@ -52,6 +51,9 @@ final class Flood implements Runnable {
 
     @Option(names = "--tries", description = "How often a request is sent at most.")
     private int tries = 7;
+
+    @Option(names = "--calm", description = "The calm bank's transfers a second.")
+    private int calmPerSecond = 100;
 
     @Option(names = "--start-at", description = "As `date +%%s` counts. Clients that use --part all need the same.")
     private long startAt = Instant.now().getEpochSecond() + 4;
@@ -128,7 +130,7 @@ final class Flood implements Runnable {
 
     private void sendForASecond(List<String> tokens, int rate, long startNanos) {
         int requests = rate / lines / workload.share().of();
-        int calmRequests = CALM_PER_SECOND / workload.share().of();
+        int calmRequests = calmPerSecond / workload.share().of();
         for (int millis = 0, request = 0, calmRequest = 0; millis < 1000; millis++) {
             long dueNanos = startNanos + Nanos.millis(millis);
             Sender.parkUntil(dueNanos);
