@@ -91,6 +91,19 @@ With all times in the model a quarter longer, which is nearer to a loaded cluste
 | Both sides move from the second plan | 0.106% | 0.40% | 15.9 | 115 |
 | A hunt of at least 4,096 known legs | 0.106% | 0.38% | 15.7 | 112 |
 
+At full size, searches that find no ring were the largest part of the late ones, and the hunt along known legs was 15% of the check loops' time. So we tried these too, at scale 0.2.
+A shorter hunt saves about what its extra probes cost.
+
+| Change | Over 130 ms | Over 110 | Probes | Edges | Legs hunted |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| None | 0.071% | 0.32% | 13.7 | 101 | 135 |
+| Finish the cheaper side at once if it takes up to four budgets | 0.075% | 0.32% | 13.9 | 103 | 136 |
+| First probes four times as long | 0.066% | 0.30% | 14.0 | 142 | 138 |
+| Up to two budgets, and twice as long | 0.069% | 0.30% | 13.8 | 117 | 136 |
+| A hunt of 1,024 legs and an eighth of the budget, not all of it | 0.075% | 0.34% | 14.5 | 111 | 97 |
+| Of 512 and an eighth | 0.078% | 0.36% | 15.3 | 123 | 79 |
+| Of 768 | 0.104% | 0.40% | 17.3 | 150 | 72 |
+
 The benchmark does not hold a search to 2,048 units before its notice. With that limit put in, the same model gave 0.105%, against 0.103% without.
 
 ## At full size
@@ -124,3 +137,4 @@ Checks with many rounds are still 55 to 70 percent of the timeouts. Hedging earl
 - At first every transfer got a head start if the queue was short. In the simulator a cluster that thawed from a freeze then refused a load that it could carry. Its old transfers spent their head starts, timed out and
   were checked again. There are now none for old transfers, and a node with a long queue at the notice gives its head starts up for a helper. The two changes were made together.
 - Recent legs were at first all added, whatever a probe's limit. A flood of like payments at one account would then have made each slice of it a thousand edges long. The cut now moves back instead.
+- We took looking in 15 indexes for each probe to be too cheap to matter. At full size it was 3% of the check loops' time. One table of each list's last position now comes first. Its gain was not measured.
