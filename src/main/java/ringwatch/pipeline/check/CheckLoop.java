@@ -118,7 +118,7 @@ final class CheckLoop {
     }
 
     private void putOff(List<CheckRun> runs) {
-        runs.forEach(run -> run.early = null); // They would keep their recent legs for as long as they wait.
+        runs.forEach(CheckRun::dropHeadStarts);
         late.addAll(runs);
         if (!hasLate) {
             hasLate = true;
@@ -159,7 +159,6 @@ final class CheckLoop {
     private void begin(CheckRun run) {
         var early = run.early;
         List<@Nullable HeadStart> starts = early == null ? List.of() : early.starts;
-        run.early = null;
         run.begunNanos = loop.nowNanos();
         run.hasBegun = true;
         router.runNow(
@@ -168,6 +167,7 @@ final class CheckLoop {
                     run.verdict = verdict;
                     onEnded.accept(run);
                 }));
+        run.dropHeadStarts();
         long tookNanos = loop.nowNanos() - run.begunNanos + (early == null ? 0 : early.spentNanos);
         long smooth = firstStepNanos;
         firstStepNanos = smooth + (Math.min(tookNanos, LONGEST_STEP_NANOS) - smooth) / 16;

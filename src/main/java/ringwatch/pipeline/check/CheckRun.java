@@ -43,6 +43,14 @@ final class CheckRun {
         this.searches = early.job;
     }
 
+    /** On the check loop. The job still refers to the early run, which would hold its recent legs for as long as the check is owed. */
+    void dropHeadStarts() {
+        if (early != null) {
+            early.starts.clear();
+            early = null;
+        }
+    }
+
     /** For one that has begun and not ended. */
     Job.Delay mainDelay(long nowNanos) {
         return Job.lastToStep(searches, job).mainDelay(nowNanos, nowNanos - begunNanos);
