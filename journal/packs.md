@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 50,000 transfers a second on five nodes, storing took 5.9 cores, or 118 µs a transfer. [The roofline](roofline.md) allows 20.
+At 50,000 transfers a second on five nodes, storing took 5.8 cores, or 116 µs a transfer. [The roofline](roofline.md) allows 20.
 RocksDB's own log, from one node over [ten minutes](ten-minutes-on-one-machine.md), said what was being compacted:
 
 | | µs for each of a transfer's three copies | Why |
@@ -45,6 +45,24 @@ CPU times on a machine that other work kept at a load of 30 to 90, one run each.
 | Bytes | 119 | 113 |
 | Reading a past transfer; a live one, µs | 26; 16 | 19; 21 |
 
+Two smaller changes came with it:
+
+| Change | Gain |
+| --- | --- |
+| An id that the writer has just looked for in vain is put, not appended, also after a restart | Compactions took 6.95 µs a transfer for 7.20, which is within the noise. That run had 10 million new ids on 24 million, and few were rewritten more than once |
+| The look-ups' files are cut by shard and table | None in `LiveFactBenchmark`, where those files hardly left their first level. On five real nodes, moving on from that level after the import wrote 3 MB where it had written 109 |
+
+On five nodes at scale 0.05, in µs a transfer, from the second minute on. Other changes came in between, and the rates differ.
+
+| | Writer | Memtable | Flushes | Compactions | Edges' upkeep | All |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 5139596, 50,000 a second for 600 s | 24 | 18 | 10 | 54 | 10 | 116 |
+| 21c9c9c, 40,000 a second for 420 s | 27 | 10 | 5 | 29 | 11 | 81 |
+
+We had aimed at 35, and expected 50. The writer did not get cheaper: it now copies each fact into its pack, and it is spread as thin as before.
+A pack's bytes cost more than we guessed, 22 s of CPU for each GB that a compaction writes, against 36 before. Ids take over a third of what is left of the compactions.
+Reading transfers for evidence is still 6 to 9 percent of a node, for 9 to 11. Most of that is now the seek.
+
 ## Blocks and compression
 
 One node's facts from a generated cluster, 2 million transfers, fully compacted. A read is CPU time, with a cache too small to help.
@@ -73,6 +91,9 @@ A pack is still compacted twice, since each merge of level 0 rewrites the level 
 | No compression in level 0, LZ4 in the first level, zstd only in the last | 42 | 5.3 | 1,255 |
 
 The first level's size also sets when level 0 is merged, so a smaller one only merges more often.
+
+Universal compaction for the ids took 31 s where levels took 47, over 24 million past and 15 million live transfers. It was not kept, since a merge of all ids
+needs their room a second time, 1.7 GB at full size.
 
 ## Not done
 

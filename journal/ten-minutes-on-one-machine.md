@@ -31,3 +31,12 @@ Nothing leaks. RocksDB never slowed a write, the longest pause of the collector 
 
 Half of the timeouts came in one spell of 5 s, in which the host took 2.3 cores away. Most others came in single seconds, nine times, and were counted as a queue or as the log.
 [Packs](packs.md) are the cure for the compactions.
+
+## At 40,000 a second
+
+With packs and the other changes up to 21c9c9c, one run of 420 s on the same seed passed: p50 26 ms, p99 72 ms, 0.029 percent timeouts, no refusal and no wrong answer.
+Approvals were not searched again. The busiest check loop went from 74 to 77 percent, compactions peaked at 2.2 cores, and 12 or more stayed idle.
+
+Nine in ten timeouts came in four spells of a second or two, and most were counted as the log. We had suspected the disk, which the five logs share with all flushes and
+deletions. But a probe beside the nodes saw no `fdatasync` over 50 ms and never overslept by 40, and no safepoint took over 40 ms. Two of the spells fell in minutes in
+which the host took time away. Their cause is not known.

@@ -1,5 +1,7 @@
 # What storing a live transfer costs
 
+Since this was written, rising keys have moved into [packs](packs.md).
+
 ## The problem
 
 On five nodes the writers took 80 µs for each transfer and RocksDB's own threads 70, where the [roofline](roofline.md) allows about 15 and 5.
