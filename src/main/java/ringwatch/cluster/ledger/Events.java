@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.Codec;
 
@@ -156,11 +157,13 @@ public sealed interface Events {
     /**
      * Rows of accounts, field by field.
      *
-     * @param customers a row without one has its account here
+     * @param customers a row without one has an empty name here
      * @param kinds those that occur
      */
     record Accounts(int size, NameColumn accounts, NameColumn customers, List<Kind> kinds, NumberColumn kindNumbers)
             implements Events {
+        private static final Name NO_CUSTOMER = Name.of("");
+
         record Kind(
                 boolean hasCustomer,
                 @Nullable String bank,
@@ -176,7 +179,7 @@ public sealed interface Events {
                     rows.size(),
                     NameColumn.of(rows.stream().map(Event.Account::account).toList()),
                     NameColumn.of(rows.stream()
-                            .map(row -> Objects.requireNonNullElse(row.customer(), row.account()))
+                            .map(row -> Objects.requireNonNullElse(row.customer(), NO_CUSTOMER))
                             .toList()),
                     List.copyOf(kinds.keySet()),
                     numbers);

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
@@ -49,6 +50,20 @@ class EventsTest {
         var events = new Meridian(1, 0.001).events(Part.ACCOUNTS).skip(100_000).limit(2_000);
 
         assertThat(CODEC.encode(Events.packed(events.toList()))).hasSizeLessThan(16 * 2_000);
+    }
+
+    /** The leader ends its process over an entry of more than 4 MiB, and a chunk may share one with 512 KiB of others. */
+    @Test
+    void theLargestChunkOfAccountsWithoutCustomersFitsAnEntryOfTheLog() {
+        var rows = IntStream.range(10_000, 20_000)
+                .<Event>mapToObj(number -> new Event.Account(Name.of(number + "𠀀".repeat(49)), null, null, null))
+                .toList();
+        var body = Codec.of(ImportChunk.class).encode(new ImportChunk(rows));
+        assertThat(body.length).isLessThan(ImportChunk.MAX_BYTES);
+
+        var packed = CODEC.encode(Events.packed(ImportChunk.decodeChecked(body).events()));
+
+        assertThat(packed.length).isLessThan(3 << 20);
     }
 
     @Test
