@@ -42,6 +42,8 @@ final class StoredCluster {
             "/v1/accounts/SHOP",
             "/v1/accounts/SELF",
             "/v1/accounts/LATE",
+            "/v1/accounts/LATER",
+            "/v1/neighbours?kind=account&id=LATER",
             "/v1/transfers/H1",
             "/v1/transfers/R3/file",
             "/v1/transfers/north:B1",
@@ -133,6 +135,7 @@ final class StoredCluster {
         cluster.run("down").succeeded();
         cluster.restart();
         post("/v1/accounts", "{'account':'LATE','customer':'late'}");
+        importLateRows();
         submit(cluster, folder, "O3,OC,OD,900,2026-06-03T09:00:00\nN3,ANN,MULE,7,\n");
         cluster.run("backup", folder.resolve("backup")).succeeded();
         record();
@@ -147,6 +150,15 @@ final class StoredCluster {
         Files.writeString(data.resolve("flags.csv"), "subject,flag\nMULE,mule\nSHOP,exempt\nFREED,mule\n");
         Files.writeString(
                 data.resolve("history.csv"), "id,payer,payee,amount,time\nH1,OA,OB,1000,2026-06-01T09:00:00\n");
+        cluster.run("import", data).succeeded();
+    }
+
+    /** They come after the last checkpoint, so a start has to read their columns in the log. */
+    private void importLateRows() throws IOException, InterruptedException {
+        var data = Files.createDirectories(folder.resolve("late-rows"));
+        Files.writeString(
+                data.resolve("accounts.csv"), "account,customer,bank,country\nLATER,later,South,DE\nALONE,,,\n");
+        Files.writeString(data.resolve("identifiers.csv"), "customer,kind,value\nlate,device,d-2\nlater,device,d-2\n");
         cluster.run("import", data).succeeded();
     }
 

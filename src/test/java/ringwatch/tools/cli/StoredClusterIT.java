@@ -8,22 +8,29 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.Reply;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** What release 0.1.0 stored must keep opening. A failure here asks for a migration, not for a new archive. */
+/** What was stored in each format must keep opening. A failure here asks for a migration, not for a new archive. */
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0", "packs-v1"})
 class StoredClusterIT {
-    private static final Path ARCHIVE = Path.of("src/test/resources/stored/0.1.0.tar.gz");
+    @Parameter
+    String format;
 
     @TempDir
     Path folder;
 
     @BeforeEach
     void unpack() throws Exception {
+        var archive = Path.of("src/test/resources/stored", format + ".tar.gz");
         StoredCluster.tar(
-                folder, "--no-same-owner", "-xzf", ARCHIVE.toAbsolutePath().toString());
+                folder, "--no-same-owner", "-xzf", archive.toAbsolutePath().toString());
     }
 
     @Test
