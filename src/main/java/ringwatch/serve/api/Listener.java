@@ -23,6 +23,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import ringwatch.base.loop.Rhythm;
 import ringwatch.client.GatheredWrites;
 
 /** One event loop's share of the connections. As an executor it runs a task on that loop, at once if it is there already. */
@@ -35,6 +36,7 @@ final class Listener extends VerticleBase implements Executor {
             Routes routes,
             Authenticator authenticator,
             Limits limits,
+            Rhythm turns,
             Budget budget,
             Semaphore connections,
             Executor workers,
@@ -63,7 +65,7 @@ final class Listener extends VerticleBase implements Executor {
 
     @Override
     public Future<?> start() {
-        turns = new Turns((SingleThreadEventLoop) ((ContextInternal) context).nettyEventLoop());
+        turns = new Turns((SingleThreadEventLoop) ((ContextInternal) context).nettyEventLoop(), shared.turns());
         var patience = shared.limits().patience();
         vertx.setPeriodic(patience.toMillis() / SWEEPS_PER_PATIENCE, _ -> {
             long since = System.nanoTime() - patience.toNanos();

@@ -2,7 +2,7 @@ package ringwatch.serve.api;
 
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.concurrent.locks.LockSupport;
-import ringwatch.base.loop.Nanos;
+import ringwatch.base.loop.Rhythm;
 
 /**
  * Makes a busy event loop work in turns. Waking it costs more than a request does, so after a turn with requests or replies
@@ -11,14 +11,13 @@ import ringwatch.base.loop.Nanos;
  * that loop.
  */
 final class Turns {
-    /** About as long as a node gathers transfers for the log anyway. */
-    private static final long TURN_NANOS = Nanos.millis(2);
-
     private final SingleThreadEventLoop loop;
+    private final Rhythm rhythm;
     private boolean hasWorked;
-    private long beganNanos = System.nanoTime() - TURN_NANOS;
+    private long beganNanos = System.nanoTime();
 
-    Turns(SingleThreadEventLoop loop) {
+    Turns(SingleThreadEventLoop loop, Rhythm rhythm) {
+        this.rhythm = rhythm;
         this.loop = loop;
     }
 
@@ -32,7 +31,7 @@ final class Turns {
     private void rest() {
         hasWorked = false;
         if (loop.pendingTasks() == 0) {
-            LockSupport.parkNanos(beganNanos + TURN_NANOS - System.nanoTime());
+            LockSupport.parkNanos(rhythm.nextNanos(beganNanos) - System.nanoTime());
         }
         beganNanos = System.nanoTime();
     }
