@@ -161,7 +161,7 @@ final class Parts {
                 storage.upkeepLoop, machine.disk(), config.id().toString(), rings);
 
         var pace = machine.pace();
-        var uplink = new Uplink(front, mesh, leadership, pace.uplink());
+        var uplink = new Uplink(front, mesh, leadership, pace.uplinkGapNanos());
         outbox = new Outbox(front, uplink, machine.incarnation());
         keyring = new Keyring(ledger, outbox, config.adminTokenHash());
         reporter = new Reporter(front, ledger, uplink);
@@ -175,7 +175,7 @@ final class Parts {
         worker.setListener(dispatcher);
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
         sequencer = new Sequencer(
-                front, mesh, machine.log(), ledger, machine::wallMicros, pace.entries(), pace.entriesUnderWay());
+                front, mesh, machine.log(), ledger, machine::wallMicros, pace.entryGapNanos(), pace.entriesUnderWay());
         follower =
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
         var serveLoop = machine.loop("serve");

@@ -3,7 +3,7 @@ package ringwatch.base.loop;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Runs a task once for any number of requests, and no more often than a rhythm allows. This is how work forms batches.
+ * Runs a task once for any number of requests, and no more often than a gap allows. This is how work forms batches.
  *
  * <p>Each run sets the timer for the end of its gap. So a request from another thread within the gap wakes nobody.
  */
@@ -15,19 +15,15 @@ public final class Coalescer {
     }
 
     private final Loop loop;
-    private final Rhythm rhythm;
+    private final long gapNanos;
     private final Runnable task;
     private final Runnable run = this::run;
     private final Runnable endRest = this::endRest;
     private final AtomicReference<State> state = new AtomicReference<>(State.IDLE);
 
     public Coalescer(Loop loop, long gapNanos, Runnable task) {
-        this(loop, Rhythm.gap(gapNanos), task);
-    }
-
-    public Coalescer(Loop loop, Rhythm rhythm, Runnable task) {
         this.loop = loop;
-        this.rhythm = rhythm;
+        this.gapNanos = gapNanos;
         this.task = task;
     }
 
@@ -39,8 +35,6 @@ public final class Coalescer {
     }
 
     private void run() {
-        long now = loop.nowNanos();
-        long gapNanos = rhythm.nextNanos(now) - now;
         if (gapNanos > 0) {
             state.set(State.RESTING);
             loop.after(gapNanos, endRest);

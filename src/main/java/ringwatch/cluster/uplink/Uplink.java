@@ -5,7 +5,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
-import ringwatch.base.loop.Rhythm;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Leadership;
@@ -32,11 +31,11 @@ public final class Uplink {
     private @Nullable Held held;
     private boolean isGathering;
 
-    /** The rhythm is the one wait on the way to the leader. A node that has been quiet sends at once. */
-    public Uplink(Loop loop, Mesh mesh, Leadership leadership, Rhythm rhythm) {
+    /** The gap is the one wait on the way to the leader. A node that has been quiet for that long sends at once. */
+    public Uplink(Loop loop, Mesh mesh, Leadership leadership, long gapNanos) {
         this.mesh = mesh;
         this.leadership = leadership;
-        this.sending = new Coalescer(loop, rhythm, this::send);
+        this.sending = new Coalescer(loop, gapNanos, this::send);
     }
 
     /** Adds something that is called just before each message leaves, to offer what it has gathered. */

@@ -129,8 +129,7 @@ public final class NodeProcess {
             settings.every(SETTINGS_NANOS, () -> followAdminToken(node));
             JvmMetrics.builder().register(node.metrics());
             node.metrics().register(new KernelCounts());
-            try (var api = ApiServer.start(
-                    config, self, tls, node, node.metrics(), machine.pace().requests())) {
+            try (var api = ApiServer.start(config, self, tls, node, node.metrics())) {
                 node.introduce(added);
                 node.start();
                 settings.execute(TimeSlices::shorten);

@@ -43,9 +43,6 @@ public final class RealMachine implements Machine, AutoCloseable {
     /** Nodes share this machine, and have under two cores each. */
     private static final boolean IS_CROWDED = Boolean.getBoolean("ringwatch.crowded");
 
-    /** The whole cluster is on this machine. */
-    private static final boolean IS_ONE_MACHINE = Boolean.getBoolean("ringwatch.oneMachine");
-
     /** A tenth stays for the JVM's own needs, the facts' filters and the kernel. */
     private static final long EDGE_BYTES =
             Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - MEMORY_BYTES / 10 - HEAP_BYTES - FACT_BYTES);
@@ -136,8 +133,6 @@ public final class RealMachine implements Machine, AutoCloseable {
     public Pace pace() {
         if (CORES == 1 || IS_CROWDED) {
             return Pace.THRIFTY;
-        } else if (IS_ONE_MACHINE) {
-            return Pace.IN_STEP;
         }
         return CORES >= CORES_TO_SPARE ? Pace.EAGER : Pace.PROMPT;
     }

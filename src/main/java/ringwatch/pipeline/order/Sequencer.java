@@ -8,7 +8,6 @@ import java.util.function.LongSupplier;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
-import ringwatch.base.loop.Rhythm;
 import ringwatch.base.wire.Codec;
 import ringwatch.cluster.ledger.EntryBuilder;
 import ringwatch.cluster.ledger.Envelope;
@@ -70,7 +69,7 @@ public final class Sequencer {
             ReplicatedLog log,
             Ledger ledger,
             LongSupplier wallMicros,
-            Rhythm rhythm,
+            long leastGapNanos,
             int maxUnderWay) {
         this.maxUnderWay = maxUnderWay;
         this.loop = loop;
@@ -80,7 +79,7 @@ public final class Sequencer {
         this.wallMicros = wallMicros;
         this.announcer = new Announcer(ledger.placement().copies().size());
         long gapNanos = Math.min(ledger.placement().members().size() * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS);
-        this.appending = new Coalescer(loop, rhythm.withLeastGap(gapNanos), this::append);
+        this.appending = new Coalescer(loop, Math.max(leastGapNanos, gapNanos), this::append);
         mesh.listen(Uplink.Message.class, Codec.of(Uplink.Message.class), (from, message) -> {
             arrived.add(new Arrived(from, message));
             appending.request();

@@ -26,7 +26,6 @@ import java.util.function.Supplier;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.input.EventParser;
-import ringwatch.base.loop.Rhythm;
 import ringwatch.base.model.Member;
 import ringwatch.serve.Service;
 
@@ -60,13 +59,8 @@ public final class ApiServer implements AutoCloseable {
 
     /** Returns once it listens at {@code self}'s address, which must be loopback unless there are credentials for TLS. */
     public static ApiServer start(
-            ClusterConfig config,
-            Member self,
-            Optional<Credentials> tls,
-            Service service,
-            PrometheusRegistry metrics,
-            Rhythm turns) {
-        return start(config, self, tls, service, metrics, turns, Limits.DEFAULT);
+            ClusterConfig config, Member self, Optional<Credentials> tls, Service service, PrometheusRegistry metrics) {
+        return start(config, self, tls, service, metrics, Limits.DEFAULT);
     }
 
     static ApiServer start(
@@ -75,7 +69,6 @@ public final class ApiServer implements AutoCloseable {
             Optional<Credentials> tls,
             Service service,
             PrometheusRegistry metrics,
-            Rhythm turns,
             Limits limits) {
         var options = options(self, tls, limits);
         var routes = routes(config, service, metrics);
@@ -85,7 +78,6 @@ public final class ApiServer implements AutoCloseable {
                 routes,
                 new Authenticator(service),
                 limits,
-                turns,
                 budget,
                 new Semaphore(limits.connections()),
                 server.workers,

@@ -23,7 +23,6 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import ringwatch.base.loop.Rhythm;
 import ringwatch.client.GatheredWrites;
 
 /** One event loop's share of the connections. As an executor it runs a task on that loop, at once if it is there already. */
@@ -36,7 +35,6 @@ final class Listener extends VerticleBase implements Executor {
             Routes routes,
             Authenticator authenticator,
             Limits limits,
-            Rhythm turns,
             Budget budget,
             Semaphore connections,
             Executor workers,
@@ -65,7 +63,7 @@ final class Listener extends VerticleBase implements Executor {
 
     @Override
     public Future<?> start() {
-        turns = new Turns((SingleThreadEventLoop) ((ContextInternal) context).nettyEventLoop(), shared.turns());
+        turns = new Turns((SingleThreadEventLoop) ((ContextInternal) context).nettyEventLoop());
         var patience = shared.limits().patience();
         vertx.setPeriodic(patience.toMillis() / SWEEPS_PER_PATIENCE, _ -> {
             long since = System.nanoTime() - patience.toNanos();

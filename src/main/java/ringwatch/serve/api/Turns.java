@@ -2,7 +2,7 @@ package ringwatch.serve.api;
 
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.concurrent.locks.LockSupport;
-import ringwatch.base.loop.Rhythm;
+import ringwatch.base.loop.Nanos;
 
 /**
  * Makes a busy event loop work in turns. Waking it costs more than a request does, so after a turn with requests or replies
@@ -11,13 +11,14 @@ import ringwatch.base.loop.Rhythm;
  * that loop.
  */
 final class Turns {
-    private final SingleThreadEventLoop loop;
-    private final Rhythm rhythm;
-    private boolean hasWorked;
-    private long beganNanos = System.nanoTime();
+    /** About as long as a node gathers transfers for the log anyway. */
+    private static final long TURN_NANOS = Nanos.millis(2);
 
-    Turns(SingleThreadEventLoop loop, Rhythm rhythm) {
-        this.rhythm = rhythm;
+    private final SingleThreadEventLoop loop;
+    private boolean hasWorked;
+    private long beganNanos = System.nanoTime() - TURN_NANOS;
+
+    Turns(SingleThreadEventLoop loop) {
         this.loop = loop;
     }
 
@@ -31,7 +32,7 @@ final class Turns {
     private void rest() {
         hasWorked = false;
         if (loop.pendingTasks() == 0) {
-            LockSupport.parkNanos(rhythm.nextNanos(beganNanos) - System.nanoTime());
+            LockSupport.parkNanos(beganNanos + TURN_NANOS - System.nanoTime());
         }
         beganNanos = System.nanoTime();
     }

@@ -80,7 +80,6 @@ public final class NodeJvm {
                 .count();
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         var flags = flags((int) sharing, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
-        flags.add("-Dringwatch.oneMachine=" + (sharing == folder.members().size()));
         var extra = Objects.requireNonNullElse(System.getenv("RINGWATCH_NODE_OPTS"), "");
         Pattern.compile("\\s+").splitAsStream(extra).filter(s -> !s.isEmpty()).forEach(flags::add);
         return flags;

@@ -36,7 +36,6 @@ import ringwatch.client.RingwatchClient;
 import ringwatch.cluster.log.ratis.ElectionDrill;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Node;
-import ringwatch.node.Pace;
 import ringwatch.node.machine.RealMachine;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.api.ApiServer;
@@ -167,7 +166,7 @@ public final class Rehearsal {
             new Node(config, 1, second).start();
             var settings =
                     new ClientSettings(List.of(url), token, tls.map(Credentials::authority)).withRetryFor(PATIENCE);
-            try (var _ = ApiServer.start(config, self, tls, node, node.metrics(), Pace.PROMPT.requests());
+            try (var _ = ApiServer.start(config, self, tls, node, node.metrics());
                     var client = new RingwatchClient(settings);
                     var plainClient = new RingwatchClient(settings, HttpVersion.HTTP_1_1)) {
                 var loaded = node.intake()

@@ -21,16 +21,4 @@ class CoalescerTest {
 
         assertThat(runs).containsExactly(0L, 10L, 20L, 35L, 46L);
     }
-
-    @Test
-    void fallsInWithABeatWhileItIsBusy() {
-        var onBeat = new Coalescer(loop, Rhythm.beat(10, 2), () -> runs.add(loop.nowNanos()));
-        for (long nanos : List.of(3L, 4L, 9L, 19L, 45L)) {
-            loop.after(nanos, onBeat::request);
-        }
-
-        loop.runFor(100);
-
-        assertThat(runs).containsExactly(3L, 8L, 18L, 28L, 45L);
-    }
 }

@@ -40,7 +40,6 @@ import ringwatch.base.model.Transfer;
 import ringwatch.client.Call;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
-import ringwatch.node.Pace;
 import ringwatch.pipeline.ingest.Outcome;
 
 /** Protocols, and clients that are slow, stuck or greedy. */
@@ -135,12 +134,7 @@ class ConnectionsTest {
     void refusesToListenBeyondLoopbackWithoutTls() {
         var everywhere = new Member(0, "0.0.0.0", 0, true);
         assertThatThrownBy(() -> ApiServer.start(
-                        Served.CONFIG,
-                        everywhere,
-                        Optional.empty(),
-                        new FakeService(),
-                        new PrometheusRegistry(),
-                        Pace.PROMPT.requests()))
+                        Served.CONFIG, everywhere, Optional.empty(), new FakeService(), new PrometheusRegistry()))
                 .hasMessageContaining("without TLS");
     }
 

@@ -24,7 +24,6 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
-import ringwatch.node.Pace;
 
 /** A real server on a free loopback port, in front of a fake node. */
 final class Served implements AutoCloseable {
@@ -45,7 +44,7 @@ final class Served implements AutoCloseable {
     Served(FakeService node, Optional<Credentials> tls, Limits limits) {
         var self = new Member(0, "127.0.0.1", freePort(), true);
         this.node = node;
-        server = ApiServer.start(CONFIG, self, tls, node, new PrometheusRegistry(), Pace.PROMPT.requests(), limits);
+        server = ApiServer.start(CONFIG, self, tls, node, new PrometheusRegistry(), limits);
         var url = URI.create((tls.isPresent() ? "https" : "http") + "://127.0.0.1:" + self.port());
         admin = new Caller(url, node.know("admin", Grant.Role.ADMIN));
     }
