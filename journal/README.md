@@ -17,6 +17,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [old-disks](old-disks.md) | The guard against empty and old disks | Current |
 | [replacing-a-leader](replacing-a-leader.md) | Quick elections | Current, but for slow leaders |
 | [where-the-lead-goes](where-the-lead-goes.md) | One test of a leader | Current |
+| [one-node-in-trouble](one-node-in-trouble.md) | Slow and lost nodes on real machines | Current |
 | [asking-the-shards](asking-the-shards.md) | Groups of three, and hedges | Current |
 | [ticks-and-wake-ups](ticks-and-wake-ups.md) | When packets leave and threads wake | Current, as changed by the next |
 | [fewer-packets-and-turns](fewer-packets-and-turns.md) | Reports with the feed, time slices, and one beat on one machine | Current |

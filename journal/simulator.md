@@ -131,9 +131,9 @@ Seed 770718, on a draft that was not kept, showed a fault of the simulator that 
 
 ## The search after the hot path was rebuilt
 
-On 85d2bd2, seeds 7,000,000 to 7,019,999 of `SeedsTest` all pass. One of seeds 7,001,000 to 7,001,999 of `RestoringTest` fails, and is still open.
+On 85d2bd2, seeds 7,000,000 to 7,019,999 of `SeedsTest` all pass. One of seeds 7,001,000 to 7,001,999 of `RestoringTest` failed.
 
 In 7001453 a backup held a transfer with no decision. Such a transfer has no owner and no deadline, so only `Takeover` checks it, a little over a
 second after a node starts. Three nodes of the restored cluster were killed before then, and the check ran 1.2 s after they came back. `CalmIsPrompt`
-already counted the cluster as calm, and a resend of that transfer waited 154 ms for its row, where 150 are allowed. A cure would be to deal out
-such checks as soon as a leader is elected. That has not been tried.
+already counted the cluster as calm, and a resend of that transfer waited 154 ms for its row, where 150 are allowed. Now a node takes over
+at once the checks that were announced before it came up, and the seed is kept as a test.

@@ -64,7 +64,7 @@ From a member's request until it led took 18 to 44 ms. These runs had one electi
 their machine with a load of 60 to 100. There the nodes moved the lead once without a fault, while they were still warming up.
 
 On 11 + 5 machines at 14,000 transfers a second, a leader with a third of its processor cost 5,700 timeouts in the 3 s before the lead moved. So the 1.5 s now pass three
-times as fast while most trips take over 40 ms, since three of those use up a deadline. That change has run only in the simulator.
+times as fast while most trips take over 40 ms, since three of those use up a deadline. Real machines showed that sign to be too late, and [the timeouts themselves replaced it](one-node-in-trouble.md).
 
-A slower network and a slow disk were run only in the simulator. **The margins have not met busy hosts at full size**, where the leader's own work may look like slowness.
+A slow disk was run only in the simulator. **The margins have not met busy hosts at full size**, where the leader's own work may look like slowness.
 If so, the lead will move after 1.5, 6, 24 and 96 s, and then every six minutes.
