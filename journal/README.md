@@ -20,7 +20,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [one-node-in-trouble](one-node-in-trouble.md) | Slow and lost nodes on real machines | Current |
 | [asking-the-shards](asking-the-shards.md) | Groups of three, and hedges | Current |
 | [ticks-and-wake-ups](ticks-and-wake-ups.md) | When packets leave and threads wake | Current, as changed by the next |
-| [fewer-packets-and-turns](fewer-packets-and-turns.md) | Reports with the feed, time slices, and one beat on one machine | Current |
+| [fewer-packets-and-turns](fewer-packets-and-turns.md) | Reports with the feed, time slices, and why the fixed cost stands | Current |
 | [changing-members](changing-members.md) | Adding and removing nodes | Current |
 | [copying-a-shard](copying-a-shard.md) | How a node with an empty disk gets its shards | Current |
 | [surviving-a-bug](surviving-a-bug.md) | What an exception stops | Current |

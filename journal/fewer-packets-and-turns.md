@@ -1,4 +1,4 @@
-# Fewer packets, and one beat
+# Fewer packets and wake-ups
 
 ## The problem
 
@@ -30,7 +30,7 @@ Counts are from single runs of five nodes on a busy machine, at scale 0.002 and 
 | A ping of presence carries its sender's status, and excuses the receiver from asking | Half of those packets |
 | Other copies are timed every 3 s while home is as quick as usual, and every 400 ms otherwise | Up to seven in eight of those packets, by the periods. Not counted |
 | Linux is told to delay acknowledgements | 473 of them for 1,000 frames one way, where there were 967. It will not go below one for two |
-| The client sends up to eight transfers that wait together to one node, on the first thread with room | HTTP took 0.62 cores for 0.95 at 15,000 a second. At full size it took 98 µs a transfer for 150 |
+| The client sends up to eight transfers that wait together to one node, on the first thread with room | HTTP took 0.62 cores for 0.95 at 15,000 a second, with two small savings in the server. At full size it took 98 µs a transfer for 150 |
 
 The last row changes the client and not the nodes, so a bank's own client gains it only by doing the same. No call waits for company.
 
@@ -51,6 +51,29 @@ seeds before the change too: at a light load, a loop needed seconds for the 20 m
 With a fifth fewer switches, the low rate cost no less. The log's loop did the same work at both rates, and took more time for it at the lower.
 We suspect that an idle virtual processor is dearer to wake, and did not prove it. The fit also moves a quarter of any saving at the high rate into the fixed part.
 
+## One beat on one machine: built, and left out
+
+The fixed cost follows how often the stages run: 333 entries a second, and 500 messages to the leader and 500 turns of HTTP on each node. Longer gaps
+add up, since a transfer waits for each. But nodes on one machine share a clock. So `315f217` reads requests 1.2 ms before a common beat, sends to the leader 0.7 ms
+before it, and cuts the entry on it.
+
+Five nodes at scale 0.001 and 3,000 a second changed their pace between turns of 8 s. **The machine was busy with other work**, so the times give only a direction.
+
+| Gaps of HTTP; the uplink; entries, ms | Cores | p50 ms |
+| --- | ---: | ---: |
+| First cluster: 2; 2; 3, as now | 4.3 | 22 |
+| 3; 3; 5 | 3.9 | 29 |
+| 3; 4; 6, twice | 3.7, 3.7 | 32, 29 |
+| 4; 5; 8 | 3.4 | 38 |
+| Second cluster: as now | 4.7 | 26 |
+| A beat of 6, twice | 3.8, 3.5 | 31, 31 |
+| A beat of 8 | 3.6 | 30 |
+| A beat of 10 | 3.2 | 44 |
+
+The log's cost fell by nearly half with the beat of 6. That of checks and the mesh hardly moved at any pace, since questions keep their own time. On paper that beat
+adds no latency, and here it added 5 ms. It would probably still miss 2.5 fixed cores, and we had no quiet machine left to see whether 40,000 a second holds with it.
+So `3347ce9` took it out again.
+
 ## Time slices
 
 At full size our threads waited for a core as long as they ran. That is only 0.1 ms for each switch, but a wide round waits for the slowest of
@@ -62,7 +85,7 @@ about 80 wake-ups. Linux lets the running thread finish its slice of 2.8 ms, unl
 | 0.1 ms | 91; 130; 290 and 89; 130; 220 |
 
 So threads that only pass work on ask for 0.1 ms, and checks, the writer and HTTP for 0.7. Compactions and compilers keep the usual slice. We tried no other values.
-On five nodes that shared eight cores with other work, at 5,000 a second, the median was 22, 25 and 28 ms without and 21 and 22 with, in turns of 6 s. That is only a direction.
+On five nodes that shared eight cores with other work, at 5,000 a second, the median was 22, 25 and 28 ms without and 18, 21 and 22 with, in turns of 6 s. That is only a direction.
 
 ## Not built
 
