@@ -167,7 +167,9 @@ final class Courier {
                 onHandedBack(batch, attempt.node, replies.behind(), now);
             }
         }
-        if (!unsent.isEmpty()) {
+        if (!unsent.isEmpty() && replies.label().isUrgent()) {
+            loop.execute(true, this::flush);
+        } else if (!unsent.isEmpty()) {
             flushing.request();
         }
     }
