@@ -16,7 +16,6 @@ final class SimulatedLoop implements Loop {
     private final Scheduler scheduler;
     private final SimulatedMachine machine;
     private final ArrayDeque<Task> tasks = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> urgent = new ArrayDeque<>();
     private final Runnable turn = this::takeTurn;
     private long busyUntilNanos;
     private boolean hasTurn;
@@ -30,13 +29,8 @@ final class SimulatedLoop implements Loop {
 
     @Override
     public void execute(Runnable task) {
-        execute(false, task);
-    }
-
-    @Override
-    public void execute(boolean isUrgent, Runnable task) {
         machine.pass(CrashPoint.BEFORE_HANDING_ON);
-        var _ = isUrgent ? urgent.add(task) : tasks.add(new Task(task, scheduler.now()));
+        tasks.add(new Task(task, scheduler.now()));
         wake();
     }
 
@@ -76,7 +70,7 @@ final class SimulatedLoop implements Loop {
     }
 
     void wake() {
-        if (!hasTurn && !(tasks.isEmpty() && urgent.isEmpty())) {
+        if (!hasTurn && !tasks.isEmpty()) {
             hasTurn = true;
             long most = scheduler.chance(HICCUP_CHANCE) ? HICCUP_NANOS : MOST_WAIT_NANOS;
             long freeNanos = Math.max(busyUntilNanos, scheduler.now());
@@ -90,7 +84,7 @@ final class SimulatedLoop implements Loop {
                 && machine.processor().endOf(scheduler.now(), 0) == scheduler.now()) {
             hasTurn = true;
             isInTask = true;
-            machine.run(this, urgent.isEmpty() ? tasks.remove().work : urgent.remove());
+            machine.run(this, tasks.remove().work);
             isInTask = false;
         }
         hasTurn = false;

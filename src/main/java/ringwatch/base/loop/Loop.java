@@ -8,11 +8,6 @@ public interface Loop extends Executor {
     @Override
     void execute(Runnable task);
 
-    /** The same, but if it is urgent it may pass all waiting tasks that are not. */
-    default void execute(boolean isUrgent, Runnable task) {
-        execute(task);
-    }
-
     /** From any thread. Runs the task once, no sooner than the delay. */
     void after(long delayNanos, Runnable task);
 

@@ -167,9 +167,7 @@ final class Courier {
                 onHandedBack(batch, attempt.node, replies.behind(), now);
             }
         }
-        if (!unsent.isEmpty() && replies.label().isUrgent()) {
-            loop.execute(true, this::flush);
-        } else if (!unsent.isEmpty()) {
+        if (!unsent.isEmpty()) {
             flushing.request();
         }
     }

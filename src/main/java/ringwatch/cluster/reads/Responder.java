@@ -50,7 +50,7 @@ final class Responder {
 
     /** From any thread. Of several responders that are given one empty message, only the last to reach it replies. */
     void take(int from, Asks asks, BooleanSupplier isLastDesk) {
-        loop.execute(asks.label().isUrgent(), () -> {
+        loop.execute(() -> {
             // A reminder must not overtake what is parked.
             if (asks.questions().size() > 0 && copies.writtenIndex() >= asks.index()) {
                 reply(from, asks, false, answer(asks));

@@ -192,7 +192,7 @@ public final class Shards {
             var router = routers.get(replies.label().router());
             // Timed here, since the wait for this node's own loop says nothing of the copy.
             long arrivedNanos = router.loop().nowNanos();
-            router.loop().execute(replies.label().isUrgent(), () -> router.onReplies(replies, arrivedNanos));
+            router.loop().execute(() -> router.onReplies(replies, arrivedNanos));
         }
     }
 }

@@ -29,7 +29,6 @@ final class ThreadLoop implements Loop {
     private final Thread thread;
     private final Consumer<Throwable> onFailure;
     private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
-    private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean asleep = new AtomicBoolean();
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private volatile boolean stopped;
@@ -54,13 +53,8 @@ final class ThreadLoop implements Loop {
 
     @Override
     public void execute(Runnable task) {
-        execute(false, task);
-    }
-
-    @Override
-    public void execute(boolean isUrgent, Runnable task) {
         if (!stopped) {
-            var _ = isUrgent ? urgent.add(task) : tasks.add(new Task(task, System.nanoTime()));
+            tasks.add(new Task(task, System.nanoTime()));
             if (asleep.get() && asleep.compareAndSet(true, false)) {
                 LockSupport.unpark(thread);
             }
@@ -130,11 +124,8 @@ final class ThreadLoop implements Loop {
         }
     }
 
-    /** What is urgent, or else whichever has been runnable for longest, so that neither tasks nor timers starve. */
+    /** Whichever has been runnable for longest, so that neither tasks nor timers starve. */
     private @Nullable Runnable next() {
-        if (!urgent.isEmpty()) {
-            return urgent.remove();
-        }
         var task = tasks.peek();
         var timer = timers.peek();
         if (timer != null && timer.dueNanos - (task != null ? task.queuedNanos : System.nanoTime()) <= 0) {
@@ -146,7 +137,7 @@ final class ThreadLoop implements Loop {
     private void sleep() {
         asleep.set(true);
         // A task that came before the flag was up has not woken anyone.
-        if (tasks.isEmpty() && urgent.isEmpty() && !stopped) {
+        if (tasks.isEmpty() && !stopped) {
             usage = new Usage(wakeUps(), busyNanos(), 0, false);
             var timer = timers.peek();
             if (timer == null) {

@@ -42,19 +42,6 @@ class ThreadLoopTest {
     }
 
     @Test
-    void urgentTasksPassTheOthersAndKeepTheirOwnOrder() {
-        var ran = new ArrayList<Integer>();
-        var ended = new CompletableFuture<Boolean>();
-        loop.execute(() -> {
-            IntStream.range(0, 6).forEach(i -> loop.execute(i % 2 == 1, () -> ran.add(i)));
-            loop.execute(() -> ended.complete(true));
-        });
-
-        ended.join();
-        assertThat(ran).containsExactly(1, 3, 5, 0, 2, 4);
-    }
-
-    @Test
     void theQueueDelayIsTheAgeOfTheOldestTaskThatWaits() throws InterruptedException {
         var gate = new CompletableFuture<Boolean>();
         loop.execute(gate::join);
