@@ -40,13 +40,13 @@ final class Courier {
      * A check this old is one of the few that need many rounds, and so may time out. Its questions and their answers wait for no
      * tick, which lets the tick be long for all the others.
      */
-    private static final long URGENT_NANOS = Nanos.millis(15);
+    private static final long URGENT_NANOS = Nanos.millis(30);
 
     /**
      * A check this old has no time left for slow answers, and each of its rounds waits for the slowest of many. So its messages are
      * hedged <em>early</em>, after half a usual round trip. They have a budget of their own, which leaves the other for stalls.
      */
-    private static final long OLD_NANOS = Nanos.millis(45);
+    private static final long OLD_NANOS = Nanos.millis(35);
 
     private static final long EARLIEST_HEDGE_NANOS = Nanos.millis(5);
     private static final int EARLY_HEDGE_COST = 25;

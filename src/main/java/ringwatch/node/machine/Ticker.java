@@ -9,7 +9,7 @@ import ringwatch.base.loop.Nanos;
 /** Flushes all the busy links of one thread together, so that it wakes once a tick for them all. Owned by that thread. */
 final class Ticker {
     /** A packet costs many times what a frame in it does, and what is urgent does not wait for a tick. */
-    private static final long TICK_NANOS = Nanos.millis(5);
+    private static final long TICK_NANOS = Nanos.millis(8);
 
     private final EventLoop loop;
     private final List<PeerLink> busy = new ArrayList<>();
