@@ -55,6 +55,22 @@ class NoNeedlessRefusalTest {
         assertThat(banks.all().refused()).isZero();
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void shortStallsWhileTheLoadRises(Bottleneck bottleneck) {
+        var cluster = bottleneck.cluster(26);
+        var banks = new Banks(cluster);
+
+        for (int percent = 10; percent <= 80; percent += 10) {
+            banks.send(bottleneck.percent(percent), ofMillis(500));
+            cluster.hosts.forEach(host -> cluster.faults.stall(host, "check", Nanos.millis(45)));
+        }
+        banks.send(bottleneck.percent(80), ofSeconds(1));
+
+        cluster.healAndCheck();
+        assertThat(banks.all().refused()).isZero();
+    }
+
     /** The load is 70 percent of what the other four can carry. */
     @ParameterizedTest
     @CsvSource({

@@ -47,6 +47,7 @@ public final class Admission {
     /** Nothing is in time for some seconds after a stall, so the highest rate fades slowly. */
     private static final double PEAK_KEPT = 0.99;
 
+    private static final double SEVERE_HARM = 0.25;
     private static final int OPEN = Integer.MAX_VALUE;
 
     private final int self;
@@ -176,10 +177,10 @@ public final class Admission {
         return Math.max(unreported, lastOffered) > fitsDeadline() || congestion.isSurge(nowNanos, unreported);
     }
 
-    /** For a node that a jump has filled: whether the answers show that the cluster cannot follow. With a surge, that is overload. */
+    /** For a node that a jump has filled: whether the answers show that the cluster cannot follow. With a surge, and as much again waiting, that is overload. */
     boolean cannotFollow(long nowNanos) {
         boolean cannot = delay.isLong() || inLog >= fitsDeadline() + MOST_OF_JUMP;
-        if (cannot && isSurge(nowNanos)) {
+        if (cannot && underWay.get() >= 2 * fitsDeadline() && isSurge(nowNanos)) {
             beginRationing(nowNanos);
         }
         return cannot;
@@ -256,7 +257,10 @@ public final class Admission {
     }
 
     private boolean isOverload(long nowNanos) {
-        return (delay.isLong() && (congestion.stands() || isSurge(nowNanos) || shares.isGivingDear()))
+        // Slow hosts make queues long for a moment all the time. Whatever else goes on, that alone refuses nobody.
+        boolean isSevere = delay.isLong() && (congestion.isBackedUp() || delay.harm() >= SEVERE_HARM);
+        return (isSevere && (isSurge(nowNanos) || shares.isGivingDear()))
+                || (delay.isLong() && congestion.stands())
                 || (refused && congestion.isBackedUp());
     }
 

@@ -10,8 +10,8 @@ final class Offers {
 
     private static final double LEAST_PER_NANO = 100.0 / Nanos.seconds(1);
 
-    /** A surge exceeds the usual rate by this share, and by so many standard deviations of random arrivals. */
-    private static final double SURGE_SHARE = 0.1;
+    /** A surge exceeds the usual rate by this share, which a ramp does not, and by so many standard deviations of random arrivals. */
+    private static final double SURGE_SHARE = 0.2;
 
     private static final double SURGE_DEVIATIONS = 4;
 
