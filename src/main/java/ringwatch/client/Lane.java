@@ -25,6 +25,8 @@ final class Lane extends VerticleBase {
     private static final int CONNECT_LIMIT_MILLIS = 5_000;
     private static final int WINDOW_BYTES = 4 << 20;
     private static final long FIRST_PAUSE_MILLIS = 20;
+    private static final long SPREAD_MILLIS = 1000;
+    private static final int MOST_SPREAD = 2;
     private static final int MAX_DOUBLINGS = 5;
 
     /** More would make a queue of checks at the node that takes them. */
@@ -177,6 +179,11 @@ final class Lane extends VerticleBase {
         return ThreadLocalRandom.current().nextLong(pause / 2, pause);
     }
 
+    /** Calls that were refused together must not come back together, or they are refused again while the cluster idles in between. */
+    static long spreadMillis(long leastMillis, int refusals) {
+        return leastMillis + ThreadLocalRandom.current().nextLong(Math.min(refusals, MOST_SPREAD) * SPREAD_MILLIS);
+    }
+
     /** One call, through all its attempts. */
     private final class Exchange implements Link.Listener {
         private final Call call;
@@ -213,7 +220,7 @@ final class Lane extends VerticleBase {
             boolean again = status == REFUSED || (call.repeatable() && (status == UNAVAILABLE || status == UNKNOWN));
             if (again && inTime()) {
                 boolean stated = status == REFUSED && retryAfter != null && retryAfter.matches("\\d{1,3}");
-                retryIn((stated ? 1000 * Long.parseLong(retryAfter) : 0) + pauseMillis(retries));
+                retryIn(stated ? spreadMillis(1000 * Long.parseLong(retryAfter), refusals) : pauseMillis(retries));
             } else if (status == REFUSED && maybeSaved) {
                 // A 429 would say that nothing was saved.
                 fail(link.url() + " refused the call, but an earlier attempt may have been saved");

@@ -131,6 +131,14 @@ class RingwatchClientTest {
     }
 
     @Test
+    void callsThatWereRefusedTogetherComeBackSpreadOut() {
+        var waits = IntStream.range(0, 1000).mapToLong(_ -> Lane.spreadMillis(1000, 1)).summaryStatistics();
+
+        assertThat(waits.getMin()).isBetween(1000L, 1100L);
+        assertThat(waits.getMax()).isBetween(1900L, 2000L);
+    }
+
+    @Test
     void neverRepeatsAChangeThatMayHaveBeenSaved() {
         var statuses = new ArrayDeque<>(List.of(429, 504));
         try (var node = new FakeNode(call -> call.answer(statuses.remove(), "{}"));
