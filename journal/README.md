@@ -65,7 +65,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 
 | Entry | Decides | State |
 | --- | --- | --- |
-| [admission](admission.md) | How much to let in | Current from [its last design](admission.md#one-rule-from-measured-queues) on |
+| [admission](admission.md) | How much to let in | Replaced by rationing, but for large requests |
+| [rationing](rationing.md) | When refusals begin and end, and whom they meet | Current |
 | [http-layer](http-layer.md) | Which thread runs a request | Current |
 | [bounding-clients](bounding-clients.md) | The memory that clients can hold | Current |
 | [replies-that-never-left](replies-that-never-left.md) | A hang under load | Current |

@@ -1,5 +1,7 @@
 # How much to let in
 
+These are the earlier designs. [The present one](rationing.md) keeps the last one's window and shares.
+
 ## The problem
 
 Under overload ingest must refuse quickly, and what it lets in must still be decided in time. At a rate that the cluster can sustain it
@@ -257,8 +259,3 @@ But banks within their share met 671 refusals in another story, so we left it ou
 
 They share the same kind of window, and banks take turns in it. Looking up every line to find those already decided would double
 the cost of a new request. One line in 100 is looked up, and the other 99 only if that one was decided.
-
-### Not yet measured
-
-`Flood`, among the tests' sources, offers a running cluster three times its capacity from 40 banks that retry from 10 ms on. It has not been run
-on a quiet machine, so the shares of the capacity above are the simulator's only.

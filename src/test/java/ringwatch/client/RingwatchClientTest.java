@@ -132,7 +132,9 @@ class RingwatchClientTest {
 
     @Test
     void callsThatWereRefusedTogetherComeBackSpreadOut() {
-        var waits = IntStream.range(0, 1000).mapToLong(_ -> Lane.spreadMillis(1000, 1)).summaryStatistics();
+        var waits = IntStream.range(0, 1000)
+                .mapToLong(_ -> Lane.spreadMillis(1000, 1))
+                .summaryStatistics();
 
         assertThat(waits.getMin()).isBetween(1000L, 1100L);
         assertThat(waits.getMax()).isBetween(1900L, 2000L);
