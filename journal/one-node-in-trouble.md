@@ -22,7 +22,7 @@ new admission, so the table does not show what any one change gained.
 | Leader restarted, over the next 20 to 30 s | 132 | 23 and 16, as in a calm |
 | Graph node frozen | 74 | 50 |
 | Graph node starved | 85 | 13 in 25 s |
-| Graph node killed; when it was back | 211; 1,446 | 72; at most 139 |
+| Graph node killed; when it was back | 211; about 1,400 | 72; at most 139 |
 | A follower frozen or starved, or one writer held for 2 s | none that stood out | none that stood out |
 
 ## What each change gained
@@ -77,11 +77,17 @@ what is short, a node has three times as many links to spread over, and [it gain
 - **Letting checks that have timed out wait 300 ms**, so that the burst after a pause has the cores to itself. Five frozen leaders cost 1,800 to 2,830 timeouts with it, and five in between 1,750 to 2,490 without.
 - **Less patience than 100 ms.** Not built. Stalls of 60 to 100 ms came far more often than faults, and each would cost an election on top.
 
+## Five nodes on one machine
+
+On a quiet machine of eight cores that also ran the client, 2,500 a second passed, and six faults at 1,750 [cost 267 timeouts in all](../docs/performance.md#one-node-in-trouble).
+An earlier run at 2,100 was far worse, on a machine that we later saw lose 1 to 4 cores to steal, and with admission switched off. A starved leader cost 2,500 timeouts in its first 3 s there, and a killed
+follower 6,200, nearly all while it started again and just after. A starting node replays and rehearses at full speed, whatever its neighbours need. We did not try to slow it.
+
 ## What is left
 
 A last run, of `a4812ef` on a new seed, is in [the manual](../docs/performance.md#one-node-in-trouble).
 
-- **A hand-over is not free.** Seven planned restarts cost from nothing that stood out to 370 timeouts, the most on a cluster that was barely warm. The successor could take offers while it is still
+- **A hand-over is not free.** Six planned restarts cost from nothing that stood out to 370 timeouts, the most on a cluster that was barely warm. The successor could take offers while it is still
   a candidate, which we reckon would save 6 to 8 ms of the 40.
 - **An election ignores the nodes' ranking.** Of equal logs the lowest id wins. In the last run that was the member on the busiest host, which cost 770 timeouts 13 s later and lost the lead.
 - **A start of all, met by a crowd.** The promise check's senders retry through an outage, and at `39c8443` 284 of their first 10,425 transfers timed out. We did not stage that again, and nothing here is meant to cure it.
