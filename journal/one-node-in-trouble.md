@@ -79,7 +79,7 @@ what is short, a node has three times as many links to spread over, and [it gain
 
 ## Five nodes on one machine
 
-On a quiet machine of eight cores that also ran the client, 2,500 a second passed, and six faults at 1,750 [cost 267 timeouts in all](../docs/performance.md#one-node-in-trouble).
+On a quiet machine of eight cores that also ran the client, 2,500 a second passed, and six faults at 1,750 [cost 263 timeouts in all](../docs/performance.md#one-node-in-trouble).
 An earlier run at 2,100 was far worse, on a machine that we later saw lose 1 to 4 cores to steal, and with admission switched off. A starved leader cost 2,500 timeouts in its first 3 s there, and a killed
 follower 6,200, nearly all while it started again and just after. A starting node replays and rehearses at full speed, whatever its neighbours need. We did not try to slow it.
 
