@@ -86,10 +86,19 @@ The same cost makes a crowd that never gives up slow to clear. Refused work is n
 and its retries use some of that. Our own client made it worse: refused calls came back within 20 ms of each other. Spread over a second or two, the same run
 decided 15,500 a second where it had 12,500, for the first nine seconds. Neither recovered, at a load that was by then above the sustained rate.
 
+## Not cured: flagging a hub
+
+`bench/flag_hubs.py` ran twice on those machines at 10,000 a second. On warm nodes, flagging a holder of a wide identifier refused nobody. Flagging the hub of two million
+payers timed out 5,200 in a second, and refusals then went on to the end of the run, 20 s later, with 4,000 to 10,000 decided a second. Half a minute after a
+restart it was worse: refusals began with the script's own payments around the hub, before any flag, and alerts came up to 31 s after their transfer was due.
+
+We did not trace it. Our guess is that those few payments make the queues, are within their share by number, and do not count as hard. The window then shrinks
+for everybody else, in vain. Charging each sender the time that its checks take, in place of their number, is what we would try next.
+
 ## What we got wrong
 
 - We blamed the window for sending transfers in convoys, and nearly replaced it with a rate. The turns above took four minutes and showed the opposite.
 - Sparing banks that offer what they usually do made a flood "usual" within three seconds. They are now chosen once, when rationing begins.
 - While every copy of a shard was behind, refused requests did not count as demand. So all banks were within their share when it moved again, and 6,000 got in at once.
 - A surge of a tenth looked safe. But rates over half a second are a period off either way, and with a ramp that was enough: two runs at full size had 6 and 27 refusals (cured in 64128cc, by inference).
-- The first flood after a start decides a third less than the second. We suspect that the code for refusing is still cold.
+- The first flood after a start often decides a third less than the second. We suspect that the code for refusing is still cold.
