@@ -15,6 +15,7 @@ import ringwatch.cluster.feed.Follower;
 import ringwatch.cluster.leader.HandOver;
 import ringwatch.cluster.leader.LeaderPoll;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.mesh.Leadership;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.NodeStatus;
@@ -147,11 +148,14 @@ final class Parts {
                 .map(fitting)
                 .toList();
         checks = onlyKeepsLog ? List.of() : allChecks;
-        var quickLoops = IntStream.range(0, machine.checkLoops())
+        // With many nodes a round waits for the slowest of a dozen answers, so none may wait behind a search's long
+        // step.
+        int answerOnly = config.members().size() >= Placement.MIN_NODES_FOR_ZONES && machine.checkLoops() > 1 ? 1 : 0;
+        var quickLoops = IntStream.range(0, answerOnly + machine.checkLoops())
                 .mapToObj(i -> machine.loop("check-" + i))
                 .toList();
-        var readLoops =
-                new Shards.Loops(front, quickLoops, slowLoop, machine.loop("query"), machine.loop("background"));
+        var readLoops = new Shards.Loops(
+                front, quickLoops, answerOnly, slowLoop, machine.loop("query"), machine.loop("background"));
         var questions = questions(stores, kept, allChecks, accounts, readers);
         shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
 

@@ -17,6 +17,11 @@ public interface Loop extends Executor {
     /** From any thread, and cheap: how long the oldest task that has not started has been waiting, or 0 if none waits. */
     long queueDelayNanos();
 
+    /** The same, or how long the running task has taken if that is more. A loop with no queue may yet be in a long task. */
+    default long heldUpNanos() {
+        return queueDelayNanos();
+    }
+
     default void every(long periodNanos, Runnable task) {
         after(periodNanos, () -> {
             task.run();

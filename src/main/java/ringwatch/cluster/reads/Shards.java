@@ -33,14 +33,19 @@ public final class Shards {
         PING
     }
 
-    /** The loops that ask and answer. The front loop only asks. */
-    public record Loops(Loop front, List<Loop> quick, Loop slow, Loop query, Loop background) {}
+    /** The loops that ask and answer. The front loop only asks. The first {@code answerOnly} quick ones run no checks. */
+    public record Loops(Loop front, List<Loop> quick, int answerOnly, Loop slow, Loop query, Loop background) {
+        public Loops(Loop front, List<Loop> quick, Loop slow, Loop query, Loop background) {
+            this(front, quick, 0, slow, query, background);
+        }
+    }
 
     private final Mesh mesh;
     private final Ledger ledger;
     private final Presence presence;
     private final Questions questions;
     private final int quickLoops;
+    private final int answerOnly;
     private final Map<Sent, LongAdder> sent = new EnumMap<>(Sent.class);
     private final LongAdder questionsSent = new LongAdder();
     private final FailureLog failureLog;
@@ -65,6 +70,7 @@ public final class Shards {
         this.questions = questions;
         this.failureLog = new FailureLog(loops.front::nowNanos);
         this.quickLoops = loops.quick.size();
+        this.answerOnly = loops.answerOnly;
         this.groups = new Groups(ledger.placement(), mesh.self());
         Arrays.stream(Sent.values()).forEach(why -> sent.put(why, new LongAdder()));
         for (var loop : Stream.concat(
@@ -77,8 +83,9 @@ public final class Shards {
         mesh.listen(Replies.class, questions.repliesCodec(), this::onReplies);
     }
 
+    /** Those that may run checks. */
     public List<Router> quick() {
-        return routers.subList(0, quickLoops);
+        return routers.subList(answerOnly, quickLoops);
     }
 
     public Router slow() {
@@ -161,14 +168,14 @@ public final class Shards {
     }
 
     /**
-     * The number of the first loop that has hardly any queue, or else of the one with the shortest. So a light load stays on
+     * The number of the first loop that is hardly held up, or else of the one that is least. So a light load stays on
      * one thread, which wakes less often than several would and finds its caches warm.
      */
     private int firstFree() {
         int best = 0;
         long least = Long.MAX_VALUE;
         for (int i = 0; i < quickLoops && least >= FREE_NANOS; i++) {
-            long nanos = routers.get(i).loop().queueDelayNanos();
+            long nanos = routers.get(i).loop().heldUpNanos();
             best = nanos < least ? i : best;
             least = Math.min(least, nanos);
         }

@@ -40,6 +40,9 @@ final class ThreadLoop implements Loop {
     /** Written by the thread alone. */
     private volatile Usage usage = new Usage(0, 0, System.nanoTime(), true);
 
+    /** When the running task began, or 0 if none runs. Written by the thread alone. */
+    private volatile long begunNanos;
+
     private ThreadLoop(String name, Consumer<Throwable> onFailure) {
         this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
         this.onFailure = onFailure;
@@ -82,6 +85,12 @@ final class ThreadLoop implements Loop {
         return oldest == null ? 0 : System.nanoTime() - oldest.queuedNanos;
     }
 
+    @Override
+    public long heldUpNanos() {
+        long begun = begunNanos;
+        return Math.max(queueDelayNanos(), begun == 0 ? 0 : System.nanoTime() - begun);
+    }
+
     String name() {
         return thread.getName();
     }
@@ -111,7 +120,9 @@ final class ThreadLoop implements Loop {
             while (!stopped) {
                 var work = next();
                 if (work != null) {
+                    begunNanos = System.nanoTime();
                     work.run();
+                    begunNanos = 0;
                 } else {
                     sleep();
                 }

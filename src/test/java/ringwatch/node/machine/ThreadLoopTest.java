@@ -54,6 +54,22 @@ class ThreadLoopTest {
     }
 
     @Test
+    void aLongTaskHoldsTheLoopUpThoughNoneWaits() throws InterruptedException {
+        var begun = new CompletableFuture<Boolean>();
+        var gate = new CompletableFuture<Boolean>();
+        loop.execute(() -> {
+            begun.complete(true);
+            gate.join();
+        });
+        begun.join();
+        Thread.sleep(20);
+
+        assertThat(loop.queueDelayNanos()).isZero();
+        assertThat(loop.heldUpNanos()).isGreaterThanOrEqualTo(Nanos.millis(20));
+        gate.complete(true);
+    }
+
+    @Test
     void nothingRunsAfterATaskThatFailed() {
         var ran = new ArrayList<String>();
         loop.execute(() -> {
