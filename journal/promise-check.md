@@ -386,3 +386,18 @@ Each of these tests had only been seen to pass. They were ported to `1812168`, o
 | `SeatsTest`: a former leader's trim point | The follower took that leader's seats |
 | `MuleLegsTest`: a hub that is flagged again | Four of five new neighbours were lost, so `near_mule` was missed. Our first form passed all the same, because the filter was built anew |
 | `SeatsTest`: [a new member with an empty disk](log-transport.md) | On `1812168` it exited in 3 of 5 tries, and with the cure in none of 5 |
+
+## A second look at the changes after `be8af0c`
+
+The changes to tests through `090b1bb` were read apart from their authors, and the dating of faults by a reader who did not write it. No test was deleted, and no checker was loosened.
+The three commits that moved and renamed classes were compared by script: they removed no number, test or assertion.
+
+| Change | As strict? |
+| --- | --- |
+| `cab3ea6`: faults are dated by the recorder | Stricter: 0.3 s more of each is judged |
+| `8e0e738`: `LegCacheTest` waits 1,050 ms for another node's news, not 300 | No. It follows the news's longer period, and bounds cost, not answers |
+| `fa825d8`: the client must use all its threads only for large bodies | No, by design. Transfers need only pass a thread that is held up |
+| A new test of a 2 s stall of all writers | At 70 percent of the capacity it allows 3 s, as planned. At 85 it allows 5, a limit set after 3 had failed |
+| A load held at 120 percent times out under 0.1 percent | The test that was missing is back, with its limit |
+| `EventsTest`, `StoredClusterIT`, `ArchitectureTest`, `FilterFilesTest`, `SeatsTest` | Stricter: more kinds of event, a second stored format, more packages and more cases. The filter file's pinned bytes changed with its format number |
+| `BuggyCheck` passes head starts on | Yes. Without that the simulator would not run them |
