@@ -389,7 +389,7 @@ Each of these tests had only been seen to pass. They were ported to `1812168`, o
 
 ## A second look at the changes after `be8af0c`
 
-The changes to tests through `090b1bb` were read apart from their authors, and the dating of faults by a reader who did not write it. No test was deleted, and no checker was loosened.
+The changes to tests through `c6a77bb` were read apart from their authors, and the dating of faults by a reader who did not write it. No test was deleted, and no checker was loosened.
 The three commits that moved and renamed classes were compared by script: they removed no number, test or assertion.
 
 | Change | As strict? |
@@ -401,3 +401,21 @@ The three commits that moved and renamed classes were compared by script: they r
 | A load held at 120 percent times out under 0.1 percent | The test that was missing is back, with its limit |
 | `EventsTest`, `StoredClusterIT`, `ArchitectureTest`, `FilterFilesTest`, `SeatsTest` | Stricter: more kinds of event, a second stored format, more packages and more cases. The filter file's pinned bytes changed with its format number |
 | `BuggyCheck` passes head starts on | Yes. Without that the simulator would not run them |
+
+## Three runs with the new dating
+
+| Commit | Checks held | Ordinary load | Flood | Refusals in hard searches | Bridged partition |
+| --- | --- | --- | --- | --- | --- |
+| `39c8443` | 33 of 39 | 252 ms, 0.79% | 3.3% of 531,429 timed out, three in five of them in its first second | 284 | Failed; node 4 led |
+| `d054080` | 36 | 106 ms, 0.15% | 1.8% of 986,182 | 0 | Held; node 0 led |
+| `c6a77bb` | 33 | 180 ms, 0.60% | 1.8% of 987,207 | 0 | Failed; node 4 led |
+
+Safety held in all three. The first had other machines, and there the power went from six nodes just before the other two.
+
+**We took the bridged partition for cured after the second run, and it is not.** The node that is cut off now times out about 7 transfers a second, where it was 75. But nodes 0 and 1, the bridge,
+time out about 10 a second each in both failed runs. They alone still reach node 4, so we guess that they ask its copies or hand it checks, while it lags. That was not traced.
+
+**In the third run node 5 timed out 5 to 40 transfers in many single seconds**, from the leader's kill to the end, also after the power loss had restarted it. That alone fails the restart and three of the starts. We did not record
+the machines' stolen time, and gave them back before the record was judged. The next run should record it. The judging of the second run also took one of the recorder's eight cores for the first four minutes of the third.
+
+**One miss on one machine is the check's own.** An admin's call found the port of a stopping node closed, 0.1 s after SIGTERM. That is excused for transfers and not for staff. We left the rule as it is.
