@@ -35,9 +35,10 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | --- | --- | --- |
 | [ring-search](ring-search.md) | An exact search that is fast | Current, as changed by the next two |
 | [search-tail](search-tail.md) | Fewer rounds for the hardest checks | Current |
-| [rounds-at-full-size](rounds-at-full-size.md) | What still times out at full size, and the settings tried | Current |
+| [rounds-at-full-size](rounds-at-full-size.md) | What timed out at full size after the rebuild, and the settings tried | Continued by holding-thirty-thousand |
 | [a-head-start](a-head-start.md) | Searching before the notice, and not waiting for the slowest group | Current |
 | [the-checks-cost](the-checks-cost.md) | Less garbage and a cache of transfers, and why the checks got no cheaper | Current |
+| [holding-thirty-thousand](holding-thirty-thousand.md) | Every later run at full size, and which loop answers a question | Current |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The first release's measurements | Replaced by rounds-at-full-size |
 | [hard-searches](hard-searches.md) | One sender's hard searches stay its own | Current |
 | [mules-in-memory](mules-in-memory.md) | Flags and links in memory | Current |
