@@ -28,7 +28,6 @@ Nothing is left out but the warm-ups before a run. *Age* is the time since the n
 | | `d054080` | 2 | 30,000 | 90 | 63; 139 | 0.428% | 0 | All nodes compacted at once |
 | | | 4 | 30,000 | 150 | | 0.31% | 0 | Meant to be ten minutes. We stopped it, since it could no longer pass |
 | | `090b1bb`, settings in turns | 2 | 30,000 | 240 | 59; 113 | 0.13% | 0 | Medians of its seconds |
-@@RUNS@@
 
 ## A loop with no queue may still be busy
 

@@ -61,10 +61,11 @@ final class PostgresStore implements Store {
 
     /** Makes the tables as release 0.1.0 did, and writes these decisions to them as it did. */
     void writeAsFirstRelease(String place, Page decisions) throws SQLException {
-        var last = decisions.items().getLast();
+        var last = JsonMapper.shared()
+                .writeValueAsString(Feed.DECISIONS.fingerprint(decisions.items().getLast()));
         var bookmark = """
                 {"format":1,"feeds":{"decisions":{"next":"%s","written":%2$d,"pageAfter":null,"pageItems":%2$d,\
-                "last":"%3$s"}}}""".formatted(decisions.next(), decisions.items().size(), Feed.DECISIONS.fingerprint(last));
+                "last":%3$s}}}""".formatted(decisions.next(), decisions.items().size(), last);
         try (var connection = server.connect()) {
             connection.createStatement().execute("CREATE SCHEMA " + place + "; SET search_path = " + place + """
                     ; CREATE TABLE decisions (
