@@ -8,7 +8,7 @@ then showed, and what we tried on them. Each had 32 + 5 virtual machines of four
 
 ## Every run
 
-Nothing is left out but the warm-ups before a run. *Age* is the time since the nodes started, since the compilers need about five minutes of load.
+*Age* is the time since the nodes started, since the compilers need about five minutes of load.
 
 | Cluster | Commit | Age, min | Rate | Seconds | p50; p99 ms | Timeouts | Refusals | |
 | --- | --- | ---: | ---: | ---: | --- | ---: | ---: | --- |
@@ -21,13 +21,20 @@ Nothing is left out but the warm-ups before a run. *Age* is the time since the n
 | | | 9 | 60,000, 48 h window | | | | many | The client paused at 53,000, and never recovered |
 | | `5ff0171` | 2 | 34,000 | 60 | 58; 129 | 0.364% | 0 | |
 | | | 4 | 56,000, 48 h window | 40 | 49; 93 | 0.020% | 0 | |
-| | `c3805c9`, settings in turns | 2 | 35,000 | 200 | 65; 128 | 0.227% | 27 | Most of them in the warm-up's last second |
+| | `c3805c9`, settings in turns | 2 | 35,000 | 200 | 65; 128 | 0.227% | 27 | Nearly all at the end of the warm-up |
 | | | 6 | 35,000 | 150 | 59; 124 | 0.209% | 6 | |
 | | | 10 | 30,000 | 285 | 60; 132 | 0.455% | 0 | Nine faults, below |
 | Second | `3ff1c65` | 30 | 30,000 | 60 | 57; 125 | 0.231% | 0 | From two minutes after the import |
 | | `d054080` | 2 | 30,000 | 90 | 63; 139 | 0.428% | 0 | All nodes compacted at once |
 | | | 4 | 30,000 | 150 | | 0.31% | 0 | Meant to be ten minutes. We stopped it, since it could no longer pass |
 | | `090b1bb`, settings in turns | 2 | 30,000 | 240 | 59; 113 | 0.13% | 0 | Medians of its seconds |
+| | `c6a77bb` | 2 | 30,000 | 180 | 56; 124 | 0.172% | 0 | Two thirds of them in 15 s |
+| | | 5 | **30,000** | **600** | 54; 105 | **0.051%** | 0 | The one pass. The hosts were also quieter than before |
+| | | 16 | 60,000, 48 h window | 600 | 65; 137 | 0.191% | 134,000 | Spoilt in its last nine seconds |
+| | | 27 | 30,000 | 172 | 52; 1,092 | 0.954% | 58,000 | Five faults. Nearly all from a stall of all copies |
+
+We lifted the window nine seconds before the run at 60,000 had ended, by a wrong reckoning of its start. Until then it had no refusal and 0.117 percent timeouts, so it would have missed anyway. `bench` judges
+evidence by the rules at its start, and so called 16 of 1,000 ring alerts wrong. It names five, and all five lie above the position of that change. Their share fits the nine seconds, but we did not see the other eleven.
 
 ## A loop with no queue may still be busy
 
@@ -84,7 +91,7 @@ First cluster, `c3805c9` with the settings that we kept. A calm second timed out
 | The leader starved | 13,000 | The first two |
 | The leader restarted | as in a calm | None |
 
-![Latency through the faults](../docs/img/full-size-faults.svg)
+![Latency through the faults](../docs/img/nine-faults.svg)
 
 ## Two faults that the machines found for us
 

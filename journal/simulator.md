@@ -137,3 +137,5 @@ In 7001453 a backup held a transfer with no decision. Such a transfer has no own
 second after a node starts. Three nodes of the restored cluster were killed before then, and the check ran 1.2 s after they came back. `CalmIsPrompt`
 already counted the cluster as calm, and a resend of that transfer waited 154 ms for its row, where 150 are allowed. Now a node takes over
 at once the checks that were announced before it came up, and the seed is kept as a test.
+
+On c6a77bb, with head starts, relays and the new rationing, seeds 8,000,000 to 8,099,999 all pass.
