@@ -75,6 +75,8 @@ Shares of timeouts on the first cluster, over four to six turns of 5 s. One bad 
 Since a longer tick cost nothing, we took 8 ms, urgency from 30 and early hedges from 35, for the packets that they save. We had expected most from passing the queue, because its p99 was 10 to 17 ms.
 It cannot pass a task that has begun, which is what led us to the section above.
 
+The longer tick is probably not free on one machine. Five nodes at 3,000 a second now have a p99 of 41 ms, where 0.1.0 has 32. We did not time that change alone.
+
 Collections are not the bad seconds: a node pauses for 10 to 25 ms every 5 to 10 s. Of the checks that ended over 95 ms after their notice, 85 percent were ring searches. Half of all found no ring,
 a fifth found one of eight legs, and a tenth were mule checks, which have no head start.
 
