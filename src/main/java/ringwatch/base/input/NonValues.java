@@ -36,6 +36,25 @@ public final class NonValues {
         return false;
     }
 
+    /** Without spaces of any kind at its ends, also those that do not break or have no width. */
+    public static String unpadded(String text) {
+        int from = 0;
+        int to = text.length();
+        while (from < to && isPadding(text.charAt(from))) {
+            from++;
+        }
+        while (from < to && isPadding(text.charAt(to - 1))) {
+            to--;
+        }
+        return text.substring(from, to);
+    }
+
+    private static boolean isPadding(char c) {
+        return c <= ' '
+                ? Character.isWhitespace(c)
+                : c > '~' && (Character.isSpaceChar(c) || c == '\u200b' || c == '\ufeff');
+    }
+
     private static List<String> words(String text) {
         return List.of(text.split("\\s+", -1));
     }

@@ -42,8 +42,22 @@ final class FileOptions {
             description = "Take amounts such as 1.5e+07, which a spreadsheet may have rounded.")
     private boolean exactExponents;
 
+    @Option(
+            names = "--quotes",
+            paramLabel = "csv|none",
+            description = "Whether quotes enclose cells or are plain text, in a file that has stray ones.")
+    private Optional<ReadOptions.Quotes> quotes = Optional.empty();
+
     ReadOptions options(Currency currency) {
         var roundTo = roundAmounts ? OptionalInt.of(currency.getDefaultFractionDigits()) : OptionalInt.empty();
-        return new ReadOptions(columns, decimalMark, dateOrder, timeUnit, roundTo, exactExponents);
+        return new ReadOptions(
+                columns,
+                decimalMark,
+                dateOrder,
+                timeUnit,
+                roundTo,
+                exactExponents,
+                quotes,
+                currency.getDefaultFractionDigits() == 3);
     }
 }

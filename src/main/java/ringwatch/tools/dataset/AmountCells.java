@@ -5,11 +5,14 @@ import java.math.RoundingMode;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.NonValues;
 import ringwatch.tools.dataset.ReadOptions.DecimalMark;
 
 /** Rewrites amounts with a decimal comma, grouped digits or an exponent as plain decimals. Other text is left for the parser. */
 final class AmountCells {
     private static final Pattern BOTH_WAYS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
+    private static final Pattern THREE_AFTER_MARK = Pattern.compile("\\d+[.,]\\d{3}");
+    private static final Pattern SINCE_ALWAYS = Pattern.compile("\\d+(?:\\D\\d{3})*(?:[.,]\\d+)?");
     private static final Pattern WITH_POINT = grouped(",", "\\.");
     private static final Pattern WITH_COMMA = grouped("\\.", ",");
     private static final Pattern NOT_A_DIGIT_OR_POINT = Pattern.compile("[^\\d.]");
@@ -23,27 +26,41 @@ final class AmountCells {
 
     private final Spelling<DecimalMark> mark;
     private final ReadOptions options;
-    private final boolean commaSeparated;
+    private final boolean isPointUsual;
 
-    /** In a file with commas between its cells, a point is a decimal point unless the file shows otherwise. */
+    /** Between commas, a point is the decimal point of a currency with three decimals, unless the file shows otherwise. */
     AmountCells(ReadOptions options, boolean commaSeparated, Runnable learnAll) {
         this.options = options;
+        isPointUsual = commaSeparated && options.hasThreeDecimals();
         this.mark = new Spelling<>(options.decimalMark(), learnAll);
-        this.commaSeparated = commaSeparated;
-    }
-
-    Spelling<DecimalMark> spelling() {
-        return mark;
     }
 
     void learn(String cell) {
-        var text = cell.strip();
-        if (text.length() <= MAX_CHARS && !BOTH_WAYS.matcher(text).matches()) {
-            boolean point = WITH_POINT.matcher(text).matches();
-            if (point != WITH_COMMA.matcher(text).matches()) {
-                mark.shows(point ? DecimalMark.POINT : DecimalMark.COMMA);
-            }
+        shownBy(bare(cell)).ifPresent(mark::shows);
+    }
+
+    /** Empty if either mark may have written the text, or neither. */
+    static Optional<DecimalMark> shownBy(String text) {
+        if (text.length() > MAX_CHARS || readsBothWays(text)) {
+            return Optional.empty();
         }
+        boolean point = WITH_POINT.matcher(text).matches();
+        return point == WITH_COMMA.matcher(text).matches()
+                ? Optional.empty()
+                : Optional.of(point ? DecimalMark.POINT : DecimalMark.COMMA);
+    }
+
+    static boolean readsBothWays(String text) {
+        return BOTH_WAYS.matcher(text).matches();
+    }
+
+    /** Whether every release takes the cell, also without the option that only says what the file shows. */
+    boolean wasAlwaysTaken(String cell) {
+        var text = cell.strip();
+        return cell.length() <= MAX_CHARS
+                && SINCE_ALWAYS.matcher(text).matches()
+                && !EXPONENT.matcher(text).matches()
+                && !(readsBothWays(text) && mark.isMixed());
     }
 
     /** Safe on any thread. */
@@ -63,16 +80,25 @@ final class AmountCells {
     }
 
     private String exact(String cell) {
-        if (isPlain(cell) || cell.length() > MAX_CHARS) {
+        if (isPlain(cell)) {
             return cell;
         }
-        var text = cell.strip();
-        if (BOTH_WAYS.matcher(text).matches()) {
+        var text = bare(cell);
+        if (text.length() > MAX_CHARS) {
+            return text;
+        } else if (readsBothWays(text)) {
             return readWith(
                     text,
-                    mark.convention(isStandard(text) ? Optional.of(DecimalMark.POINT) : Optional.empty())
+                    mark.convention(
+                                    isPointUsual && text.contains(".")
+                                            ? Optional.of(DecimalMark.POINT)
+                                            : Optional.empty())
                             .orElseThrow(() -> new BadInput("amount: \"" + text + "\" may have a decimal mark or a"
                                     + " thousands mark. Give --decimal-mark point or --decimal-mark comma")));
+        } else if (mark.stated().isPresent()
+                && THREE_AFTER_MARK.matcher(text).matches()
+                && !shownBy(text).equals(mark.stated())) {
+            throw new BadInput("amount", text, "the mark that --decimal-mark gives, or whole groups of thousands");
         }
         if (EXPONENT.matcher(text).matches()) {
             if (!options.exactExponents() && !JAVA_DOUBLE.matcher(text).matches()) {
@@ -87,11 +113,14 @@ final class AmountCells {
         if (WITH_POINT.matcher(text).matches()) {
             return readWith(text, DecimalMark.POINT);
         }
-        return WITH_COMMA.matcher(text).matches() ? readWith(text, DecimalMark.COMMA) : cell;
+        return WITH_COMMA.matcher(text).matches() ? readWith(text, DecimalMark.COMMA) : text;
     }
 
-    private boolean isStandard(String text) {
-        return commaSeparated && text.contains(".");
+    /** Without the padding and the plus sign that some banks give a credit. */
+    private static String bare(String cell) {
+        var text = NonValues.unpadded(cell);
+        var unsigned = text.startsWith("+") ? NonValues.unpadded(text.substring(1)) : text;
+        return unsigned.startsWith("+") ? text : unsigned;
     }
 
     private static String readWith(String text, DecimalMark mark) {
@@ -99,10 +128,10 @@ final class AmountCells {
         return NOT_A_DIGIT_OR_POINT.matcher(pointed).replaceAll("");
     }
 
-    /** Digits, with at most one point that cannot be a thousands mark. */
+    /** Digits, with at most one point, which three digits do not follow. */
     private static boolean isPlain(String cell) {
         int point = cell.indexOf('.');
-        return isDecimal(cell) && (point < 0 || point > GROUP_DIGITS || cell.length() - point - 1 != GROUP_DIGITS);
+        return isDecimal(cell) && (point < 0 || cell.length() - point - 1 != GROUP_DIGITS);
     }
 
     private static boolean isDecimal(String cell) {

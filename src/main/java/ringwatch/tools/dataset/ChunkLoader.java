@@ -75,6 +75,11 @@ public final class ChunkLoader {
         askAgainFrom = savedEarlier.stream().max(Integer::compare).orElse(0) - MAX_AHEAD;
     }
 
+    /** The numbers of the chunks that were saved when this loader was made. */
+    Set<Integer> savedEarlier() {
+        return savedEarlier;
+    }
+
     /**
      * Returns when so many chunks are saved. Each is made on any thread, unless an earlier run saved it and heard of it: then
      * it counts as having no events. The listener hears of each chunk in order, on the calling thread.

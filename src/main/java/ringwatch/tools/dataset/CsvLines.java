@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
+import ringwatch.tools.dataset.ReadOptions.Quotes;
 
 /**
  * The records of a CSV file that are not blank, with their line numbers.
@@ -25,14 +26,26 @@ final class CsvLines implements Closeable {
     static final int MAX_CELLS = 1024;
     private static final int MAX_BROKEN_RECORDS = 100;
     private static final String BROKEN = "a quote is not closed or has text after it, or the row is past the limit of "
-            + MAX_CELLS + " cells or " + MAX_RECORD_CHARS + " characters";
+            + MAX_CELLS + " cells or " + MAX_RECORD_CHARS + " characters. If quotes are plain text, give --quotes none";
 
-    /** One record. With a {@code problem}, its cells mean nothing. */
-    record Line(long number, String[] cells, @Nullable String problem) {}
+    /** Unicode keeps this out of all text. */
+    private static final char NO_QUOTE = '\uFFFF';
+
+    /** One record. With a {@code problem}, its cells mean nothing. It {@code runsOn} if a cell holds a line break. */
+    record Line(
+            long number,
+            String[] cells,
+            boolean runsOn,
+            @Nullable String problem) {
+        static Line refused(long number, String problem) {
+            return new Line(number, new String[0], false, problem);
+        }
+    }
 
     private final DataFile file;
     private final char separator;
     private final boolean padded;
+    private final Quotes quotes;
     private final Cells cells = new Cells();
     private CsvReader<Line> reader;
     private Iterator<Line> records;
@@ -40,10 +53,11 @@ final class CsvLines implements Closeable {
     private int brokenRecords;
 
     /** If {@code padded}, spaces around cells are layout and are dropped. Otherwise they are part of the value. */
-    CsvLines(DataFile file, char separator, boolean padded) throws IOException {
+    CsvLines(DataFile file, char separator, boolean padded, Quotes quotes) throws IOException {
         this.file = file;
         this.separator = separator;
         this.padded = padded;
+        this.quotes = quotes;
         reader = open();
         records = reader.iterator();
     }
@@ -65,12 +79,17 @@ final class CsvLines implements Closeable {
         } catch (UncheckedIOException e) {
             throw file.unreadable(requireNonNull(e.getCause()));
         } catch (CsvParseException _) {
-            if (brokenLine > 0 || ++brokenRecords > MAX_BROKEN_RECORDS) {
-                throw new BadInput(file.at(Math.max(brokenLine, cells.line)) + "reading stops here: " + BROKEN);
-            }
-            brokenLine = cells.line;
-            return new Line(brokenLine, new String[0], BROKEN);
+            return refuse(Math.max(brokenLine, cells.line));
         }
+    }
+
+    /** Gives up the record that starts on this line, so that the next one starts on the line after it. */
+    Line refuse(long line) {
+        if (brokenLine > 0 || ++brokenRecords > MAX_BROKEN_RECORDS) {
+            throw new BadInput(file.at(line) + "reading stops here: " + BROKEN);
+        }
+        brokenLine = line;
+        return Line.refused(line, BROKEN);
     }
 
     @Override
@@ -91,6 +110,7 @@ final class CsvLines implements Closeable {
         try {
             return CsvReader.builder()
                     .fieldSeparator(separator)
+                    .quoteCharacter(quotes == Quotes.CSV ? '"' : NO_QUOTE)
                     .detectBomHeader(true)
                     .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -117,11 +137,13 @@ final class CsvLines implements Closeable {
         private final String[] texts = new String[MAX_CELLS];
         private long line;
         private int chars;
+        private boolean runsOn;
 
         @Override
         protected void handleBegin(long startingLine) {
             line = startingLine;
             chars = 0;
+            runsOn = false;
         }
 
         @Override
@@ -131,7 +153,9 @@ final class CsvLines implements Closeable {
                 throw new CsvParseException(BROKEN);
             }
             var text = new String(buffer, offset, length);
-            if (!quoted) {
+            if (quoted) {
+                runsOn |= text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0;
+            } else {
                 text = padded ? text.strip() : text;
                 text = text.equals("null") || text.equals("NULL") ? "" : text;
             }
@@ -145,7 +169,7 @@ final class CsvLines implements Closeable {
 
         @Override
         protected Line buildRecord() {
-            return new Line(line, Arrays.copyOf(texts, getFieldCount()), null);
+            return new Line(line, Arrays.copyOf(texts, getFieldCount()), runsOn, null);
         }
     }
 }

@@ -2,6 +2,7 @@ package ringwatch.tools.dataset;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The files of a data set, in the order they are loaded: history comes last, so that a backtest of it sees the flags. */
@@ -12,6 +13,12 @@ enum FileKind {
     FLAGS(List.of("subject", "flag"), List.of("remove")),
     HISTORY(List.of("id", "payer", "payee", "amount", "time"), List.of("currency", "payee_country")),
     LIVE(List.of("id", "payer", "payee", "amount"), List.of("time", "currency", "payee_country"));
+
+    private static final Pattern ANY = Pattern.compile(".+");
+    private static final Pattern KEYWORD = Pattern.compile("(?i)\"?(mule|exempt|phone|email|address|device)\"?");
+    private static final Pattern TWO_LETTERS = Pattern.compile("\\p{Alpha}{2}");
+    private static final Pattern NUMBER = Pattern.compile("[+.-]?\\d[\\d\\h.,'\\u2019eE+-]*");
+
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
     private final List<String> required, columns;
 
@@ -27,6 +34,27 @@ enum FileKind {
     /** The required ones first. */
     List<String> columns() {
         return columns;
+    }
+
+    /** The column by which a row is best told from prose. */
+    String tellingColumn() {
+        return switch (this) {
+            case ACCOUNTS -> "account";
+            case IDENTIFIERS -> "kind";
+            case HIGH_RISK -> "country";
+            case FLAGS -> "flag";
+            case HISTORY, LIVE -> "amount";
+        };
+    }
+
+    /** Matches all that this column may hold, and some more. */
+    Pattern tellingValue() {
+        return switch (this) {
+            case ACCOUNTS -> ANY;
+            case IDENTIFIERS, FLAGS -> KEYWORD;
+            case HIGH_RISK -> TWO_LETTERS;
+            case HISTORY, LIVE -> NUMBER;
+        };
     }
 
     String fileName() {

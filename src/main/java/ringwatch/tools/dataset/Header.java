@@ -2,7 +2,6 @@ package ringwatch.tools.dataset;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -10,29 +9,39 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
+import ringwatch.tools.dataset.ReadOptions.Quotes;
 
 /**
  * The line of a CSV file that names its columns.
  *
+ * @param afterBlank a blank line stands above it
  * @param names as they are written
  * @param sources one for each of the kind's columns
  */
-record Header(long line, char separator, List<String> names, List<Source> sources) {
+record Header(long line, boolean afterBlank, char separator, List<String> names, List<Source> sources) {
     private static final String SEPARATORS = ",;\t|";
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final int MAX_LINES_ABOVE = 50;
 
-    /** The first line that, under some separator, names every required column. What stands above it is a title. */
+    /** The line that, under some separator, names every required column. What stands above it is a title. */
     static Header find(DataFile file, FileKind kind, Map<String, String> mapping) throws IOException {
         var candidates = new ArrayList<Header>();
         for (int i = 0; i < SEPARATORS.length(); i++) {
             candidates.addAll(candidates(file, SEPARATORS.charAt(i), kind, mapping));
         }
-        var header = candidates.stream()
-                .min(Comparator.comparingInt((Header h) -> h.missing(kind).size())
-                        .thenComparing(h -> !h.namesAny())
-                        .thenComparingLong(Header::line)
-                        .thenComparingInt(h -> -h.names.size()))
-                .orElseThrow(() -> new BadInput(file.path() + " is empty or not CSV: it has no header line"));
+        if (candidates.isEmpty()) {
+            throw new BadInput(file.path() + " is empty or not CSV: it has no header line");
+        }
+        candidates.sort(Comparator.comparingInt((Header h) -> h.missing(kind).size())
+                .thenComparing(h -> !h.namesAny())
+                .thenComparingLong(Header::line)
+                .thenComparingInt(h -> -h.names.size()));
+        var header = candidates.getFirst();
+        for (var later : candidates) {
+            if (later.isComplete(kind) && later.makesATitleOf(header)) {
+                header = later;
+            }
+        }
         var missing = header.missing(kind);
         if (!missing.isEmpty()) {
             throw new BadInput(file.at(header.line) + "the header has no column " + String.join(", ", missing)
@@ -64,7 +73,7 @@ record Header(long line, char separator, List<String> names, List<Source> source
     }
 
     boolean has(String given) {
-        return !Source.of(given, names.stream().map(Header::normal).toList()).equals(Source.NONE);
+        return !Source.of(given, normal(names)).equals(Source.NONE);
     }
 
     List<String> ignored() {
@@ -78,26 +87,30 @@ record Header(long line, char separator, List<String> names, List<Source> source
     private static List<Header> candidates(DataFile file, char separator, FileKind kind, Map<String, String> mapping)
             throws IOException {
         var found = new ArrayList<Header>();
-        try (var lines = new CsvLines(file, separator, false)) {
+        try (var lines = new CsvLines(file, separator, false, Quotes.CSV)) {
+            long below = 1;
             for (int i = 0; i <= MAX_LINES_ABOVE; i++) {
                 var line = lines.next();
                 if (line == null) {
                     break;
                 }
                 if (line.problem() == null) {
-                    var header = of(line, separator, kind, mapping);
-                    found.add(header);
-                    if (header.missing(kind).isEmpty() && header.namesAny()) {
-                        break;
-                    }
+                    found.add(of(line, line.number() > below, separator, kind, mapping));
                 }
+                below = line.runsOn() ? Long.MAX_VALUE : line.number() + 1;
+            }
+        } catch (BadInput e) {
+            // Below a header, the reading that counts stops at the same place, and says why after the rows before it.
+            if (found.stream().noneMatch(header -> header.isComplete(kind))) {
+                throw e;
             }
         }
         return found;
     }
 
-    private static Header of(CsvLines.Line line, char separator, FileKind kind, Map<String, String> mapping) {
-        var names = Arrays.stream(line.cells()).map(Header::normal).toList();
+    private static Header of(
+            CsvLines.Line line, boolean afterBlank, char separator, FileKind kind, Map<String, String> mapping) {
+        var names = normal(List.of(line.cells()));
         var mapped = kind.columns().stream()
                 .map(column -> mapping.containsKey(column) ? Source.of(mapping.get(column), names) : Source.NONE)
                 .toList();
@@ -112,10 +125,58 @@ record Header(long line, char separator, List<String> names, List<Source> source
                 sources.set(i, Source.of(column, names));
             }
         }
-        return new Header(line.number(), separator, List.of(line.cells()), List.copyOf(sources));
+        return new Header(line.number(), afterBlank, separator, List.of(line.cells()), List.copyOf(sources));
     }
 
-    private Stream<Source.Cell> cells() {
+    /** A report's filter, such as {@code Account,(All)}, can name all that a file needs. */
+    private boolean makesATitleOf(Header earlier) {
+        return line > earlier.line
+                && (known() > earlier.known()
+                        || (known() == earlier.known()
+                                && afterBlank
+                                && !normal(names).equals(normal(earlier.names))));
+    }
+
+    private long known() {
+        return cells().filter(Source.Cell::named).count();
+    }
+
+    private boolean isComplete(FileKind kind) {
+        return missing(kind).isEmpty() && namesAny();
+    }
+
+    /** Whether the line has the name of the first column in its place, or has the same names in another order. */
+    boolean isLike(CsvLines.Line row) {
+        for (var source : sources) {
+            for (var piece : source.pieces()) {
+                if (piece instanceof Source.Cell cell && cell.named()) {
+                    var text = cell.in(row);
+                    return isNamePossible(text)
+                            && (normal(text).equals(normal(names.get(cell.place())))
+                                    || (row.cells().length >= namedWidth()
+                                            && normal(names).containsAll(normal(List.of(row.cells())))));
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Spares nearly every row the patterns. */
+    private boolean isNamePossible(String text) {
+        var word = text.strip();
+        for (var name : names) {
+            if (!word.isEmpty() && name.strip().equalsIgnoreCase(word)) {
+                return true;
+            }
+        }
+        return text.startsWith(BYTE_ORDER_MARK);
+    }
+
+    boolean isSameAs(CsvLines.Line row) {
+        return normal(List.of(row.cells())).equals(normal(names));
+    }
+
+    Stream<Source.Cell> cells() {
         return sources.stream().flatMap(source -> source.cells().stream());
     }
 
@@ -130,7 +191,7 @@ record Header(long line, char separator, List<String> names, List<Source> source
     }
 
     private void requireEachOnce(DataFile file) {
-        var normal = names.stream().map(Header::normal).toList();
+        var normal = normal(names);
         cells().filter(Source.Cell::named).map(Source.Cell::place).forEach(place -> {
             int last = normal.lastIndexOf(normal.get(place));
             if (last != place) {
@@ -141,8 +202,12 @@ record Header(long line, char separator, List<String> names, List<Source> source
         });
     }
 
+    private static List<String> normal(List<String> names) {
+        return names.stream().map(Header::normal).toList();
+    }
+
     /** {@code Payee Country} and {@code payeeCountry} are {@code payee_country}. */
     static String normal(String name) {
-        return name.replaceAll("[\\s\\p{Z}_\"-]", "").toLowerCase(Locale.ROOT);
+        return name.replaceAll("[\\s\\p{Z}\\uFEFF_\"-]", "").toLowerCase(Locale.ROOT);
     }
 }

@@ -11,6 +11,8 @@ import java.util.OptionalInt;
  * @param timeUnit of times that are numbers since 1970
  * @param roundTo how many decimals of an amount to keep
  * @param exactExponents an amount such as {@code 1.5e+07} has all its digits
+ * @param quotes what a quote means in a file that does not show it
+ * @param hasThreeDecimals the currency has, so {@code 1.234} is how its amounts are written
  */
 public record ReadOptions(
         Map<String, String> columns,
@@ -18,20 +20,20 @@ public record ReadOptions(
         Optional<DateOrder> dateOrder,
         Optional<EpochUnit> timeUnit,
         OptionalInt roundTo,
-        boolean exactExponents) {
+        boolean exactExponents,
+        Optional<Quotes> quotes,
+        boolean hasThreeDecimals) {
     public static final ReadOptions NONE = new ReadOptions(Map.of(), Optional.empty(), Optional.empty());
 
     /** For files whose times are dates, and whose amounts are exact. */
     public ReadOptions(Map<String, String> columns, Optional<DecimalMark> decimalMark, Optional<DateOrder> dateOrder) {
-        this(columns, decimalMark, dateOrder, Optional.empty(), OptionalInt.empty(), false);
+        this(columns, decimalMark, dateOrder, Optional.empty(), OptionalInt.empty(), false, Optional.empty(), false);
     }
 
-    /** Empty if nothing is said about amounts and times. */
-    String aboutValues() {
-        return new ReadOptions(Map.of(), decimalMark, dateOrder, timeUnit, roundTo, exactExponents).equals(NONE)
-                ? ""
-                : " " + decimalMark.isPresent() + dateOrder.isPresent()
-                        + timeUnit.map(Enum::name).orElse("") + roundTo.orElse(-1) + exactExponents;
+    /** Whether a quote opens a cell, which may then hold separators and line breaks, or is text like any other. */
+    public enum Quotes {
+        CSV,
+        NONE
     }
 
     /** What stands between an amount's whole units and its fraction. */

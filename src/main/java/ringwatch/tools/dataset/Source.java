@@ -15,7 +15,11 @@ record Source(List<Piece> pieces) {
     sealed interface Piece {}
 
     /** It is {@code named} if the header gave its place, and not the user. */
-    record Cell(int place, boolean named) implements Piece {}
+    record Cell(int place, boolean named) implements Piece {
+        String in(CsvLines.Line line) {
+            return place < line.cells().length ? line.cells()[place] : "";
+        }
+    }
 
     record LineNumber() implements Piece {}
 
@@ -67,7 +71,7 @@ record Source(List<Piece> pieces) {
         var text = "";
         for (int i = 0; i < pieces.size(); i++) {
             var next = switch (pieces.get(i)) {
-                case Cell cell -> cell.place < line.cells().length ? line.cells()[cell.place] : "";
+                case Cell cell -> cell.in(line);
                 case LineNumber _ -> Long.toString(line.number());
                 case Text fixed -> fixed.text;
             };

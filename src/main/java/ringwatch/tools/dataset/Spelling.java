@@ -36,7 +36,13 @@ final class Spelling<C> {
         return stated;
     }
 
-    Optional<C> soFar() {
+    /** Whether the file needs the user's word, since it shows both ways. */
+    boolean isMixed() {
+        learnAll.run();
+        return shown.size() > 1;
+    }
+
+    private Optional<C> soFar() {
         return stated.or(() -> shown.size() == 1 ? shown.stream().findAny() : Optional.empty());
     }
 }

@@ -9,16 +9,19 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Fields;
+import ringwatch.base.input.Names;
+import ringwatch.base.input.NonValues;
+import ringwatch.tools.dataset.ReadOptions.Quotes;
 
 /** A CSV file whose header and spellings are known. Its rows give their fields as the API would take them. */
 final class Table {
-    private static final int SAMPLE_ROWS = 1000;
     private static final char UNDECODABLE = '\uFFFD';
 
     private final DataFile file;
     private final FileKind kind;
     private final Header header;
-    private final String reading;
+    private final ReadOptions options;
+    private final Optional<Quotes> quotes;
     private final int namedWidth;
     private final AmountCells amounts;
     private final TimeCells times;
@@ -29,17 +32,23 @@ final class Table {
         this.kind = kind;
         header = Header.find(file, kind, options.columns());
         namedWidth = header.namedWidth();
+        this.options = options;
         amounts = new AmountCells(options, header.separator() == ',', this::learnAll);
         times = new TimeCells(options, this::learnAll);
-        boolean hasValues = kind.columns().contains("amount");
-        if (hasValues) {
-            learn(SAMPLE_ROWS);
+        quotes = options.quotes().isPresent() && hasStrayQuotes() ? options.quotes() : Optional.empty();
+    }
+
+    /** The option is meant for such files alone, and must not make a new file of the data set's others. */
+    private boolean hasStrayQuotes() throws IOException {
+        try (var records = new Records(file, kind, header, Optional.empty())) {
+            var line = records.next();
+            while (line != null && !records.hasStrayQuotes()) {
+                line = records.next();
+            }
+            return records.hasStrayQuotes();
+        } catch (BadInput _) {
+            return false; // The reading that counts stops at the same place, and says why.
         }
-        // The sample says nothing that the bytes do not. It is here so that a file keeps the digest that 0.1.0 gave it.
-        reading = kind + " " + header.separator() + header.sources() + " "
-                + amounts.spelling().soFar().map(Enum::name).orElse("") + " "
-                + times.spelling().soFar().map(Enum::name).orElse("")
-                + (hasValues ? options.aboutValues() : "");
     }
 
     /** A mapping with a slip of the pen would otherwise drop an optional column without a word. */
@@ -68,9 +77,17 @@ final class Table {
                 : Optional.of(file.path().getFileName() + ": ignoring the columns " + String.join(", ", ignored));
     }
 
-    /** All that decides what the file's bytes mean. */
-    String reading() {
-        return reading;
+    Header header() {
+        return header;
+    }
+
+    ReadOptions options() {
+        return options;
+    }
+
+    /** Empty if the user has not said, or the file does not need it. */
+    Optional<Quotes> quotes() {
+        return quotes;
     }
 
     Rows rows() throws IOException {
@@ -87,7 +104,7 @@ final class Table {
     private synchronized void learnAllOnce() {
         try {
             if (!learntAll) {
-                learn(Long.MAX_VALUE);
+                learn();
                 learntAll = true;
             }
         } catch (IOException e) {
@@ -95,14 +112,10 @@ final class Table {
         }
     }
 
-    private void learn(long maxRows) throws IOException {
+    private void learn() throws IOException {
         try (var rows = new Rows(new DataFile(file.path()))) {
-            for (long i = 0; i < maxRows; i++) {
-                var row = rows.next();
-                if (row == null) {
-                    return;
-                }
-                if (row.problem == null) {
+            for (var row = rows.next(); row != null; row = rows.next()) {
+                if (row.fits()) {
                     amounts.learn(row.cell("amount"));
                     times.learn(row.cell("time"));
                 }
@@ -114,25 +127,22 @@ final class Table {
 
     /** One pass over the rows below the header. */
     final class Rows implements Closeable {
-        private final CsvLines lines;
+        private final Records records;
 
         private Rows(DataFile file) throws IOException {
-            lines = new CsvLines(file, header.separator(), header.padded());
+            records = new Records(file, kind, header, quotes);
         }
 
         /** Null at the end. */
         @Nullable
         Row next() throws IOException {
-            var line = lines.next();
-            while (line != null && line.number() <= header.line()) {
-                line = lines.next();
-            }
-            return line == null ? null : new Row(line);
+            var line = records.next();
+            return line == null ? null : new Row(line, records.isRecounted());
         }
 
         @Override
         public void close() throws IOException {
-            lines.close();
+            records.close();
         }
     }
 
@@ -141,9 +151,11 @@ final class Table {
         private final long line;
         private final String[] cells = new String[header.sources().size()];
         private final @Nullable String problem;
+        private final boolean isRecounted;
         private int chars;
 
-        private Row(CsvLines.Line record) {
+        private Row(CsvLines.Line record, boolean isRecounted) {
+            this.isRecounted = isRecounted;
             line = record.number();
             problem = record.problem() != null ? record.problem() : misfit(record.cells());
             for (int i = 0; i < cells.length; i++) {
@@ -160,6 +172,39 @@ final class Table {
 
         int chars() {
             return chars;
+        }
+
+        boolean fits() {
+            return problem == null;
+        }
+
+        /** Whether earlier releases counted the rows up to this one in another way. */
+        boolean isRecounted() {
+            return isRecounted;
+        }
+
+        /** Whether every release that read the file took this row, given that this one does. */
+        boolean wasAlwaysTaken() {
+            for (int i = 0; i < cells.length; i++) {
+                var cell = cells[i];
+                boolean taken = switch (kind.columns().get(i)) {
+                    case "amount" -> amounts.wasAlwaysTaken(cell);
+                    case "time" -> times.wasAlwaysTaken(cell);
+                    case "country", "payee_country", "currency", "remove" ->
+                        cell.isBlank() || isCode(kind.columns().get(i), cell.strip());
+                    case "bank", "value" -> true;
+                    default -> cell.replace(" ", "").length() <= Names.MAX_ID_CHARS;
+                };
+                if (!taken) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        /** As against a mark for none, which is absent today. */
+        private static boolean isCode(String column, String text) {
+            return column.equals("remove") ? text.matches("(?i)true|false") : !NonValues.isNone(text);
         }
 
         /** As it is written; empty if there is none. */

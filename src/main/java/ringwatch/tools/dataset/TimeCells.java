@@ -20,7 +20,7 @@ final class TimeCells {
     private static final String CLOCK = "(?:T|,? +)(?<h>\\d\\d?):(?<min>\\d\\d)(?::(?<s>\\d\\d)(?:[.,](?<f>\\d+))?)?"
             + "\\h*(?<half>[AP]M)?\\h*(?<zone>Z|UTC|GMT|(?<sign>[+-])(?<zh>\\d\\d)(?::?(?<zm>\\d\\d))?)?";
     private static final Pattern YEAR_FIRST = spelled("(?<y>\\d{4})[-/.](?<m>\\d\\d?)[-/.](?<d>\\d\\d?)");
-    private static final Pattern DOTTED = spelled("(?<d>\\d\\d?)\\.(?<m>\\d\\d?)\\.(?<y>\\d{4})");
+    private static final Pattern DOTTED = spelled("(?<a>\\d\\d?)\\.(?<b>\\d\\d?)\\.(?<y>\\d{4})");
     private static final Pattern DAY_THEN_NAME = spelled("(?<d>\\d\\d?)[ -](?<m>[A-Z]{3,9})[ -](?<y>\\d{4})");
     private static final Pattern NAME_THEN_DAY = spelled("(?<m>[A-Z]{3,9}) (?<d>\\d\\d?),? (?<y>\\d{4})");
     private static final Pattern EITHER_FIRST = spelled("(?<a>\\d\\d?)[-/](?<b>\\d\\d?)[-/](?<y>\\d{4})");
@@ -34,26 +34,51 @@ final class TimeCells {
     private static final int TO_SECONDS_CHARS = "2027-01-05T10:00:00".length();
 
     private final Spelling<DateOrder> order;
+
+    /** Dates with dots have the day first, unless they themselves or the user say otherwise. */
+    private final Spelling<DateOrder> dottedOrder;
+
     private final Optional<EpochUnit> unit;
 
     TimeCells(ReadOptions options, Runnable learnAll) {
         order = new Spelling<>(options.dateOrder(), learnAll);
+        dottedOrder = new Spelling<>(options.dateOrder(), learnAll);
         unit = options.timeUnit();
     }
 
-    Spelling<DateOrder> spelling() {
-        return order;
+    void learn(String cell) {
+        shownBy(cell).ifPresent(order::shows);
+        shownBy(DOTTED, cell).ifPresent(dottedOrder::shows);
     }
 
-    void learn(String cell) {
-        var parts = EITHER_FIRST.matcher(cell.strip());
-        if (parts.matches()) {
-            int first = number(parts, "a");
-            int second = number(parts, "b");
-            if (first > MONTHS != second > MONTHS) {
-                order.shows(first > MONTHS ? DateOrder.DMY : DateOrder.MDY);
-            }
+    /** Empty unless the date has slashes or dashes, and only one of its first two numbers can be a month. */
+    static Optional<DateOrder> shownBy(String cell) {
+        return shownBy(EITHER_FIRST, cell);
+    }
+
+    private static Optional<DateOrder> shownBy(Pattern spelling, String cell) {
+        var parts = spelling.matcher(cell.strip());
+        if (!parts.matches() || number(parts, "a") > MONTHS == number(parts, "b") > MONTHS) {
+            return Optional.empty();
         }
+        return Optional.of(number(parts, "a") > MONTHS ? DateOrder.DMY : DateOrder.MDY);
+    }
+
+    /** Of a date with slashes or dashes. */
+    static boolean readsBothWays(String cell) {
+        var parts = EITHER_FIRST.matcher(cell.strip());
+        return parts.matches() && readsBothWays(number(parts, "a"), number(parts, "b"));
+    }
+
+    private static boolean readsBothWays(int first, int second) {
+        return first != second && first <= MONTHS && second <= MONTHS;
+    }
+
+    /** Whether every release takes the cell, also without the option that only says what the file shows. */
+    boolean wasAlwaysTaken(String cell) {
+        return isPlain(cell)
+                || !(shownBy(DOTTED, cell).equals(Optional.of(DateOrder.MDY))
+                        || (readsBothWays(cell) && order.isMixed()));
     }
 
     /** Safe on any thread. */
@@ -62,19 +87,21 @@ final class TimeCells {
             return cell;
         }
         var text = COMPACT.matcher(cell.strip()).replaceFirst("$1-$2-$3T$4:$5:$6");
-        for (var spelling : new Pattern[] {YEAR_FIRST, DOTTED, DAY_THEN_NAME, NAME_THEN_DAY}) {
+        for (var spelling : new Pattern[] {YEAR_FIRST, DAY_THEN_NAME, NAME_THEN_DAY}) {
             var parts = spelling.matcher(text);
             if (parts.matches()) {
                 return write(parts, month(parts.group("m")), number(parts, "d")).orElse(cell);
             }
         }
-        var parts = EITHER_FIRST.matcher(text);
+        boolean isDotted = DOTTED.matcher(text).matches();
+        var parts = (isDotted ? DOTTED : EITHER_FIRST).matcher(text);
         if (!parts.matches()) {
             return withoutDate(text).orElse(cell);
         }
         int first = number(parts, "a");
         int second = number(parts, "b");
-        return (dayFirst(text, first, second) ? write(parts, second, first) : write(parts, first, second)).orElse(cell);
+        return (dayFirst(text, isDotted, first, second) ? write(parts, second, first) : write(parts, first, second))
+                .orElse(cell);
     }
 
     private Optional<String> withoutDate(String text) {
@@ -97,9 +124,11 @@ final class TimeCells {
         return Optional.of(Times.format(micros.longValue()));
     }
 
-    private boolean dayFirst(String text, int first, int second) {
-        boolean bothWays = first != second && first <= MONTHS && second <= MONTHS;
-        var known = bothWays ? order.convention(Optional.empty()) : order.stated();
+    private boolean dayFirst(String text, boolean isDotted, int first, int second) {
+        boolean bothWays = readsBothWays(first, second);
+        var known = !bothWays
+                ? order.stated()
+                : isDotted ? dottedOrder.convention(Optional.of(DateOrder.DMY)) : order.convention(Optional.empty());
         if (known.isEmpty() && bothWays) {
             throw new BadInput("time: in \"" + BadInput.shown(text)
                     + "\" the day or the month may come first. Give --date-order dmy or --date-order mdy");

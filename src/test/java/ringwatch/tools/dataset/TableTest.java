@@ -103,8 +103,64 @@ class TableTest {
                 .contains("--decimal-mark");
         assertThat(read(unclear.getBytes(UTF_8), stated).getFirst())
                 .isEqualTo("T1 A>B 120 2026-01-02T10:00:00.000000Z");
-        assertThat(read(HEADER + "T1,A,B,1.200,2026-01-02T10:00:00Z"))
-                .containsExactly("T1 A>B 120 2026-01-02T10:00:00.000000Z");
+    }
+
+    @Test
+    void aPointBeforeThreeDigitsIsDecimalWithoutAHintOnlyInACurrencyOfThreeDecimals() throws IOException {
+        var text = HEADER + "T1,A,B,1.200,\nT2,A,B,250,";
+        var dinars = new ReadOptions(
+                Map.of(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                OptionalInt.empty(),
+                false,
+                Optional.empty(),
+                true);
+
+        assertThat(read(text).getFirst()).contains("--decimal-mark");
+        assertThat(read(text.getBytes(UTF_8), dinars).getFirst()).startsWith("T1 A>B 120 ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "+3.000",
+                "+ 3.000",
+                "3.000                                         ",
+                "\u00a03.000\u00a0",
+                "+3000,00",
+                "+3.000,00"
+            })
+    void aSignOrPaddingDoesNotChangeAnAmount(String amount) throws IOException {
+        var text = "id;payer;payee;amount;time\nT1;A;B;" + amount + ";\n";
+        var comma = new ReadOptions(Map.of(), Optional.of(DecimalMark.COMMA), Optional.empty());
+
+        assertThat(read(text + "T2;A;B;+0,50;").getFirst()).startsWith("T1 A>B 300000 ");
+        assertThat(read(text.getBytes(UTF_8), comma).getFirst()).startsWith("T1 A>B 300000 ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"003.000", "1234.500", "++3.000", "+ +3.000"})
+    void aPointThatMayMarkThousandsIsNeverDecimalAgainstTheUsersWord(String amount) throws IOException {
+        var comma = new ReadOptions(Map.of(), Optional.of(DecimalMark.COMMA), Optional.empty());
+
+        assertThat(read((HEADER + "T1,A,B," + amount + ",").getBytes(UTF_8), comma)
+                        .getFirst())
+                .startsWith("2: amount");
+    }
+
+    @Test
+    void aDateWithDotsHasItsDayFirstUnlessTheUserOrTheFileSaysOtherwise() throws IOException {
+        var text = HEADER + "T1,A,B,5,06.03.2026 10:00\n";
+        var monthFirst = new ReadOptions(Map.of(), Optional.empty(), Optional.of(DateOrder.MDY));
+
+        assertThat(read(text).getFirst()).contains("2026-03-06");
+        assertThat(read(text.getBytes(UTF_8), monthFirst).getFirst()).contains("2026-06-03");
+        assertThat(read(text + "T2,A,B,5,06.13.2026 10:00").getFirst()).contains("2026-06-03");
+        assertThat(read(text + "T2,A,B,5,06.13.2026 10:00\nT3,A,B,5,13.06.2026 10:00")
+                        .getFirst())
+                .contains("--date-order");
     }
 
     @Test
@@ -192,7 +248,14 @@ class TableTest {
     void readsNumbersAsTimesAndInexactAmountsOnlyWhenToldHow() throws IOException {
         var text = HEADER + "T1,A,B,90.126456789,1772359201000\nT2,A,B,1.5e+07,1772359201000.5\nT3,A,B,5,1772359201\n";
         var told = new ReadOptions(
-                Map.of(), Optional.empty(), Optional.empty(), Optional.of(EpochUnit.MS), OptionalInt.of(2), true);
+                Map.of(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.of(EpochUnit.MS),
+                OptionalInt.of(2),
+                true,
+                Optional.empty(),
+                false);
 
         assertThat(read(text.getBytes(UTF_8), told))
                 .satisfiesExactly(

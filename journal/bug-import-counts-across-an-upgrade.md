@@ -1,0 +1,22 @@
+# After an upgrade, `import` called unsaved rows saved, and known files new
+
+**Found by** an independent tester (a model) of the operator's tools. 0.1.0 refused 50 rows with `\N` as a country. Run again after the upgrade, `import` said "100 saved earlier", exited 0, and never saved them.
+A history that 0.1.0 had read with `--date-order` counted as a new file, so what a retention had forgotten came back.
+
+**Cause.** The cluster remembers a chunk by the file's digest, whichever rows were refused. The parser had grown while the digest stayed. The digest did change where it should not:
+with options that 0.1.0 had too, and where 0.1.0 had read past 1,000 rows to settle a spelling.
+
+**Fix.** This reader has a digest of its own, and `FileDigests` also makes those of both earlier releases. If the cluster has chunks under one, the import goes on under it.
+Rows that an earlier reader may have refused, or that it counted into other chunks, are left to a second pass, in which `StoredRows` looks each up.
+One that certainly was never saved is saved. One that may have been removed or forgotten is named, with exit status 1.
+
+| Option | Why not |
+| --- | --- |
+| A new digest alone | Removed flags and forgotten history come back |
+| The parser's version with each chunk | It changes the ledger's stored state, and says nothing of chunks that are there |
+| Send the doubtful rows blindly | The second release saved them under the same digest, and they may have been removed since |
+
+**Test.** `ImporterTest`.
+
+**Cost.** Such a file is read twice, with one request for each doubtful row. A file with `--decimal-mark` or `--date-order` is hashed twice.
+Doubtful identifiers and countries are not looked up, only named.

@@ -1,0 +1,19 @@
+# Two lone quotes swallowed the rows between them
+
+**Found by** an independent tester (a model) of files. In a tab-separated export of 1,000 transfers, row 100's unused memo began with a quote and row 900's ended with one.
+`import` said "200 rows saved, 0 refused" and exited 0, and a ring was approved. `submit` never checked 800 transfers.
+
+**Cause.** Those bytes are valid CSV: one cell of 801 lines. A stray quote was noticed only when the tokeniser failed.
+
+**Fix.** `Records` splits a record of several lines as if its quotes were text, and counts the lines that look like rows, by the column that is least like prose: an amount, a flag, a kind.
+A true note gives one at most. With more than ten, the first line is refused and the others are read. With two to ten, every line is refused and `--quotes` settles it.
+
+| Option | Why not |
+| --- | --- |
+| Suspect any inner line with the header's number of cells | `"12 High St` and `Flat 2,Leeds,UK"` is a true address in a file of three columns. And a swallowed row with a comma too many would still vanish |
+| Always read the inner lines as rows | A payer could write a transfer into a note, and a correctly quoted export would load it |
+| No quoting for tabs and bars | Spreadsheets do quote in tab-separated files |
+
+**Test.** `RecordsTest`, and `ImporterTest.savesTheRowsThatLoneQuotesHidFromAnEarlierRelease`.
+
+**Cost.** A valid file whose note imitates a row needs `--quotes csv`. One whose note imitates ten rows or more is misread without it, with exit status 1.

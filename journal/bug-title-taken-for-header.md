@@ -1,0 +1,13 @@
+# A title was taken for the header, and `high-risk.csv` was skipped
+
+**Found by** an independent tester (a model) of files. Under the title `Account,(All)`, the true header of `accounts.csv` was saved as an account and every customer was dropped, with exit status 0.
+A header that was repeated in joined files became an account too. A data set's `high-risk.csv` was passed over without a word.
+
+**Cause.** The first line with all required columns won, and that file requires one. Files were looked for under their exact names alone.
+
+**Fix.** A later line wins if it names more columns, or as many after a blank line. Without that blank line, a row such as `A1,account` under `account,type` would win.
+A repeat of the header is skipped, and another table's header stops the reading. File names are compared like column names, and other CSV files are named.
+
+**Test.** `RecordsTest.neitherATitleNorASecondHeaderIsTakenForWhatItIsNot`, and `ImporterTest.readsAFileWhoseNameIsSpeltAnotherWayAndNamesThoseThatItDoesNotRead`.
+
+**Cost.** The first 51 lines are always read. An account that is called as its column is, `account`, cannot be imported.

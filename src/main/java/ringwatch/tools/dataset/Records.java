@@ -1,0 +1,146 @@
+package ringwatch.tools.dataset;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.BadInput;
+import ringwatch.tools.dataset.CsvLines.Line;
+import ringwatch.tools.dataset.ReadOptions.Quotes;
+
+/**
+ * One pass over the records below a file's header, in which no row hides inside another.
+ *
+ * <p>Two lone quotes make one valid CSV cell of all the lines between them. So does a payer's note that imitates rows,
+ * and those must not be saved. Only their number tells the two apart.
+ */
+final class Records implements Closeable {
+    /** Banks pass on a few hundred characters of a payer's text. */
+    private static final int MAX_ROWS_IN_A_NOTE = 10;
+
+    private final DataFile file;
+    private final FileKind kind;
+    private final Header header;
+    private final boolean trustsQuotes;
+    private final CsvLines lines;
+    private final Deque<Line> refused = new ArrayDeque<>();
+    private boolean isRecounted;
+    private boolean hasStrayQuotes;
+
+    /** Without {@code quotes} they enclose cells, unless rows would vanish in one. */
+    Records(DataFile file, FileKind kind, Header header, Optional<Quotes> quotes) throws IOException {
+        this.file = file;
+        this.kind = kind;
+        this.header = header;
+        trustsQuotes = quotes.isPresent();
+        lines = new CsvLines(file, header.separator(), header.padded(), quotes.orElse(Quotes.CSV));
+    }
+
+    /** Null at the end. */
+    @Nullable
+    Line next() throws IOException {
+        while (refused.isEmpty()) {
+            var line = lines.next();
+            if (line == null) {
+                return null;
+            } else if (line.runsOn() && !trustsQuotes && line.number() >= header.line() && refuseIfRows(line)) {
+                isRecounted = true;
+                hasStrayQuotes = true;
+            } else if (line.number() > header.line()) {
+                hasStrayQuotes |= line.problem() != null;
+                if (!repeatsHeader(line)) {
+                    return line;
+                }
+                isRecounted = true;
+            }
+        }
+        return refused.remove();
+    }
+
+    /** Whether the records so far differ from a plain reading's, which is how earlier releases cut a file into chunks. */
+    boolean isRecounted() {
+        return isRecounted;
+    }
+
+    /** So far. */
+    boolean hasStrayQuotes() {
+        return hasStrayQuotes;
+    }
+
+    @Override
+    public void close() throws IOException {
+        lines.close();
+    }
+
+    private boolean refuseIfRows(Line record) {
+        var inner = linesOf(record);
+        long rows = inner.stream()
+                .filter(line -> line.number() == header.line() || looksLikeRow(line))
+                .count();
+        if (rows > MAX_ROWS_IN_A_NOTE) {
+            refused.add(lines.refuse(record.number()));
+        } else if (rows > 1) {
+            var problem = "lines " + record.number() + " to " + inner.getLast().number()
+                    + " may be several rows with stray quotes, or one row with a cell of several lines."
+                    + " Give --quotes none or --quotes csv";
+            inner.forEach(line -> refused.add(Line.refused(line.number(), problem)));
+        }
+        return rows > 1;
+    }
+
+    /** The record's lines that are not blank, as if the quotes around its line breaks were text. */
+    private List<Line> linesOf(Line record) {
+        var separator = Pattern.quote(String.valueOf(header.separator()));
+        var found = new ArrayList<List<String>>();
+        found.add(new ArrayList<>());
+        for (var cell : record.cells()) {
+            var pieces = cell.split("\r\n|[\r\n]", -1);
+            for (int i = 0; i < pieces.length; i++) {
+                if (i > 0) {
+                    found.add(new ArrayList<>());
+                }
+                found.getLast()
+                        .addAll(pieces.length == 1 ? List.of(cell) : Arrays.asList(pieces[i].split(separator, -1)));
+            }
+        }
+        var inner = new ArrayList<Line>();
+        for (int i = 0; i < found.size(); i++) {
+            if (!found.get(i).stream().allMatch(String::isBlank)) {
+                inner.add(new Line(record.number() + i, found.get(i).toArray(String[]::new), false, null));
+            }
+        }
+        return inner;
+    }
+
+    /** A record with a true note has one such line at most, since it has one amount, flag or kind. */
+    private boolean looksLikeRow(Line line) {
+        if (line.cells().length < header.namedWidth()) {
+            return false;
+        }
+        var telling = header.sources().get(kind.columns().indexOf(kind.tellingColumn()));
+        if (kind != FileKind.ACCOUNTS && !telling.cells().isEmpty()) {
+            return kind.tellingValue().matcher(telling.read(line, ":").strip()).matches();
+        }
+        // Prose has a space after its commas.
+        return line.cells().length <= header.names().size()
+                && (header.padded()
+                        || header.cells().noneMatch(cell -> cell.in(line).matches(" +\\S.*")));
+    }
+
+    /** Files that were joined have a header each. */
+    private boolean repeatsHeader(Line line) {
+        if (!header.isLike(line)) {
+            return false;
+        } else if (!header.isSameAs(line)) {
+            throw new BadInput(file.at(line.number()) + "reading stops here: this is a header, and not the same as that"
+                    + " on line " + header.line() + ". Give each table a file of its own, with no title");
+        }
+        return true;
+    }
+}

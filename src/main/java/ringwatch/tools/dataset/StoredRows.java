@@ -1,0 +1,118 @@
+package ringwatch.tools.dataset;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.Times;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+import ringwatch.client.Call;
+import ringwatch.client.Reply;
+import ringwatch.client.RingwatchClient;
+import tools.jackson.databind.JsonNode;
+
+/** Asks a cluster about rows of which its memory of chunks does not tell whether they were saved. */
+final class StoredRows {
+    private static final int AT_ONCE = 64;
+    private static final int NOT_FOUND = 404;
+
+    enum State {
+        SAVED,
+        /** So saving it now undoes nothing, and brings nothing back. */
+        NEVER_SAVED,
+        ID_TAKEN,
+        /** It is not in force: it was never saved, or was changed, removed or forgotten since. */
+        UNKNOWN
+    }
+
+    private final RingwatchClient client;
+
+    StoredRows(RingwatchClient client) {
+        this.client = client;
+    }
+
+    List<State> of(List<Event> events) {
+        var states = events.stream()
+                .gather(Gatherers.windowFixed(AT_ONCE))
+                .flatMap(some -> some.stream().map(this::ask).toList().stream().map(CompletableFuture::join))
+                .toList();
+        // Asked last, so that it covers what was forgotten meanwhile.
+        if (!states.contains(State.NEVER_SAVED) || !(events.getFirst() instanceof Event.History) || !hasForgotten()) {
+            return states;
+        }
+        return states.stream()
+                .map(state -> state == State.NEVER_SAVED ? State.UNKNOWN : state)
+                .toList();
+    }
+
+    private boolean hasForgotten() {
+        var retention = client.get("/v1/retention").join().orThrow().json();
+        return retention.required("records_forgotten_through").asLong() > 0;
+    }
+
+    private CompletableFuture<State> ask(Event event) {
+        return switch (event) {
+            case Event.History(var transfer) ->
+                client.transfer(transfer.id().toString()).thenApply(reply -> stateOf(transfer, reply));
+            case Event.Account row -> account(row.account()).thenApply(reply -> stateOf(row, reply));
+            case Event.Flagged flag
+            when flag.flag() != Flag.EXEMPT_IDENTIFIER ->
+                account(flag.subject()).thenApply(reply -> stateOf(flag, reply));
+            default -> CompletableFuture.completedFuture(State.UNKNOWN);
+        };
+    }
+
+    private CompletableFuture<Reply> account(Name account) {
+        return client.get("/v1/accounts/" + Call.encode(account.toString()));
+    }
+
+    private static State stateOf(Transfer transfer, Reply reply) {
+        if (reply.status() == NOT_FOUND) {
+            return State.NEVER_SAVED;
+        }
+        var stored = reply.orThrow().json();
+        boolean isSame = has(stored, "payer", transfer.payer())
+                && has(stored, "payee", transfer.payee())
+                && has(stored, "time", Times.format(transfer.timeMicros()))
+                && has(stored, "payee_country", transfer.payeeCountry())
+                && new BigDecimal(stored.required("amount").asString())
+                                .unscaledValue()
+                                .longValue()
+                        == transfer.amountMinor();
+        return isSame ? State.SAVED : State.ID_TAKEN;
+    }
+
+    private static State stateOf(Event.Account row, Reply reply) {
+        if (reply.status() == NOT_FOUND) {
+            return State.NEVER_SAVED;
+        }
+        var stored = reply.orThrow().json();
+        if (has(stored, "customer", row.customer())
+                && has(stored, "bank", row.bank())
+                && has(stored, "country", row.country())) {
+            return State.SAVED;
+        }
+        return State.UNKNOWN;
+    }
+
+    private static State stateOf(Event.Flagged flag, Reply reply) {
+        var label = flag.flag() == Flag.MULE ? "mule" : "exempt";
+        boolean isSet = reply.status() != NOT_FOUND
+                && reply.orThrow()
+                        .json()
+                        .required("flags")
+                        .valueStream()
+                        .anyMatch(set -> set.asString().equals(label));
+        return isSet == flag.remove() ? State.UNKNOWN : State.SAVED;
+    }
+
+    private static boolean has(JsonNode stored, String field, @Nullable Object value) {
+        return Objects.equals(
+                stored.hasNonNull(field) ? stored.get(field).asString() : null, Objects.toString(value, null));
+    }
+}

@@ -1,0 +1,182 @@
+package ringwatch.tools.dataset;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.EventParser;
+import ringwatch.base.model.Event;
+import ringwatch.client.RingwatchClient;
+import ringwatch.tools.dataset.Importer.Tally;
+
+/**
+ * Loads one file of a data set, and counts its rows.
+ *
+ * <p>The cluster remembers a chunk, and not which of its rows were refused. So where it has the file from {@linkplain
+ * FileDigests another reading}, the rows which that may have left out are in doubt. A second pass asks about each.
+ */
+final class TableImport {
+    /** With three bytes to a character, and one more row, this stays below a chunk's limit. */
+    private static final int MAX_CHUNK_CHARS = 500_000;
+
+    private static final String ID_TAKEN = "id: another transfer already has this id";
+    private static final String UNKNOWN = "an earlier import of this file may have left this row out, and it is not in"
+            + " force. Unless it was changed, removed or forgotten since, import it in a new file";
+
+    /** A chunk's valid rows, with their lines, and the causes of the others by line. */
+    private record Parsed(List<Event> events, List<Long> lines, SortedMap<Long, String> problems) {
+        Parsed(SortedMap<Long, String> problems) {
+            this(new ArrayList<>(), new ArrayList<>(), problems);
+        }
+
+        void add(Event event, long line) {
+            events.add(event);
+            lines.add(line);
+        }
+    }
+
+    private final RingwatchClient client;
+    private final EventParser parser;
+    private final Importer.Listener listener;
+    private final Table table;
+    private Tally tally = new Tally(0, 0, 0);
+
+    TableImport(RingwatchClient client, EventParser parser, Importer.Listener listener, Table table) {
+        this.client = client;
+        this.parser = parser;
+        this.listener = listener;
+        this.table = table;
+    }
+
+    /** Tells whether every row is saved. */
+    boolean run() throws IOException {
+        var path = table.file().path();
+        listener.started(path, Files.size(path));
+        table.ignoredColumnsNote().ifPresent(listener::problem);
+        var digests = FileDigests.of(table);
+        var own = new ChunkLoader(client, digests.own());
+        var loader = Stream.concat(
+                        Stream.of(own), digests.others().stream().map(digest -> new ChunkLoader(client, digest)))
+                .max(Comparator.comparingInt(it -> it.savedEarlier().size()))
+                .orElseThrow();
+        var stopped =
+                loader.equals(own) ? loadAll(own) : resume(loader, new ChunkLoader(client, digests.own() + "-rest"));
+        stopped.ifPresent(listener::problem);
+        listener.finished(path, tally);
+        return stopped.isEmpty() && tally.bad() == 0;
+    }
+
+    private Optional<String> loadAll(ChunkLoader loader) throws IOException {
+        return pass(loader, (rows, _) -> loader.add(() -> part(parse(rows.stream()))));
+    }
+
+    private Optional<String> resume(ChunkLoader begun, ChunkLoader rest) throws IOException {
+        var saved = begun.savedEarlier();
+        var stopped = pass(
+                begun,
+                (rows, number) ->
+                        begun.add(() -> part(parse(rows.stream().filter(row -> !isInDoubt(row, number, saved))))));
+        var stored = new StoredRows(client);
+        var stoppedAgain = pass(rest, (rows, number) -> {
+            var missing = sift(parse(rows.stream().filter(row -> isInDoubt(row, number, saved))), stored);
+            rest.add(() -> part(missing));
+        });
+        return stopped.or(() -> stoppedAgain);
+    }
+
+    private static boolean isInDoubt(Table.Row row, int chunk, Set<Integer> saved) {
+        return row.isRecounted() || (saved.contains(chunk) && !row.wasAlwaysTaken());
+    }
+
+    /** Counts the rows that are saved, and leaves those that certainly never were. */
+    private Parsed sift(Parsed doubtful, StoredRows stored) {
+        var missing = new Parsed(doubtful.problems);
+        var states = stored.of(doubtful.events);
+        for (int i = 0; i < states.size(); i++) {
+            long line = doubtful.lines.get(i);
+            switch (states.get(i)) {
+                case SAVED -> count(0, 1, 0);
+                case NEVER_SAVED -> missing.add(doubtful.events.get(i), line);
+                case ID_TAKEN -> missing.problems.put(line, ID_TAKEN);
+                case UNKNOWN -> missing.problems.put(line, UNKNOWN);
+            }
+        }
+        return missing;
+    }
+
+    /** Hands over each chunk's rows with its number, and waits for the loader. Gives the cause if reading stopped early. */
+    private Optional<String> pass(ChunkLoader loader, ObjIntConsumer<List<Table.Row>> each) throws IOException {
+        var chunk = new ArrayList<Table.Row>();
+        var stopped = Optional.<String>empty();
+        try (var rows = table.rows()) {
+            int chars = 0;
+            int number = 0;
+            for (var row = rows.next(); row != null; row = rows.next()) {
+                chunk.add(row);
+                chars += row.chars();
+                if (chunk.size() == ChunkLoader.CHUNK_EVENTS || chars > MAX_CHUNK_CHARS) {
+                    each.accept(List.copyOf(chunk), number++);
+                    chunk.clear();
+                    chars = 0;
+                }
+            }
+            each.accept(List.copyOf(chunk), number);
+        } catch (BadInput e) {
+            // The unfinished chunk stays unsent: after a passing read error, its number would hide the rest of it.
+            stopped = Optional.of(e.getMessage()
+                    + (chunk.isEmpty()
+                            ? ""
+                            : ". Nothing from line " + chunk.getFirst().line() + " on is loaded"));
+        }
+        loader.finish();
+        return stopped;
+    }
+
+    /** Runs on any thread. */
+    private Parsed parse(Stream<Table.Row> rows) {
+        var parsed = new Parsed(new TreeMap<>());
+        rows.forEach(row -> {
+            try {
+                parsed.add(event(row), row.line());
+            } catch (BadInput e) {
+                parsed.problems.put(row.line(), String.valueOf(e.getMessage()));
+            }
+        });
+        return parsed;
+    }
+
+    private ChunkLoader.Part part(Parsed chunk) {
+        long readBytes = table.file().readBytes();
+        return new ChunkLoader.Part(chunk.events, loaded -> {
+            loaded.conflicts().forEach(index -> chunk.problems.put(chunk.lines.get(index), ID_TAKEN));
+            chunk.problems.forEach(
+                    (line, problem) -> listener.problem(table.file().at(line) + problem));
+            int good = chunk.events.size() - loaded.conflicts().size();
+            count(loaded.earlier() ? 0 : good, loaded.earlier() ? good : 0, chunk.problems.size());
+            listener.progress(tally, readBytes);
+        });
+    }
+
+    private void count(int saved, int earlier, int bad) {
+        tally = new Tally(tally.saved() + saved, tally.earlier() + earlier, tally.bad() + bad);
+    }
+
+    private Event event(Table.Row row) {
+        return switch (table.kind()) {
+            case ACCOUNTS -> parser.account(row);
+            case IDENTIFIERS -> parser.identifier(row);
+            case HISTORY -> parser.history(row);
+            case HIGH_RISK -> parser.highRisk(row);
+            case FLAGS -> parser.flag(row);
+            case LIVE -> throw new IllegalStateException("Live transfers are submitted, not imported");
+        };
+    }
+}

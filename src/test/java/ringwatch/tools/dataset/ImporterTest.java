@@ -1,0 +1,229 @@
+package ringwatch.tools.dataset;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.KnownBug;
+import ringwatch.base.input.EventParser;
+import ringwatch.base.input.ImportChunk;
+import ringwatch.base.model.Digests;
+import ringwatch.base.model.Event;
+import ringwatch.client.FakeNode;
+import ringwatch.client.RingwatchClient;
+import ringwatch.tools.dataset.Importer.Tally;
+import ringwatch.tools.dataset.ReadOptions.DateOrder;
+
+class ImporterTest {
+    private static final String HEADER = "id,payer,payee,amount,time,payee_country\n";
+    private static final String DUMP = HEADER + row("H1", "DE") + row("H2", "\\N") + row("H3", "\\N");
+    private static final String HISTORY_AS_READ = "HISTORY ,[0, 1, 2, 3, 4, -1, 5] ";
+
+    @TempDir
+    Path dir;
+
+    private final Map<String, Set<Integer>> chunks = new ConcurrentHashMap<>();
+    private final Map<String, String> readable = new ConcurrentHashMap<>();
+    private final List<Event> saved = new CopyOnWriteArrayList<>();
+    private final FakeNode node = new FakeNode(this::serve);
+    private final List<String> problems = new ArrayList<>();
+    private final List<Tally> tallies = new ArrayList<>();
+    private volatile long forgottenThrough;
+
+    @AfterEach
+    void stop() {
+        node.close();
+    }
+
+    @Test
+    void savesTheRowsThatAnEarlierReleaseRefusedAndNoOthers() throws IOException {
+        importedEarlier("history.csv", DUMP, HISTORY_AS_READ + " ");
+        isStored("H3", "5.00");
+
+        assertThat(load(ReadOptions.NONE)).isTrue();
+
+        assertThat(savedIds()).containsExactly("H2");
+        assertThat(tallies).containsExactly(new Tally(1, 2, 0));
+    }
+
+    @Test
+    void namesARowThatWasEitherRefusedOrForgottenAndOneThatWasMisread() throws IOException {
+        importedEarlier("history.csv", DUMP, HISTORY_AS_READ + " ");
+        isStored("H3", "0.05");
+        forgottenThrough = 1;
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(saved).isEmpty();
+        assertThat(tallies).containsExactly(new Tally(0, 1, 2));
+        assertThat(problems)
+                .satisfiesExactly(
+                        problem -> assertThat(problem).contains("history.csv:3: ", "in a new file"),
+                        problem -> assertThat(problem).contains("history.csv:4: id: another"));
+    }
+
+    @Test
+    void savesTheRowsThatLoneQuotesHidFromAnEarlierRelease() throws IOException {
+        var rows = IntStream.rangeClosed(1, 20)
+                .mapToObj(i -> row("H" + i, "DE," + (i == 2 ? "\"a" : i == 19 ? "b\"" : "")))
+                .collect(Collectors.joining());
+        importedEarlier("history.csv", HEADER.replace("\n", ",memo\n") + rows, HISTORY_AS_READ + " ");
+        readable.put("/v1/transfers/H20", transfer("5.00").replace("null", "\"DE\""));
+
+        load(ReadOptions.NONE);
+
+        assertThat(savedIds()).hasSize(17).startsWith("H3").endsWith("H19");
+        assertThat(tallies).containsExactly(new Tally(17, 2, 1));
+    }
+
+    @Test
+    void setsNoFlagAgainThatMayHaveBeenRemovedButNamesIt() throws IOException {
+        importedEarlier("flags.csv", "subject,flag,remove\nA,mule,\nB,mule,\\N\nC,mule,\\N\n", "FLAGS ,[0, 1, 2]  ");
+        readable.put("/v1/accounts/C", "{\"flags\":[\"mule\"]}");
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(saved).isEmpty();
+        assertThat(problems).singleElement().asString().contains("flags.csv:3: ");
+    }
+
+    @Test
+    void knowsAFileThatTheFirstReleaseReadWithAnOptionOrPastItsFirstRows() throws IOException {
+        var unclear = "H,A,B,5,01/02/2026 10:00,\n";
+        importedEarlier("history.csv", HEADER + unclear, HISTORY_AS_READ + " DMY");
+        assertThat(load(new ReadOptions(Map.of(), Optional.empty(), Optional.of(DateOrder.DMY))))
+                .isTrue();
+
+        importedEarlier(
+                "history.csv", HEADER + unclear.repeat(1500) + "H,A,B,5,13/02/2026 10:00,\n", HISTORY_AS_READ + " DMY");
+        assertThat(load(ReadOptions.NONE)).isTrue();
+
+        assertThat(saved).isEmpty();
+    }
+
+    @Test
+    void aRepeatedRunSavesNothingAlsoWithAnOptionThatSaysWhatTheFileShows() throws IOException {
+        Files.writeString(dir.resolve("history.csv"), HEADER + "H1,A,B,5,13/02/2026 10:00,\n");
+
+        load(ReadOptions.NONE);
+        load(ReadOptions.NONE);
+        load(new ReadOptions(Map.of(), Optional.empty(), Optional.of(DateOrder.DMY)));
+
+        assertThat(tallies).containsExactly(new Tally(1, 0, 0), new Tally(0, 1, 0), new Tally(0, 1, 0));
+    }
+
+    @Test
+    void readsAFileWhoseNameIsSpeltAnotherWayAndNamesThoseThatItDoesNotRead() throws IOException {
+        for (var name : List.of("high-risk.csv", "mules.csv", "flags.xlsx", "live.csv", "README.md")) {
+            Files.writeString(dir.resolve(name), "country\nIR\n");
+        }
+
+        load(ReadOptions.NONE);
+
+        assertThat(saved).containsExactly(new Event.HighRisk("IR", false));
+        assertThat(problems)
+                .map(problem -> problem.split(": not read", -1)[0])
+                .containsExactly("flags.xlsx", "mules.csv");
+    }
+
+    @Test
+    @KnownBug("a changed flags.csv sets all its flags again, also those that were removed since it was last imported")
+    void aChangedFileSavesOnlyItsNewRows() throws IOException {
+        Files.writeString(dir.resolve("flags.csv"), "subject,flag\nA,mule\n");
+        load(ReadOptions.NONE);
+        saved.clear();
+
+        Files.writeString(dir.resolve("flags.csv"), "subject,flag\nA,mule\nB,mule\n");
+        load(ReadOptions.NONE);
+
+        assertThat(saved).hasSize(1);
+    }
+
+    private static String row(String id, String rest) {
+        return id + ",A,B,5,2026-01-01T10:00:00Z," + rest + "\n";
+    }
+
+    /** The digest is made as both earlier releases made it. */
+    private void importedEarlier(String name, String text, String reading) throws IOException {
+        Files.writeString(dir.resolve(name), text);
+        var digest = Digests.sha256().digest(("import 1 " + reading + "\n" + text).getBytes(UTF_8));
+        chunksOf(HexFormat.of().formatHex(digest)).add(0);
+    }
+
+    private void isStored(String id, String amount) {
+        readable.put("/v1/transfers/" + id, transfer(amount));
+    }
+
+    private static String transfer(String amount) {
+        return """
+                {"payer":"A","payee":"B","amount":"%s","time":"2026-01-01T10:00:00.000000Z","payee_country":null}""".formatted(amount);
+    }
+
+    private List<String> savedIds() {
+        return saved.stream()
+                .map(event -> ((Event.History) event).transfer().id().toString())
+                .toList();
+    }
+
+    private Set<Integer> chunksOf(String digest) {
+        return chunks.computeIfAbsent(digest, _ -> ConcurrentHashMap.newKeySet());
+    }
+
+    private boolean load(ReadOptions options) throws IOException {
+        var listener = new Importer.Listener() {
+            @Override
+            public void started(Path file, long bytes) {}
+
+            @Override
+            public void progress(Tally soFar, long readBytes) {}
+
+            @Override
+            public void problem(String message) {
+                problems.add(message);
+            }
+
+            @Override
+            public void finished(Path file, Tally tally) {
+                tallies.add(tally);
+            }
+        };
+        try (var client = new RingwatchClient(FakeNode.settings(node))) {
+            return new Importer(client, new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC), listener)
+                    .load(dir, options);
+        }
+    }
+
+    private void serve(FakeNode.Seen call) {
+        var path = call.request().path();
+        var steps = path.split("/", -1);
+        if (path.equals("/v1/retention")) {
+            call.answer(200, "{\"records_forgotten_through\":" + forgottenThrough + "}");
+        } else if (!steps[2].equals("imports")) {
+            call.answer(readable.containsKey(path) ? 200 : 404, readable.getOrDefault(path, "{}"));
+        } else if (steps.length == 4) {
+            call.answer(200, "{\"chunks\":" + chunksOf(steps[3]) + "}");
+        } else {
+            if (chunksOf(steps[3]).add(Integer.parseInt(steps[4]))) {
+                saved.addAll(ImportChunk.decodeChecked(call.body().getBytes()).events());
+            }
+            call.answer(200, "{\"conflicts\":[]}");
+        }
+    }
+}

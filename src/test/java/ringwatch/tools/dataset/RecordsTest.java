@@ -1,0 +1,146 @@
+package ringwatch.tools.dataset;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.input.BadInput;
+import ringwatch.tools.dataset.ReadOptions.Quotes;
+
+class RecordsTest {
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\t", "|", ",", ";"})
+    void twoLoneQuotesFarApartCostOneRow(String separator) throws IOException {
+        var text = export(100, 10, 90).replace(",", separator);
+
+        var read = read(FileKind.LIVE, text, Optional.empty());
+
+        assertThat(read)
+                .hasSize(100)
+                .filteredOn(row -> !row.startsWith("T"))
+                .singleElement()
+                .asString()
+                .startsWith("11: ");
+        assertThat(read(FileKind.LIVE, text, Optional.of(Quotes.NONE)))
+                .hasSize(100)
+                .allMatch(row -> row.startsWith("T"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n", "\r"})
+    void linesThatMayBeRowsOrOneNoteAreEachNamedUntilTheUserSaysWhich(String lineEnd) throws IOException {
+        var text = export(4, 2, 3).replace("\n", lineEnd);
+
+        assertThat(read(FileKind.LIVE, text, Optional.empty()))
+                .satisfiesExactly(
+                        row -> assertThat(row).isEqualTo("T1"),
+                        row -> assertThat(row).startsWith("3: lines 3 to 4").contains("--quotes"),
+                        row -> assertThat(row).startsWith("4: lines 3 to 4"),
+                        row -> assertThat(row).isEqualTo("T4"));
+        assertThat(read(FileKind.LIVE, text, Optional.of(Quotes.NONE))).containsExactly("T1", "T2", "T3", "T4");
+        assertThat(read(FileKind.LIVE, text, Optional.of(Quotes.CSV))).containsExactly("T1", "T2", "T4");
+    }
+
+    @Test
+    void noRowHidesInAnyKindOfFileWhereverTheQuotesStand() throws IOException {
+        Map.of(
+                        FileKind.FLAGS, "subject,flag,why\nA,mule,\"\nB,mule,x\nC,mule,\"\n",
+                        FileKind.ACCOUNTS, "account,name\nA,\"Big\nB,x\nC,Al\"\n",
+                        FileKind.IDENTIFIERS, "customer,kind,value\nA,address,\"Ivy\nB,phone,1\nC,device,7\"\n",
+                        FileKind.HIGH_RISK, "name,country\n\"x,IR\ny,KP\nz\",MM\n",
+                        FileKind.LIVE, "a,id,payer,payee,amount,b\n\"x,T1,A,B,5,x\nx,T2,A,B,5,x\nx,T3,A,B,5,TV, 55\"\n")
+                .forEach((kind, text) -> assertThat(readUnchecked(kind, text))
+                        .as(text)
+                        .hasSize(3)
+                        .allMatch(row -> row.contains("lines 2 to 4")));
+        assertThat(read(FileKind.LIVE, "id,payer,payee,amount,\"note\nT1,A,B,5,55\"\n", Optional.empty()))
+                .anyMatch(row -> row.startsWith("2: lines 1 to 2"));
+    }
+
+    @Test
+    void aTrueNoteOfSeveralLinesIsOneCell() {
+        Map.of(
+                        FileKind.FLAGS, "subject,flag,why\nA,mule,\"Reported\ntickets 12,13,14\"\n",
+                        FileKind.ACCOUNTS, "account,customer,street\nA,c,\"12 High St\nFlat 2, Leeds, UK\"\n",
+                        FileKind.IDENTIFIERS, "customer,kind,value\nA,address,\"12 High St\nFlat 2,Leeds,UK\"\n",
+                        FileKind.LIVE, "note,id,payer,payee,amount\n\"two\nlines\",A,B,C,5\n")
+                .forEach((kind, text) ->
+                        assertThat(readUnchecked(kind, text)).as(text).containsExactly("A"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Account,(All)\n\naccount,customer\nA,c\n",
+                "Account,(All)\nBranch,North\naccount,customer\nA,c\n",
+                "Account\naccount;customer\nA;c\n",
+                "Account,(All)\n\naccount,note\nA,c\n",
+                "account,type\nA,account\n",
+                "account,customer\nA,c\n\uFEFF\"account\",\"customer\"\n",
+                "account,customer\nA,c\n\nAccount,Customer\n",
+            })
+    void neitherATitleNorASecondHeaderIsTakenForWhatItIsNot(String text) {
+        assertThat(readUnchecked(FileKind.ACCOUNTS, text)).containsExactly("A");
+    }
+
+    @Test
+    void stopsAtTheHeaderOfAnotherTable() {
+        assertThatThrownBy(() -> readUnchecked(FileKind.ACCOUNTS, "account,customer\nA,c\ncustomer,account\nd,B\n"))
+                .hasMessageContainingAll(":3: ", "header");
+    }
+
+    private static String export(int rows, int opening, int closing) {
+        var text = new StringBuilder("id,payer,payee,amount,memo\n");
+        for (int i = 1; i <= rows; i++) {
+            text.append("T%d,A,B,5,%s\n".formatted(i, i == opening ? "\"Invoice" : i == closing ? "TV 55\"" : "rent"));
+        }
+        return text.toString();
+    }
+
+    private List<String> readUnchecked(FileKind kind, String text) {
+        try {
+            return read(kind, text, Optional.empty());
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** Each row's first column, or its line and why it is refused. */
+    private List<String> read(FileKind kind, String text, Optional<Quotes> quotes) throws IOException {
+        var options = new ReadOptions(
+                Map.of(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                OptionalInt.empty(),
+                false,
+                quotes,
+                false);
+        var table = new Table(new DataFile(Files.writeString(dir.resolve("file.csv"), text)), kind, options);
+        var read = new ArrayList<String>();
+        try (var rows = table.rows()) {
+            for (var row = rows.next(); row != null; row = rows.next()) {
+                try {
+                    read.add(row.get(kind.columns().getFirst()));
+                } catch (BadInput e) {
+                    read.add(row.line() + ": " + e.getMessage());
+                }
+            }
+        }
+        return read;
+    }
+}
