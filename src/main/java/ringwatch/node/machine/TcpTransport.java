@@ -34,6 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.model.Member;
+import ringwatch.base.net.Doorway;
 import ringwatch.base.tls.MutualTls;
 import ringwatch.base.wire.Codec;
 import ringwatch.cluster.mesh.Transport;
@@ -87,6 +88,7 @@ final class TcpTransport implements Transport, AutoCloseable {
     private final SentCounts counts = new SentCounts();
     private final Map<Integer, Links> links = new ConcurrentHashMap<>();
     private final Map<Hello, Channel> inbound = new ConcurrentHashMap<>();
+    private final Doorway doorway = Doorway.forNodes();
     private volatile Receiver receiver = (_, _) -> {};
 
     TcpTransport(UUID cluster, Member self, Optional<Credentials> credentials) {
@@ -102,6 +104,7 @@ final class TcpTransport implements Transport, AutoCloseable {
         new ServerBootstrap()
                 .group(ticker(Line.LARGE).loop())
                 .channel(EpollServerSocketChannel.class)
+                .handler(doorway)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, Line.MAIN.waterMark())
                 .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
                 .childHandler(initializer(this::setUpInbound))
@@ -231,6 +234,7 @@ final class TcpTransport implements Transport, AutoCloseable {
                 throw new IOException("The caller wants node " + hello.to + " of cluster " + hello.cluster);
             }
             from = hello.from;
+            doorway.keep(channel);
             channel.deregister()
                     .addListener(_ -> ticker(hello.line)
                             .loop()

@@ -18,15 +18,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.model.Member;
+import ringwatch.base.net.Doorway;
 import ringwatch.serve.Service;
 
 /** Serves a node's API over HTTP/1.1 and HTTP/2. */
@@ -43,19 +41,22 @@ public final class ApiServer implements AutoCloseable {
     /** The longest identifier takes over 6,000 characters in an address, where Vert.x would stop at 4,096. */
     private static final int REQUEST_LINE_CHARS = 8192;
 
-    private final Vertx vertx = Vertx.vertx(new VertxOptions()
-            .setPreferNativeTransport(true)
-            .setEventLoopPoolSize(EVENT_LOOPS)
-            .setFileSystemOptions(
-                    new FileSystemOptions().setClassPathResolvingEnabled(false).setFileCachingEnabled(false)));
-
-    /** Its queue is bounded by the {@link Budget}, in which every waiting task's request has a lease. */
-    private final ExecutorService workers = Executors.newFixedThreadPool(
-            WORKERS, Thread.ofPlatform().name("api-worker-", 0).daemon().factory());
-
+    private final Doorway doorway;
+    private final Vertx vertx;
+    private final Workers workers = new Workers(WORKERS);
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
-    private ApiServer() {}
+    private ApiServer(Limits limits) {
+        doorway = new Doorway(limits.connections(), limits.strangers());
+        vertx = Vertx.builder()
+                .withTransport(GuardedTransport.of(doorway))
+                .with(new VertxOptions()
+                        .setEventLoopPoolSize(EVENT_LOOPS)
+                        .setFileSystemOptions(new FileSystemOptions()
+                                .setClassPathResolvingEnabled(false)
+                                .setFileCachingEnabled(false)))
+                .build();
+    }
 
     /** Returns once it listens at {@code self}'s address, which must be loopback unless there are credentials for TLS. */
     public static ApiServer start(
@@ -73,13 +74,14 @@ public final class ApiServer implements AutoCloseable {
         var options = options(self, tls, limits);
         var routes = routes(config, service, metrics);
         var budget = new Budget(limits.memoryBytes());
-        var server = new ApiServer();
+        var server = new ApiServer(limits);
         var shared = new Listener.Shared(
                 routes,
                 new Authenticator(service),
                 limits,
                 budget,
-                new Semaphore(limits.connections()),
+                limits.overflowBytes() / EVENT_LOOPS,
+                server.doorway,
                 server.workers,
                 new HttpMetrics(metrics, budget));
         try {
@@ -125,9 +127,9 @@ public final class ApiServer implements AutoCloseable {
     /** Cuts off whatever is still under way. When it returns, the port is free. */
     @Override
     public void close() {
-        listeners.stream().filter(Listener::isListening).forEach(Listener::dropAll);
+        doorway.close();
         vertx.close().toCompletionStage().toCompletableFuture().join();
-        workers.shutdown();
+        workers.close();
     }
 
     private void listen(Listener.Shared shared, HttpServerOptions options) {

@@ -15,10 +15,8 @@ final class Authenticator {
 
     private final Service service;
 
-    private boolean asking;
-
-    /** Shared by all who missed since the running query began: that one may be older than their tokens. */
-    private @Nullable CompletableFuture<Read<List<Grant>>> nextQuery;
+    /** A query that is running may be older than the token of one who has just missed. */
+    private final OneAtATime<Read<List<Grant>>> queries = new OneAtATime<>();
 
     Authenticator(Service service) {
         this.service = service;
@@ -46,7 +44,7 @@ final class Authenticator {
         if (!status.ready()) {
             return CompletableFuture.completedFuture(new Read.Unavailable<>(status.problem()));
         }
-        return freshGrants().thenApply(read -> switch (read) {
+        return queries.ask(service.results()::grants).thenApply(read -> switch (read) {
             case Read.Found<List<Grant>>(List<Grant> grants) ->
                 grants.stream()
                         .filter(grant -> grant.tokenHash().equals(tokenHash))
@@ -56,27 +54,6 @@ final class Authenticator {
             case Read.Missing<List<Grant>> _ -> new Read.Missing<>();
             case Read.Unavailable<List<Grant>>(String cause) -> new Read.Unavailable<>(cause);
         });
-    }
-
-    private synchronized CompletableFuture<Read<List<Grant>>> freshGrants() {
-        var query = nextQuery == null ? new CompletableFuture<Read<List<Grant>>>() : nextQuery;
-        nextQuery = query;
-        if (!asking) {
-            askNext();
-        }
-        return query;
-    }
-
-    private synchronized void askNext() {
-        var query = nextQuery;
-        nextQuery = null;
-        asking = query != null;
-        if (query != null) {
-            var _ = service.results().grants().thenAccept(read -> {
-                askNext();
-                query.complete(read);
-            });
-        }
     }
 
     private static Problem unauthorized(String cause) {

@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;
+import ringwatch.pipeline.ingest.Intake;
 
 /** A request's body in the pieces that it came in. They are joined by the thread that parses them. */
 final class Body {
@@ -23,6 +24,11 @@ final class Body {
 
     boolean isSmall() {
         return size <= SMALL_BYTES;
+    }
+
+    /** Whether a connection's own thread may read it. A small body can have thousands of lines, if they are bad ones. */
+    boolean isLight() {
+        return isSmall() && (type != BodyType.NDJSON || lineEnds() <= Intake.MAX_UNPACED);
     }
 
     void add(Buffer piece) {
@@ -46,5 +52,15 @@ final class Body {
     void discard() {
         pieces.clear();
         size = 0;
+    }
+
+    private int lineEnds() {
+        int ends = 0;
+        for (var piece : pieces) {
+            for (byte next : piece.getBytes()) {
+                ends += next == '\n' ? 1 : 0;
+            }
+        }
+        return ends;
     }
 }

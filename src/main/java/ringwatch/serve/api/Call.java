@@ -17,6 +17,7 @@ import ringwatch.serve.query.Read;
  *
  * @param token null on a route for anyone
  * @param executor where the reply is made: the connection's own thread for a small write, and a worker for all else
+ * @param workers the caller's share of them
  */
 record Call(
         HttpServerRequest request,
@@ -25,7 +26,8 @@ record Call(
         Body body,
         long arrivedNanos,
         Budget.Lease memory,
-        Executor executor) {
+        Executor executor,
+        Workers.Share workers) {
     Grant caller() {
         return Objects.requireNonNull(token, "A route for anyone has no caller");
     }

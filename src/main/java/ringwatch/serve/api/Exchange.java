@@ -14,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Grant;
+import ringwatch.base.net.Doorway;
 import ringwatch.serve.query.Read;
 
 /** One request, from its headers to the last byte of its reply. Owned by its connection's thread. */
@@ -25,6 +26,12 @@ final class Exchange {
 
     private static final int PIECE_BYTES = 128;
 
+    /** So much of the headers is part of {@link #REQUEST_BYTES}. Each takes as much as a piece, beside its text. */
+    private static final int USUAL_HEADER_BYTES = 2048;
+
+    /** All who need no token share one worker's queue. No token has this name. */
+    private static final String ANYONE = ":anyone";
+
     private enum Stage {
         READING,
         HANDLING,
@@ -35,7 +42,9 @@ final class Exchange {
     private final Listener.Shared shared;
     private final HttpServerRequest request;
     private final Body body;
+    private final long requestBytes;
     private Budget.Lease memory;
+    private boolean hasShare;
     private Stage stage = Stage.READING;
     private long stageBeganNanos = System.nanoTime();
     private String routeName = "none";
@@ -51,6 +60,7 @@ final class Exchange {
         this.shared = shared;
         this.request = request;
         this.body = new Body(BodyType.of(request.getHeader(HttpHeaders.CONTENT_TYPE)));
+        this.requestBytes = bytesOf(request);
         this.memory = shared.budget().lease("", Budget.Lane.READS);
     }
 
@@ -60,7 +70,7 @@ final class Exchange {
             var route = shared.routes().find(request.method().name(), String.valueOf(request.path()));
             routeName = route.template();
             if (route.access() == Access.ANYONE) {
-                readBody(route, null);
+                handleForAnyone(route);
             } else {
                 identify(route, Authenticator.tokenHash(request.getHeader(HttpHeaders.AUTHORIZATION)));
             }
@@ -70,9 +80,27 @@ final class Exchange {
     /** Drops the connection if it is the client that has kept this waiting since before the given time. */
     void dropIfStuckSince(long nanos) {
         if (stage != Stage.HANDLING && stageBeganNanos - nanos < 0) {
-            stage = Stage.REPLYING;
-            Listener.drop(request.connection());
-            finish();
+            drop();
+        }
+    }
+
+    void drop() {
+        stage = Stage.REPLYING;
+        Doorway.drop(Listener.channelOf(request.connection()));
+        finish();
+    }
+
+    /** None of these calls takes a body, and each either answers at once or goes to the workers itself. */
+    private void handleForAnyone(Routes.Route route) {
+        enter(Stage.HANDLING);
+        listener.overflow.hold(this, requestBytes);
+        var workers = shared.workers().of(ANYONE);
+        try {
+            route.handler()
+                    .handle(new Call(request, route, null, body, stageBeganNanos, memory, workers, workers))
+                    .whenCompleteAsync((reply, failure) -> send(reply != null ? reply : replyTo(failure)), listener);
+        } catch (RuntimeException e) {
+            send(replyTo(e));
         }
     }
 
@@ -84,7 +112,7 @@ final class Exchange {
         }
         // The body is read meanwhile, at the cost of all unknown tokens. Paused, it would queue where nothing counts
         // it.
-        claim(REQUEST_BYTES);
+        claim(requestBytes);
         request.handler(this::onPiece);
         request.endHandler(_ -> endedUnidentified = true);
         var _ = shared.authenticator()
@@ -93,6 +121,7 @@ final class Exchange {
     }
 
     private void admit(Routes.Route route, Grant grant) {
+        shared.doorway().keep(Listener.channelOf(request.connection()));
         if (!route.access().admits(grant.role())) {
             var role = grant.role().name().toLowerCase(Locale.ROOT);
             throw new Problem(403, "Authorization: the role " + role + " may not " + route.method() + " " + routeName);
@@ -100,7 +129,7 @@ final class Exchange {
         readBody(route, grant);
     }
 
-    private void readBody(Routes.Route route, @Nullable Grant grant) {
+    private void readBody(Routes.Route route, Grant grant) {
         var encoding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
         if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
             throw new Problem(415, "Content-Encoding: got " + BadInput.shown(encoding) + ", expected none");
@@ -110,9 +139,10 @@ final class Exchange {
         body.type().checkSize(length);
         boolean small = declared == null ? body.type() == BodyType.JSON : length <= Body.SMALL_BYTES;
         var lane = isRead() ? Budget.Lane.READS : small ? Budget.Lane.SMALL_WRITES : Budget.Lane.LARGE_WRITES;
-        long bytes = Math.max(REQUEST_BYTES, memory.bytes());
+        long bytes = Math.max(requestBytes, memory.bytes());
         memory.resize(0);
-        memory = shared.budget().lease(grant == null ? ":anyone" : grant.name(), lane);
+        memory = shared.budget().lease(grant.name(), lane);
+        hasShare = true;
         claim(bytes);
         if (endedUnidentified) {
             handle(route, grant);
@@ -133,18 +163,19 @@ final class Exchange {
         });
     }
 
-    private void handle(Routes.Route route, @Nullable Grant grant) {
+    private void handle(Routes.Route route, Grant grant) {
         checkNotRevoked();
         enter(Stage.HANDLING);
-        isLight = !isRead() && body.isSmall();
+        var workers = shared.workers().of(grant.name());
+        isLight = !isRead() && body.isLight() && !workers.isSloppy();
         if (isLight) {
             listener.onLightWork();
         }
         var call =
-                new Call(request, route, grant, body, stageBeganNanos, memory, isLight ? listener : shared.workers());
+                new Call(request, route, grant, body, stageBeganNanos, memory, isLight ? listener : workers, workers);
         CompletionStage<Reply> reply = isLight
                 ? route.handler().handle(call)
-                : CompletableFuture.supplyAsync(() -> route.handler().handle(call), shared.workers())
+                : CompletableFuture.supplyAsync(() -> route.handler().handle(call), workers)
                         .thenCompose(started -> started);
         reply.whenCompleteAsync(this::onHandled, listener);
     }
@@ -157,7 +188,7 @@ final class Exchange {
                 // The query brought this node up to date, so a revocation that it had missed shows now.
                 checkNotRevoked();
                 memory.resize(0);
-                claim(reply == null ? 0 : reply.body().length);
+                claim(requestBytes + (reply == null ? 0 : reply.body().length));
             }
             send(reply != null ? reply : replyTo(failure));
         } catch (Problem e) {
@@ -169,7 +200,7 @@ final class Exchange {
         shared.metrics().onReply(routeName, reply.status(), stage == Stage.HANDLING, stageBeganNanos);
         enter(Stage.REPLYING);
         body.discard();
-        memory.resize(reply.body().length);
+        holdUntilSent(requestBytes + reply.body().length);
         var response = request.response().setStatusCode(reply.status());
         response.putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType());
         reply.headers().forEach(response::putHeader);
@@ -182,6 +213,15 @@ final class Exchange {
             request.handler(null);
         }
         response.end(Buffer.buffer(reply.body())).onComplete(sent -> onSent(sent.succeeded(), hangUp));
+    }
+
+    private void holdUntilSent(long bytes) {
+        if (hasShare && bytes <= memory.bytes()) {
+            memory.resize(bytes);
+        } else if (!hasShare || !memory.tryGrow(bytes - memory.bytes())) {
+            memory.resize(0);
+            listener.overflow.hold(this, bytes);
+        }
     }
 
     /** The rest of a refused body is read and thrown away: many clients look at no reply until they have sent it all. */
@@ -257,6 +297,15 @@ final class Exchange {
     private void enter(Stage next) {
         stage = next;
         stageBeganNanos = System.nanoTime();
+    }
+
+    private static long bytesOf(HttpServerRequest request) {
+        long headerBytes = String.valueOf(request.uri()).length();
+        for (var header : request.headers()) {
+            headerBytes +=
+                    PIECE_BYTES + header.getKey().length() + header.getValue().length();
+        }
+        return REQUEST_BYTES + Math.max(0, headerBytes - USUAL_HEADER_BYTES);
     }
 
     private boolean isRead() {

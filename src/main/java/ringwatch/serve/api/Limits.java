@@ -18,6 +18,19 @@ record Limits(long memoryBytes, int connections, Duration patience, Duration idl
             Duration.ofSeconds(30),
             Duration.ofMinutes(5));
 
+    /** About what a connection with TLS and an unfinished header takes. */
+    private static final int CONNECTION_BYTES = 64 << 10;
+
+    /** How many of the connections may be without a request that had a good token. */
+    int strangers() {
+        return (int) (memoryBytes / CONNECTION_BYTES);
+    }
+
+    /** The part of the memory that is for the {@link Overflow}. */
+    long overflowBytes() {
+        return memoryBytes / 4;
+    }
+
     /** Connections must leave some for the stores and the log, or the node would stop. */
     private static long maxOpenFiles() {
         return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();

@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadEventLoop;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -19,10 +20,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import ringwatch.base.net.Doorway;
 import ringwatch.client.GatheredWrites;
 
 /** One event loop's share of the connections. As an executor it runs a task on that loop, at once if it is there already. */
@@ -36,29 +37,27 @@ final class Listener extends VerticleBase implements Executor {
             Authenticator authenticator,
             Limits limits,
             Budget budget,
-            Semaphore connections,
-            Executor workers,
+            long overflowBytes,
+            Doorway doorway,
+            Workers workers,
             HttpMetrics metrics) {}
+
+    final Overflow overflow;
 
     private final Shared shared;
     private final HttpServerOptions options;
     private final Set<Exchange> open = new HashSet<>();
-    private final Set<HttpConnection> connections = new HashSet<>();
     private volatile @Nullable HttpServer server;
     private @Nullable Turns turns;
-    private boolean closing;
 
     Listener(Shared shared, HttpServerOptions options) {
         this.shared = shared;
         this.options = options;
+        this.overflow = new Overflow(shared.budget(), shared.overflowBytes());
     }
 
-    /** Closes at once. Vert.x's own close first waits until all is written, which a stuck reader never allows. */
-    static void drop(HttpConnection connection) {
-        var first = ((ConnectionBase) connection).channel().pipeline().firstContext();
-        if (first != null) {
-            var _ = first.close();
-        }
+    static Channel channelOf(HttpConnection connection) {
+        return ((ConnectionBase) connection).channel();
     }
 
     @Override
@@ -70,7 +69,8 @@ final class Listener extends VerticleBase implements Executor {
             List.copyOf(open).forEach(exchange -> exchange.dropIfStuckSince(since));
         });
         return vertx.createHttpServer(options)
-                .connectionHandler(this::onConnection)
+                .connectionHandler(
+                        connection -> GatheredWrites.enable(connection.exceptionHandler(Listener::onBrokenConnection)))
                 .exceptionHandler(Listener::onBrokenConnection)
                 .invalidRequestHandler(Listener::onMalformedRequest)
                 .requestHandler(this::onRequest)
@@ -81,18 +81,6 @@ final class Listener extends VerticleBase implements Executor {
     /** From any thread. Takes no more connections, and closes each once its requests are answered. */
     Future<Void> drain(Duration patience) {
         return Objects.requireNonNull(server).shutdown(patience);
-    }
-
-    boolean isListening() {
-        return server != null;
-    }
-
-    /** From any thread. Cuts every connection, now and from now on, so that closing waits for no client. */
-    void dropAll() {
-        execute(() -> {
-            closing = true;
-            List.copyOf(connections).forEach(Listener::drop);
-        });
     }
 
     @Override
@@ -111,20 +99,7 @@ final class Listener extends VerticleBase implements Executor {
 
     void forget(Exchange exchange) {
         open.remove(exchange);
-    }
-
-    private void onConnection(HttpConnection connection) {
-        connection.exceptionHandler(Listener::onBrokenConnection);
-        if (!closing && shared.connections().tryAcquire()) {
-            connections.add(connection);
-            connection.closeHandler(_ -> {
-                connections.remove(connection);
-                shared.connections().release();
-            });
-            GatheredWrites.enable(connection);
-        } else {
-            drop(connection);
-        }
+        overflow.release(exchange);
     }
 
     private void onRequest(HttpServerRequest request) {

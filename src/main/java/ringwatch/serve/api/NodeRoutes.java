@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.serve.Service;
@@ -17,6 +18,7 @@ final class NodeRoutes {
     private final Service service;
     private final ClusterConfig config;
     private final PrometheusRegistry metrics;
+    private final OneAtATime<Reply> scrapes = new OneAtATime<>();
 
     NodeRoutes(Service service, ClusterConfig config, PrometheusRegistry metrics) {
         this.service = service;
@@ -29,7 +31,11 @@ final class NodeRoutes {
         var description = Reply.ok(Reply.JSON, resource("openapi.json"));
         routes.add("GET", "/healthz", Access.ANYONE, _ -> alive.now());
         routes.add("GET", "/readyz", Access.ANYONE, _ -> readiness().now());
-        routes.add("GET", "/metrics", Access.ANYONE, _ -> scrape().now());
+        routes.add(
+                "GET",
+                "/metrics",
+                Access.ANYONE,
+                call -> scrapes.ask(() -> CompletableFuture.supplyAsync(this::scrape, call.executor())));
         routes.add("GET", "/openapi.json", Access.ANYONE, _ -> description.now());
         routes.add("GET", "/v1/status", Access.ANY_TOKEN, _ -> status().now());
     }

@@ -51,6 +51,10 @@ final class RequestRows<T> {
         return values;
     }
 
+    int faults() {
+        return lines.size() - values.size();
+    }
+
     /** Makes faults of some of the values after all. */
     void refuse(Map<T, String> faults) {
         var value = values.iterator();

@@ -92,6 +92,7 @@ final class TransferRoutes {
 
     private CompletionStage<Reply> decide(
             Call call, RequestRows<Transfer> batch, Function<List<Outcome>, Reply> reply) {
+        call.workers().onBadRows(batch.faults());
         if (batch.values().isEmpty()) {
             return reply.apply(List.of()).now();
         }

@@ -201,7 +201,7 @@ class ConnectionsTest {
     @Test
     void turnsAwayConnectionsPastTheLimit() throws IOException {
         try (var served = served(MEMORY_BYTES, 1, LONG)) {
-            try (var first = Served.open(served.admin, "GET /healthz", "\r\n")) {
+            try (var first = Served.open(served.admin, "GET /v1/me", "\r\n")) {
                 assertThat(Served.replies(first).readLine()).contains("200");
                 assertThat(isAnswered(served)).isFalse();
             }

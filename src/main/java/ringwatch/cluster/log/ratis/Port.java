@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.net.Doorway;
 
 /** Where the other members call this one. Their calls are carried out on the loop, in the order of each connection. */
 final class Port implements AutoCloseable {
@@ -22,6 +23,7 @@ final class Port implements AutoCloseable {
 
     private final Context context;
     private final Callee callee;
+    private final Doorway doorway = Doorway.forNodes();
     private final ChannelGroup channels;
 
     interface Callee {
@@ -39,6 +41,7 @@ final class Port implements AutoCloseable {
         var bound = new ServerBootstrap()
                 .group(context.loop().sockets())
                 .channel(EpollServerSocketChannel.class)
+                .handler(doorway)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -88,6 +91,7 @@ final class Port implements AutoCloseable {
         protected void channelRead0(ChannelHandlerContext connection, Frame frame) throws IOException {
             if (hello == null) {
                 hello = greet(frame.message());
+                doorway.keep(connection.channel());
                 return;
             }
             CompletableFuture<Message> answer;

@@ -1,0 +1,126 @@
+package ringwatch.serve.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.serve.api.Caller.transfer;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Callers with no token cost a bounded amount, and keep neither banks nor health checks out. */
+class StrangersTest {
+    private static final long MEMORY_BYTES = 16 << 20;
+    private static final int CONNECTIONS = 20;
+
+    private final Served served = new Served(
+            new FakeService(),
+            Optional.empty(),
+            new Limits(MEMORY_BYTES, CONNECTIONS, Duration.ofMinutes(5), Duration.ofMinutes(5)));
+    private final List<Socket> sockets = new ArrayList<>();
+
+    @AfterEach
+    void close() throws IOException {
+        served.close();
+        for (var socket : sockets) {
+            socket.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "GET /v1/me HTTP/1.1\r\nHo", "GET /healthz HTTP/1.1\r\nHost: t\r\n\r\n"})
+    void connectionsThatShowNoTokenCountAndMakeRoomForOthers(String sent) throws IOException {
+        try (var bank = Served.open(served.admin, "GET /v1/me", "\r\n")) {
+            assertThat(Served.replies(bank).readLine()).contains("200");
+
+            for (int i = 0; i < 5 * CONNECTIONS; i++) {
+                connect().getOutputStream().write(sent.getBytes(UTF_8));
+            }
+
+            Served.await(() -> sockets.stream().filter(StrangersTest::isOpen).count() < CONNECTIONS);
+            assertThat(isOpen(bank)).isTrue();
+            served.admin.get("/healthz").ok();
+            served.admin.submit(transfer("T")).ok();
+        }
+    }
+
+    @Test
+    void bodiesSentToHealthChecksAreNotKept() throws IOException {
+        var head =
+                "GET /healthz HTTP/1.1\r\nHost: t\r\nContent-Type: application/xml\r\nContent-Length: 30000000\r\n\r\n";
+        for (int i = 0; i < 4; i++) {
+            connect().getOutputStream().write((head + " ".repeat(1 << 20)).getBytes(UTF_8));
+        }
+
+        assertThat(sockets)
+                .allSatisfy(
+                        socket -> assertThat(Served.replies(socket).readLine()).contains("200"));
+        assertThat(served.heldBytes(MEMORY_BYTES)).isLessThan(1 << 20);
+    }
+
+    /** Together the refusals would hold twice the memory, nearly all of it for their cookies. */
+    @Test
+    void aClientThatTakesNoRefusalLosesItsConnectionAtTheBound() {
+        var vertx = Vertx.vertx();
+        try {
+            var options = new HttpClientOptions()
+                    .setProtocolVersion(HttpVersion.HTTP_2)
+                    .setHttp2ClearTextUpgrade(false)
+                    .setDefaultHost(served.admin.node().getHost())
+                    .setDefaultPort(served.admin.node().getPort());
+            options.getInitialSettings().setInitialWindowSize(0);
+            var isCut = new AtomicBoolean();
+            var client = vertx.httpClientBuilder()
+                    .with(options)
+                    .withConnectHandler(
+                            connection -> connection.exceptionHandler(_ -> {}).closeHandler(_ -> isCut.set(true)))
+                    .build();
+            for (int i = 0; i < 3000 && !isCut.get(); i++) {
+                client.request(HttpMethod.GET, "/v1/me")
+                        .compose(request -> request.exceptionHandler(_ -> {})
+                                .putHeader("cookie", "x".repeat(8000))
+                                .send())
+                        .map(response -> response.exceptionHandler(_ -> {}))
+                        .otherwiseEmpty()
+                        .await();
+            }
+
+            assertThat(isCut).isTrue();
+            served.admin.get("/healthz").ok();
+            served.admin.submit(transfer("T")).ok();
+        } finally {
+            vertx.close().await();
+        }
+    }
+
+    private Socket connect() throws IOException {
+        var socket =
+                new Socket(served.admin.node().getHost(), served.admin.node().getPort());
+        socket.setSoTimeout(30_000);
+        sockets.add(socket);
+        return socket;
+    }
+
+    private static boolean isOpen(Socket socket) {
+        try {
+            socket.setSoTimeout(1);
+            socket.getInputStream().readAllBytes();
+            return false;
+        } catch (IOException e) {
+            return e instanceof SocketTimeoutException;
+        }
+    }
+}
