@@ -16,6 +16,7 @@ import ringwatch.cluster.leader.HandOver;
 import ringwatch.cluster.leader.LeaderPoll;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.mesh.ClusterClock;
 import ringwatch.cluster.mesh.Leadership;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.NodeStatus;
@@ -178,15 +179,17 @@ final class Parts {
         outbox.setOwner(dispatcher);
         worker.setListener(dispatcher);
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
-        sequencer = new Sequencer(
-                front, mesh, machine.log(), ledger, machine::wallMicros, pace.entryGapNanos(), pace.entriesUnderWay());
+        var clock = new ClusterClock(
+                id, machine::wallMicros, () -> ledger.placement().seats());
+        sequencer =
+                new Sequencer(front, mesh, machine.log(), ledger, clock, pace.entryGapNanos(), pace.entriesUnderWay());
         follower =
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
         var serveLoop = machine.loop("serve");
         storage.watchDisk(serveLoop);
         feedServer = new FeedServer(serveLoop, mesh, machine.log(), follower.recent());
         var broadcast = new Broadcast(mesh, ledger, follower::feeder, feedServer::readers);
-        var poll = new LeaderPoll(front, mesh, ledger, leadership, outbox);
+        var poll = new LeaderPoll(front, mesh, ledger, leadership, outbox, clock);
         handOver = new HandOver(front, mesh, machine.log(), ledger, presence, poll, follower::isBackedUp);
         placementController = new PlacementController(
                 front, ledger, presence, sequencer::leads, sequencer::propose, handOver, config.rebuildAfter());

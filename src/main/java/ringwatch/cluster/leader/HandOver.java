@@ -72,7 +72,11 @@ public final class HandOver {
         mesh.listen(LeaderPoll.Ping.class, loop, (from, ping) -> {
             candidacy.hear(from, ping.opinion(), loop.nowNanos());
             var pong = new LeaderPoll.Pong(
-                    ping.sentNanos(), log.diskLagNanos(), couldLead() ? candidacy.reach() : 0, caution);
+                    ping.sentNanos(),
+                    log.diskLagNanos(),
+                    couldLead() ? candidacy.reach() : 0,
+                    caution,
+                    poll.wallMicros());
             mesh.send(from, pong, Transport.Way.AT_ONCE);
         });
     }

@@ -9,6 +9,7 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.mesh.ClusterClock;
 import ringwatch.cluster.mesh.Leadership;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Transport;
@@ -53,9 +54,10 @@ public final class LeaderPoll {
      * @param diskNanos how long its entries wait for its disk
      * @param reach how many nodes it hears, or 0 if it is not fit to lead
      * @param caution from a leader, how much longer than usual the others should wait before they take its lead
+     * @param wallMicros its clock, for the {@link ClusterClock}
      */
     @WireId(102)
-    record Pong(long sentNanos, long diskNanos, int reach, int caution) {}
+    record Pong(long sentNanos, long diskNanos, int reach, int caution, long wallMicros) {}
 
     /** Averages over the last four pings or so. */
     private static final class Member {
@@ -86,6 +88,7 @@ public final class LeaderPoll {
     private final Ledger ledger;
     private final Leadership leadership;
     private final Outbox outbox;
+    private final ClusterClock clock;
     private final Map<Integer, Member> members = new HashMap<>();
     private long pingedNanos;
     private long rounds;
@@ -95,12 +98,13 @@ public final class LeaderPoll {
     /** When the log last moved, or this node last had nothing to wait for. */
     private long movedNanos;
 
-    public LeaderPoll(Loop loop, Mesh mesh, Ledger ledger, Leadership leadership, Outbox outbox) {
+    public LeaderPoll(Loop loop, Mesh mesh, Ledger ledger, Leadership leadership, Outbox outbox, ClusterClock clock) {
         this.loop = loop;
         this.mesh = mesh;
         this.ledger = ledger;
         this.leadership = leadership;
         this.outbox = outbox;
+        this.clock = clock;
         pingedNanos = loop.nowNanos();
         movedNanos = loop.nowNanos();
         mesh.listen(Pong.class, loop, this::onPong);
@@ -155,7 +159,12 @@ public final class LeaderPoll {
         return member(leadership.current().node()).caution;
     }
 
+    long wallMicros() {
+        return clock.ownMicros();
+    }
+
     private void onPong(int from, Pong pong) {
+        clock.hear(from, pong.wallMicros, pong.sentNanos, loop.nowNanos());
         var member = member(from);
         long roundTripNanos = Math.clamp(loop.nowNanos() - pong.sentNanos, 0, LONGEST_ROUND_TRIP_NANOS);
         member.roundTripNanos += (roundTripNanos - member.roundTripNanos) / 4;

@@ -12,8 +12,11 @@ import ringwatch.base.model.Retention;
  * and marks how far the ledger had come at some moments. Both follow from the log alone.
  */
 public final class Aging {
-    /** Even an idle cluster has entries closer than this, so a longer gap is a leader's clock that jumped. */
-    private static final long LONGEST_STEP_MICROS = 120_000_000;
+    /** Even an idle cluster has entries closer than this, so a longer gap is an outage. */
+    private static final long LONGEST_STEP_MICROS = 2_000_000;
+
+    /** The same for the entries of older releases, which have only a wall clock. A replay must forget what they forgot. */
+    private static final long LONGEST_WALL_STEP_MICROS = 120_000_000;
 
     private static final long MARK_EVERY_MICROS = 250_000;
 
@@ -28,20 +31,24 @@ public final class Aging {
     /** The ledger had come so far by this time of the clock. */
     public record Mark(long clockMicros, Progress progress) {}
 
-    /** The marks come oldest first. */
-    public record State(Retention retention, long clockMicros, long wallMicros, List<Mark> marks) {
+    /**
+     * The marks come oldest first.
+     *
+     * @param leaderMicros the leader's own clock at the last entry
+     */
+    public record State(Retention retention, long clockMicros, long leaderMicros, List<Mark> marks) {
         static final State FIRST = new State(Retention.KEEP_ALL, 0, 0, List.of(new Mark(0, Progress.NONE)));
     }
 
     private final List<Mark> marks;
     private Retention retention;
     private long clockMicros;
-    private long wallMicros;
+    private long leaderMicros;
 
     Aging(State state) {
         retention = state.retention;
         clockMicros = state.clockMicros;
-        wallMicros = state.wallMicros;
+        leaderMicros = state.leaderMicros;
         marks = new ArrayList<>(state.marks);
     }
 
@@ -79,10 +86,13 @@ public final class Aging {
     }
 
     /** Before an entry takes effect. Two leaders' clocks cannot be compared, so the time between them does not count. */
-    void onEntry(long entryWallMicros, boolean hasNewLeader, Supplier<Progress> progress) {
+    void onEntry(Envelope.Opened entry, boolean hasNewLeader, Supplier<Progress> progress) {
         long before = clockMicros;
-        clockMicros += hasNewLeader ? 0 : Math.clamp(entryWallMicros - wallMicros, 0, LONGEST_STEP_MICROS);
-        wallMicros = entryWallMicros;
+        var uptimeMicros = entry.uptimeMicros();
+        long entryMicros = uptimeMicros.orElse(entry.wallMicros());
+        long longestMicros = uptimeMicros.isPresent() ? LONGEST_STEP_MICROS : LONGEST_WALL_STEP_MICROS;
+        clockMicros += hasNewLeader ? 0 : Math.clamp(entryMicros - leaderMicros, 0, longestMicros);
+        leaderMicros = entryMicros;
         if (clockMicros - marks.getLast().clockMicros >= MARK_EVERY_MICROS) {
             var mark = new Mark(before, progress.get());
             if (!mark.progress.equals(marks.getLast().progress)) {
@@ -93,7 +103,7 @@ public final class Aging {
     }
 
     State state() {
-        return new State(retention, clockMicros, wallMicros, List.copyOf(marks));
+        return new State(retention, clockMicros, leaderMicros, List.copyOf(marks));
     }
 
     private void thinOut() {

@@ -2,6 +2,7 @@ package ringwatch.cluster.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.wire.Codec;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -11,7 +12,7 @@ public record Envelope(int format, long wallMicros, List<byte[]> proposals) {
     /** The format that 0.1.0 wrote. Its bytes are alike, but a change of term in it means more: see {@link Ledger}. */
     public static final int FORMAT_0_1_0 = 4;
 
-    private static final int FORMAT = 5;
+    private static final int FORMAT = 6;
     private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
 
     /** An entry, unpacked and ready for the ledger. */
@@ -19,11 +20,18 @@ public record Envelope(int format, long wallMicros, List<byte[]> proposals) {
         public Opened(long index, long term, long wallMicros, List<Proposal> proposals, int bytes) {
             this(FORMAT, index, term, wallMicros, proposals, bytes);
         }
+
+        /** Empty in the formats before 6. */
+        OptionalLong uptimeMicros() {
+            return !proposals.isEmpty() && proposals.getLast() instanceof Proposal.Uptime(long micros)
+                    ? OptionalLong.of(micros)
+                    : OptionalLong.empty();
+        }
     }
 
     public Envelope {
         Invariant.check(
-                format == FORMAT || format == FORMAT_0_1_0, "the log's format is one that this release reads", format);
+                format >= FORMAT_0_1_0 && format <= FORMAT, "the log's format is one that this release reads", format);
     }
 
     public static byte[] seal(long wallMicros, List<byte[]> proposals) {

@@ -105,6 +105,7 @@ public final class Ledger {
                 case Proposal.Verdicts verdicts -> owed.onJudged(new Outcomes(verdicts.asVouched()), moment);
                 case Proposal.Expired(var batches) -> owed.onExpired(Set.copyOf(batches), moment);
                 case Proposal.Place(var next) -> place(next, changes);
+                case Proposal.Uptime _ -> {} // It has aged the ledger already.
                 case Proposal.Trim(long throughIndex) -> {
                     trimmedThrough = Math.max(trimmedThrough, throughIndex);
                     changes.add(new Change.Trimmed(throughIndex));
@@ -175,9 +176,7 @@ public final class Ledger {
 
     private void age(Envelope.Opened entry, List<Change> changes) {
         aging.onEntry(
-                entry.wallMicros(),
-                entry.term() > term,
-                () -> new Aging.Progress(checkedThrough(), owed.rows(), owed.alerts()));
+                entry, entry.term() > term, () -> new Aging.Progress(checkedThrough(), owed.rows(), owed.alerts()));
         aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1).ifPresent(cutoff -> {
             var saved = new Saved(++lastPosition, new Event.Forgot(cutoff));
             policy = policy.after(saved);

@@ -51,4 +51,7 @@ public sealed interface Proposal {
             this(LiveBatches.pack(id, transfers));
         }
     }
+
+    /** Ends each entry since format 6: the leader's monotonic clock, which can be compared only within a term. */
+    record Uptime(long micros) implements Proposal {}
 }

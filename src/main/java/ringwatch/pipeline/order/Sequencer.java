@@ -1,10 +1,11 @@
 package ringwatch.pipeline.order;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.LongSupplier;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
@@ -14,6 +15,7 @@ import ringwatch.cluster.ledger.Envelope;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.cluster.mesh.ClusterClock;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.uplink.Uplink;
 import ringwatch.pipeline.announce.Announcer;
@@ -46,7 +48,8 @@ public final class Sequencer {
     private final Ledger ledger;
     private final int self;
     private final int maxUnderWay;
-    private final LongSupplier wallMicros;
+    private final ClusterClock clock;
+    private final long startNanos;
     private final Announcer announcer;
     private final Backstop backstop = new Backstop();
     private final EntryBuilder entry = new EntryBuilder();
@@ -68,7 +71,7 @@ public final class Sequencer {
             Mesh mesh,
             ReplicatedLog log,
             Ledger ledger,
-            LongSupplier wallMicros,
+            ClusterClock clock,
             long leastGapNanos,
             int maxUnderWay) {
         this.maxUnderWay = maxUnderWay;
@@ -76,7 +79,8 @@ public final class Sequencer {
         this.log = log;
         this.ledger = ledger;
         this.self = mesh.self();
-        this.wallMicros = wallMicros;
+        this.clock = clock;
+        this.startNanos = loop.nowNanos();
         this.announcer = new Announcer(ledger.placement().copies().size());
         long gapNanos = Math.min(ledger.placement().members().size() * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS);
         this.appending = new Coalescer(loop, Math.max(leastGapNanos, gapNanos), this::append);
@@ -155,7 +159,10 @@ public final class Sequencer {
             // one.
             boolean isFirst = appliedTerm != term && underWayNanos.isEmpty();
             if (isFirst || entry.bytes() > 0) {
-                log.append(entry.seal(wallMicros.getAsLong()));
+                // Read afresh, since this thread may have stood still while it filled the entry.
+                long sealedNanos = loop.nowNanos();
+                entry.add(new Proposal.Uptime(NANOSECONDS.toMicros(sealedNanos - startNanos)));
+                log.append(entry.seal(clock.nowMicros(sealedNanos)));
                 underWayNanos.enqueue(now);
                 appendedNanos = now;
             }

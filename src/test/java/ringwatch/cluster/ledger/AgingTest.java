@@ -3,6 +3,7 @@ package ringwatch.cluster.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Retention;
@@ -16,7 +17,7 @@ class AgingTest {
         long minutes = Duration.ofDays(365).toMinutes();
         for (long minute = 0; minute <= minutes; minute++) {
             var progress = new Aging.Progress(Math.max(0, minute - 1), 0, 0);
-            aging.onEntry(minute * MINUTE, minute == 0, () -> progress);
+            aging.onEntry(entry(minute * MINUTE), minute == 0, () -> progress);
         }
 
         assertThat(aging.state().marks()).hasSizeLessThan(400);
@@ -26,5 +27,20 @@ class AgingTest {
             assertThat(minutes - cutoff.edges()).isBetween(kept, kept + kept / 16);
             assertThat(cutoff.records()).isZero();
         }
+    }
+
+    @Test
+    void anEntryAgesByItsLeadersUptimeAndOneOfAnOlderReleaseByItsWallClock() {
+        var aging = new Aging(Aging.State.FIRST);
+        aging.onEntry(entry(7 * MINUTE), true, () -> Aging.Progress.NONE);
+        aging.onEntry(entry(60 * MINUTE), false, () -> Aging.Progress.NONE);
+        aging.onEntry(entry(61 * MINUTE, new Proposal.Uptime(500)), true, () -> Aging.Progress.NONE);
+        aging.onEntry(entry(62 * MINUTE, new Proposal.Uptime(503)), false, () -> Aging.Progress.NONE);
+
+        assertThat(aging.state().clockMicros()).isEqualTo(2 * MINUTE + 3);
+    }
+
+    private static Envelope.Opened entry(long wallMicros, Proposal... proposals) {
+        return new Envelope.Opened(1, 1, wallMicros, List.of(proposals), 0);
     }
 }

@@ -178,12 +178,12 @@ class LedgerTest {
     @Test
     void theBytesOfLiveTransfersAndOutcomesStayAsTheyAre() {
         var entry = new EntryBuilder();
-        Stream.of(batch(1, "T1"), verdict(RING), batch(2), expiry(), new Proposal.Overdue(9))
+        Stream.of(batch(1, "T1"), verdict(RING), batch(2), expiry(), new Proposal.Overdue(9), new Proposal.Uptime(3))
                 .forEach(entry::add);
 
         assertThat(HexFormat.of().formatHex(entry.seal(5)))
-                .isEqualTo("0505031606140104060c00010300543101020041000101020202250823070000000000000001018e0300"
-                        + "54310200410200426400010007000000000000000200020709");
+                .isEqualTo("0605041606140104060c00010300543101020041000101020202250823070000000000000001018e0300"
+                        + "54310200410200426400010007000000000000000200020709020903");
     }
 
     @Test

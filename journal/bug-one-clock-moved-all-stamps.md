@@ -1,0 +1,23 @@
+# One clock that was ahead for a moment moved all later stamps
+
+**Found by** an independent tester (a model) of clocks, on five real nodes under libfaketime. The manual had admitted the moved
+stamps, but not the wrong answers.
+
+**How it showed.** The leader's clock was an hour ahead for 2.5 s. With every clock right again and that leader dead, ten real rings
+that mixed stamped and timed legs raised no alert, and twenty that were no rings raised one.
+
+**Cause.** A stamp is the leader's time, or the last stamp plus one if that is more. Stamps must rise, so one wrong reading lasts for as
+long as it was ahead.
+
+**Fix.** The leader dates entries by `ClusterClock`: the median of the five seats' clocks. Their readings ride on the answers to the pings
+by which nodes already judge the leader. A reading was taken between its ping and its answer, so the median is known as an interval.
+The leader's own clock stands if it lies inside, and else the nearer end does. That needs no tolerance to tune: a clock that is 300 ms
+wrong is outvoted like one that is a year wrong, ahead or behind. A member that has died goes on voting with its last reading.
+The ledger's rule is unchanged, so old logs give the same stamps.
+
+**What stays.** If most seats' clocks are ahead at once, nothing can tell that from a correction, and stamps still may not go back.
+The same holds for stamps that an older release has already moved.
+
+**Tests.** `ClocksTest`, with what stays as a known bug.
+
+**Cost.** Eight bytes in each answer to a ping, and two medians of five for each entry.

@@ -1,0 +1,110 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
+import ringwatch.base.model.Retention;
+
+/** Wrong wall clocks move neither the stamps nor the age of what is kept. */
+class ClocksTest {
+    private static final long HOUR_MICROS = 3_600_000_000L;
+
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private final Faults faults = cluster.faults;
+
+    @ParameterizedTest
+    @ValueSource(longs = {HOUR_MICROS, -HOUR_MICROS, 300_000})
+    void stampsAreTrueWhileTheLeadersClockAndAnotherAreWrong(long errorMicros) {
+        faults.jumpClock(cluster.leader(), errorMicros);
+        faults.jumpClock(cluster.followers().getFirst(), errorMicros);
+        cluster.runFor(ofSeconds(1));
+
+        assertNextStampIsTrue();
+    }
+
+    @Test
+    void stampsAreTrueWithTwoNodesDownAndTheLeadersClockAhead() {
+        cluster.followers().subList(0, 2).forEach(faults::kill);
+        cluster.runFor(ofSeconds(2));
+        faults.jumpClock(cluster.leader(), HOUR_MICROS);
+
+        assertNextStampIsTrue();
+    }
+
+    @Test
+    void stampsAreTrueAfterAStartOfAllUnderALeaderWhoseClockIsAhead() {
+        cluster.hosts.forEach(faults::kill);
+        faults.healAll();
+        cluster.runUntil("one leads", () -> cluster.log.leader() >= 0);
+        faults.jumpClock(cluster.leader(), HOUR_MICROS);
+        cluster.runUntil("the leader is ready", () -> cluster.leader().isReady());
+
+        assertNextStampIsTrue();
+    }
+
+    @Test
+    void stampsFollowWhenAllClocksAreSetForward() {
+        cluster.hosts.forEach(host -> faults.jumpClock(host, HOUR_MICROS));
+        cluster.runFor(ofSeconds(1));
+
+        assertNextStampIsTrue();
+    }
+
+    @Test
+    @KnownBug("If most members' clocks are ahead at once, stamps stay ahead until the true time has caught up")
+    void stampsAreTrueAgainAfterMostClocksWereAhead() {
+        cluster.hosts.forEach(host -> faults.jumpClock(host, HOUR_MICROS));
+        cluster.runFor(ofSeconds(1));
+        nextStamp();
+        cluster.hosts.forEach(host -> faults.jumpClock(host, 0));
+        cluster.runFor(ofSeconds(1));
+
+        assertNextStampIsTrue();
+    }
+
+    @Test
+    void clocksThatStepBackAndForthAgeNothing() {
+        cluster.retain(new Retention(60_000_000, 60_000_000));
+        cluster.save(List.of(cluster.world.harmless()));
+        for (int step = 1; step <= 8; step++) {
+            long errorMicros = step % 2 * -60_000_000L;
+            cluster.hosts.forEach(host -> faults.jumpClock(host, errorMicros));
+            cluster.runFor(ofMillis(600));
+        }
+
+        assertThat(cluster.witness.cutoff.edges()).isZero();
+    }
+
+    @Test
+    void aFreezeOfAllNodesAgesLittle() {
+        cluster.retain(new Retention(10_000_000, 10_000_000));
+        cluster.save(List.of(cluster.world.harmless()));
+        cluster.runFor(ofSeconds(1));
+        int leader = cluster.log.leader();
+
+        cluster.hosts.forEach(faults::freeze);
+        cluster.runFor(ofSeconds(20));
+        faults.healAll();
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(cluster.log.leader()).isEqualTo(leader);
+        assertThat(cluster.witness.cutoff.edges()).isZero();
+    }
+
+    private void assertNextStampIsTrue() {
+        assertThat(nextStamp()).isCloseTo(cluster.followers().getLast().wallMicros(), within(100_000L));
+    }
+
+    private long nextStamp() {
+        var transfer = cluster.world.harmless().stampedAt(0);
+        cluster.decide(cluster.leader(), transfer);
+        return cluster.witness.first(transfer.id()).orElseThrow().transfer().timeMicros();
+    }
+}
