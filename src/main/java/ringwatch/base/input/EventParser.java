@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Resend;
 import ringwatch.base.model.Transfer;
 
 /** Turns a row into an event in its normal form, or throws {@link BadInput} for its first bad field. */
@@ -15,10 +16,13 @@ public final class EventParser {
     /** The field for microseconds to add to the time, which put in order transfers that share one. */
     public static final String TIME_OFFSET = "time_offset";
 
-    /** The field that is {@code any} if the time is only that of sending, so that a resend may have another. */
+    /** The field that says how a resend's time may differ from the first transfer's. */
     public static final String RESEND_TIME = "resend_time";
 
     private static final int MAX_DECIMALS = 3;
+
+    /** That of the last transaction of the largest message that a node takes. */
+    private static final int LAST_OFFSET_MICROS = 9_999;
 
     private final Currency currency;
     private final ZoneId zone;
@@ -72,14 +76,13 @@ public final class EventParser {
                 time == null ? 0 : Math.min(Times.parse(time, zone) + offsetMicros, Transfer.MAX_TIME_MICROS),
                 time == null,
                 optional(row, "payee_country", strict ? Names::country : CountryCodes::twoLetters),
-                // Release 0.1.0 stored a time without its offset.
-                time != null && ignoresTimeInResend(row) ? Long.MAX_VALUE : offsetMicros);
+                resend(row, offsetMicros));
     }
 
     private static int offsetMicros(Fields row) {
-        var text = row.get(TIME_OFFSET);
+        var text = optional(row, TIME_OFFSET, (_, given) -> given);
         try {
-            int micros = text == null || text.isEmpty() ? 0 : Integer.parseInt(text);
+            int micros = text == null ? 0 : Integer.parseInt(text);
             if (micros >= 0) {
                 return micros;
             }
@@ -89,14 +92,16 @@ public final class EventParser {
         throw new BadInput(TIME_OFFSET, String.valueOf(text), "a whole number of microseconds, from 0");
     }
 
-    private static boolean ignoresTimeInResend(Fields row) {
-        var text = row.get(RESEND_TIME);
-        return text != null
-                && switch (Names.keyword(text)) {
-                    case "any" -> true;
-                    case "same", "" -> false;
-                    default -> throw new BadInput(RESEND_TIME, text, "same or any");
-                };
+    private static @Nullable Resend resend(Fields row, int offsetMicros) {
+        var text = optional(row, RESEND_TIME, (_, given) -> Names.keyword(given));
+        return switch (text == null ? "same" : text) {
+            // Release 0.1.0 stored a time without its offset.
+            case "same" -> offsetMicros == 0 ? null : new Resend(-offsetMicros, offsetMicros);
+            case "any_offset" -> new Resend(-offsetMicros, Math.max(0, LAST_OFFSET_MICROS - offsetMicros));
+            case "any" -> Resend.AT_ANY_TIME;
+            case "never" -> Resend.NEVER;
+            default -> throw new BadInput(RESEND_TIME, String.valueOf(text), "same, any_offset, any or never");
+        };
     }
 
     public Event.History history(Fields row) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param id as the hub sees it: {@code NAME:T1} for bank NAME's {@code T1}
  * @param timeMicros since 1970 UTC. If {@code stamped}, it is 0 until the transfer is saved
  * @param stamped the sender gave no time, so the cluster does
- * @param resendSlackMicros how far the first transfer's time may lie from this one's, if this is a resend
+ * @param resend how the first transfer's time may differ, if this is a resend. Null if it may not
  */
 public record Transfer(
         Name id,
@@ -19,7 +19,7 @@ public record Transfer(
         long timeMicros,
         boolean stamped,
         @Nullable String payeeCountry,
-        @Unstored long resendSlackMicros) {
+        @Unstored @Nullable Resend resend) {
     /** Amounts lie below 10^15 in a currency of at most three decimals, so five times one fits a long. */
     public static final long MAX_AMOUNT_MINOR = 999_999_999_999_999_999L;
 
@@ -41,7 +41,7 @@ public record Transfer(
             long timeMicros,
             boolean stamped,
             @Nullable String payeeCountry) {
-        this(id, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, 0);
+        this(id, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, null);
     }
 
     public Transfer stampedAt(long micros) {
@@ -54,8 +54,15 @@ public record Transfer(
                 && payer.equals(first.payer)
                 && payee.equals(first.payee)
                 && amountMinor == first.amountMinor
-                && (stamped ? first.stamped : Math.abs(timeMicros - first.timeMicros) <= resendSlackMicros)
+                && hasTimeOf(first)
                 && Objects.equals(payeeCountry, first.payeeCountry);
+    }
+
+    private boolean hasTimeOf(Transfer first) {
+        if (stamped) {
+            return first.stamped && !Resend.NEVER.equals(resend);
+        }
+        return resend == null ? timeMicros == first.timeMicros : resend.allows(first.timeMicros - timeMicros);
     }
 
     /** A payment to the payer's own account is valid, but is no leg and no step. */

@@ -24,7 +24,7 @@ final class OldResends {
 
     private final EventParser parser;
     private final String idPrefix;
-    private Map<Transfer, String> faults = Map.of();
+    private Map<Transfer, Problem> faults = Map.of();
 
     OldResends(EventParser parser, String idPrefix) {
         this.parser = parser;
@@ -40,7 +40,7 @@ final class OldResends {
             }
             var transfer = parser.transferWithAnyNames(row, idPrefix).orElseThrow(() -> refusal);
             faults = faults.isEmpty() ? new IdentityHashMap<>() : faults;
-            faults.put(transfer, String.valueOf(refusal.getMessage()));
+            faults.put(transfer, new Problem(400, String.valueOf(refusal.getMessage())));
             return transfer;
         }
     }
@@ -61,6 +61,9 @@ final class OldResends {
                                 && first.payment() instanceof Event.Live(var saved)
                                 && transfer.repeats(saved)) {
                             faults.remove(transfer);
+                        } else if (read.join() instanceof Read.Unavailable<StoredTransfer>(String cause)) {
+                            faults.put(
+                                    transfer, Problem.refused("whether this is a resend cannot be told now. " + cause));
                         }
                     });
                     batch.refuse(faults);

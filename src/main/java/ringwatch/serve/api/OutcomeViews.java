@@ -37,8 +37,12 @@ final class OutcomeViews {
         };
     }
 
-    static Status invalid(String fault) {
-        return new Status(Status.Code.RJCT, "invalid", fault);
+    /** Of a transaction that was not submitted. */
+    static Status status(Problem fault) {
+        var detail = String.valueOf(fault.getMessage());
+        return fault.answer().status() == 429
+                ? new Status(Status.Code.RJCT, "refused", detail + ". Send it again")
+                : new Status(Status.Code.RJCT, "invalid", detail);
     }
 
     /** The position of the first event, or else throws the 429 or the 504. */

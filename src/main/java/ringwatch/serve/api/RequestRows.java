@@ -14,7 +14,7 @@ import ringwatch.pipeline.ingest.Intake;
 final class RequestRows<T> {
     private static final int MAX_ECHOED_ID_CHARS = 256;
 
-    private record Line(@Nullable String id, @Nullable String fault) {}
+    private record Line(@Nullable String id, @Nullable Problem fault) {}
 
     private final Function<Fields, T> parser;
     private final boolean single;
@@ -56,14 +56,14 @@ final class RequestRows<T> {
     }
 
     /** Makes faults of some of the values after all. */
-    void refuse(Map<T, String> faults) {
+    void refuse(Map<T, Problem> faults) {
         var value = values.iterator();
         lines.replaceAll(line -> line.fault() == null ? new Line(line.id(), faults.get(value.next())) : line);
         values.removeIf(faults::containsKey);
     }
 
     /** One result for each row, given one for each of {@link #values()}. */
-    <R> List<R> results(List<R> ofValues, Function<String, R> ofFault) {
+    <R> List<R> results(List<R> ofValues, Function<Problem, R> ofFault) {
         var next = ofValues.iterator();
         var results = new ArrayList<R>(lines.size());
         for (var line : lines) {
@@ -74,7 +74,7 @@ final class RequestRows<T> {
 
     /** The reply, given an answer for each of {@link #values()}. A row's id is given back as it was sent. */
     Reply reply(List<Answer> ofValues) {
-        var answers = results(ofValues, fault -> new Problem(400, fault).answer());
+        var answers = results(ofValues, Problem::answer);
         if (single) {
             return answers.getFirst().withId(lines.getFirst().id()).reply();
         }
@@ -108,11 +108,11 @@ final class RequestRows<T> {
         if (lines.size() == Intake.MAX_EVENTS) {
             throw new Problem(413, "body: got over " + Intake.MAX_EVENTS + " rows. Send them in several requests");
         }
-        String fault = null;
+        Problem fault = null;
         try {
             values.add(parser.apply(whole.get()));
         } catch (BadInput e) {
-            fault = e.getMessage();
+            fault = new Problem(400, String.valueOf(e.getMessage()));
         }
         lines.add(new Line(id(asFarAsRead), fault));
     }

@@ -151,7 +151,7 @@ final class TransferRoutes {
             var id = UUID.randomUUID().toString().replace("-", "");
             long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
             var statuses =
-                    batch.results(outcomes.stream().map(OutcomeViews::status).toList(), OutcomeViews::invalid);
+                    batch.results(outcomes.stream().map(OutcomeViews::status).toList(), OutcomeViews::status);
             var out = new ByteArrayOutputStream();
             Pacs002Writer.write(new Pacs002Writer.Report(id, nowMicros, version, transactions), statuses, out);
             return Reply.ok(Reply.XML, out.toByteArray());

@@ -8,28 +8,34 @@ import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.exc.WstxLazyException;
 import com.ctc.wstx.stax.WstxInputFactory;
 import java.io.InputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
-import org.codehaus.stax2.XMLStreamReader2;
+import org.codehaus.stax2.XMLInputFactory2;
 import ringwatch.base.input.BadInput;
 
-/** Reads one pacs.008 of any version, in any envelope and under any prefix, without holding more than a transaction. */
+/** Reads one pacs.008 of any version, in any envelope and under any prefix, without holding more than a transaction and the ids. */
 public final class Pacs008Reader {
     private static final String MESSAGE = "FIToFICstmrCdtTrf";
     private static final Pattern VERSION = Pattern.compile("pacs\\.008\\.001\\.(\\d\\d)");
     private static final int USUAL_VERSION = 8;
     private static final int MAX_DEPTH = 64;
-    private static final int MAX_TEXT_CHARS = 1 << 20;
     private static final XMLInputFactory FACTORY = factory();
 
-    private final XMLStreamReader2 xml;
+    private final XmlEvents xml;
     private final Consumer<Transaction> each;
+
+    /** The end-to-end id of the first transaction with each id. */
+    private final Map<String, String> firsts = new HashMap<>();
+
     private int version;
     private int transactions;
 
-    private Pacs008Reader(XMLStreamReader2 xml, Consumer<Transaction> each) {
+    private Pacs008Reader(XmlEvents xml, Consumer<Transaction> each) {
         this.xml = xml;
         this.each = each;
     }
@@ -43,7 +49,7 @@ public final class Pacs008Reader {
      */
     public static int read(InputStream document, Consumer<Transaction> each) {
         try {
-            return new Pacs008Reader((XMLStreamReader2) FACTORY.createXMLStreamReader(document), each).readEnvelope();
+            return new Pacs008Reader(new XmlEvents(FACTORY.createXMLStreamReader(document)), each).readEnvelope();
         } catch (XMLStreamException | WstxLazyException e) {
             throw new BadInput("XML: " + String.valueOf(e.getMessage()).replace('\n', ' '));
         }
@@ -77,10 +83,22 @@ public final class Pacs008Reader {
             }
             switch (xml.getLocalName()) {
                 case "GrpHdr" -> header = readHeader();
-                case "CdtTrfTxInf" -> each.accept(new Transaction(header, Parts.read(xml), ++transactions));
+                case "CdtTrfTxInf" -> {
+                    var parts = Parts.read(xml);
+                    each.accept(new Transaction(header, parts, ++transactions, reusesId(parts)));
+                }
                 default -> xml.skipElement();
             }
         }
+    }
+
+    /** A {@code TxId} may be a shop's fixed code. A UETR is one payment's, so with the same end-to-end id it is only repeated. */
+    private boolean reusesId(Parts parts) {
+        var uetr = parts.firstValue(Part.UETR);
+        var id = uetr != null ? uetr : parts.firstValue(Part.TRANSACTION_ID);
+        var endToEnd = Objects.requireNonNullElse(parts.firstValue(Part.END_TO_END_ID), "");
+        var first = id == null ? null : firsts.putIfAbsent(id, endToEnd);
+        return first != null && (uetr == null || !first.equals(endToEnd));
     }
 
     private Parts readHeader() throws XMLStreamException {
@@ -95,7 +113,7 @@ public final class Pacs008Reader {
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
         factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, MAX_DEPTH);
-        factory.setProperty(WstxInputProperties.P_MAX_TEXT_LENGTH, MAX_TEXT_CHARS);
+        factory.setProperty(XMLInputFactory2.P_INTERN_NS_URIS, false);
         return factory;
     }
 }

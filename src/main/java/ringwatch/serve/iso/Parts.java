@@ -4,18 +4,17 @@ import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
 import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import javax.xml.stream.XMLStreamException;
-import org.codehaus.stax2.XMLStreamReader2;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.NonValues;
 
 /** The text of each {@link Part} that one group header or one transaction holds. */
 final class Parts {
+    private static final String NO_VALUE =
+            "got an element or over " + XmlEvents.MAX_VALUE_CHARS + " characters, expected a value";
     private static final Step ROOT = new Step();
 
     static {
@@ -25,21 +24,27 @@ final class Parts {
     }
 
     private final Map<Part, String> texts = new EnumMap<>(Part.class);
-    private final Set<Part> repeated = EnumSet.noneOf(Part.class);
+    private final Map<Part, String> faults = new EnumMap<>(Part.class);
 
     /** Reads from the start tag that {@code xml} stands on to its end tag. */
-    static Parts read(XMLStreamReader2 xml) throws XMLStreamException {
+    static Parts read(XmlEvents xml) throws XMLStreamException {
         var parts = new Parts();
         parts.readBelow(ROOT, xml);
         return parts;
     }
 
-    /** Null if the element is absent, empty or a mark for none, such as {@code NOTPROVIDED}. Refuses one that came twice, since either might be meant. */
+    /** Null if the element is absent, empty or a mark for none, such as {@code NOTPROVIDED}. Refuses one that is no value, or came twice. */
     @Nullable
     String get(Part part) {
-        if (repeated.contains(part)) {
-            throw new BadInput(String.join(" or ", part.paths()) + ": came twice, expected it once");
+        if (faults.containsKey(part)) {
+            throw new BadInput(String.join(" or ", part.paths()) + ": " + faults.get(part));
         }
+        return firstValue(part);
+    }
+
+    /** As {@link #get}, but it refuses nothing. */
+    @Nullable
+    String firstValue(Part part) {
         var text = first(part);
         return text == null || NonValues.isNone(text) ? null : text;
     }
@@ -49,7 +54,7 @@ final class Parts {
         return texts.get(part);
     }
 
-    private void readBelow(Step parent, XMLStreamReader2 xml) throws XMLStreamException {
+    private void readBelow(Step parent, XmlEvents xml) throws XMLStreamException {
         for (int event = xml.next(); event != END_ELEMENT; event = xml.next()) {
             if (event != START_ELEMENT) {
                 continue;
@@ -63,14 +68,15 @@ final class Parts {
                 if (step.part == Part.AMOUNT) {
                     put(Part.CURRENCY, xml.getAttributeValue(null, "Ccy"));
                 }
-                put(step.part, xml.getElementText());
+                var part = step.part;
+                xml.readValue().ifPresentOrElse(text -> put(part, text), () -> faults.put(part, NO_VALUE));
             }
         }
     }
 
     private void put(Part part, @Nullable String text) {
         if (text != null && !text.isBlank() && texts.putIfAbsent(part, text.strip()) != null) {
-            repeated.add(part);
+            faults.put(part, "came twice, expected it once");
         }
     }
 

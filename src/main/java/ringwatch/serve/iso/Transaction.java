@@ -33,11 +33,14 @@ public final class Transaction implements Fields {
     private final Parts header;
     private final Parts parts;
     private final int number;
+    private final boolean reusesId;
 
-    Transaction(Parts header, Parts parts, int number) {
+    /** It {@code reusesId} if another payment had its id earlier in the message. */
+    Transaction(Parts header, Parts parts, int number, boolean reusesId) {
         this.header = header;
         this.parts = parts;
         this.number = number;
+        this.reusesId = reusesId;
     }
 
     @Override
@@ -50,7 +53,7 @@ public final class Transaction implements Fields {
             case "currency" -> required(parts.get(Part.CURRENCY), name, "the attribute Ccy of IntrBkSttlmAmt");
             case "time" -> asRfc3339(either(parts.get(Part.ACCEPTED), header.get(Part.CREATED)));
             case EventParser.TIME_OFFSET -> hasOwnTime() || number == 1 ? null : Integer.toString(number - 1);
-            case EventParser.RESEND_TIME -> hasOwnTime() || parts.get(Part.UETR) == null ? null : "any";
+            case EventParser.RESEND_TIME -> resendTime();
             case "payee_country" -> payeeCountry();
             default -> null;
         };
@@ -70,6 +73,16 @@ public final class Transaction implements Fields {
         return own != null
                 ? own
                 : required(header.get(Part.MESSAGE_ID), "id", "PmtId/UETR, PmtId/TxId or GrpHdr/MsgId") + ":" + number;
+    }
+
+    /** With an id of its own, a transaction may be sent again without its neighbours, and so at another place. */
+    private @Nullable String resendTime() {
+        if (reusesId) {
+            return "never";
+        } else if (hasOwnTime()) {
+            return null;
+        }
+        return parts.get(Part.UETR) != null ? "any" : parts.get(Part.TRANSACTION_ID) != null ? "any_offset" : null;
     }
 
     private boolean hasOwnTime() {

@@ -3,6 +3,7 @@ package ringwatch.tools.audit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -52,10 +53,18 @@ public final class EvidenceCheck {
     }
 
     public Optional<String> fault(ShownAlert alert) {
-        return cause(respelt(alert)).map(cause -> "alert " + alert.id() + ": " + cause);
+        var respelt = respelt(alert);
+        if (Set.copyOf(respelt.accounts()).size() < Set.copyOf(alert.accounts()).size()) {
+            unchecked.incrementAndGet();
+            return Optional.empty();
+        }
+        return cause(respelt).map(cause -> "alert " + alert.id() + ": " + cause);
     }
 
-    /** How many alerts could not be judged, because they cite a transfer that may have outlived the retention. */
+    /**
+     * How many alerts could not be judged: they cite a transfer that may have outlived the retention, or run through two
+     * spellings that are one account today.
+     */
     public int unchecked() {
         return unchecked.get();
     }

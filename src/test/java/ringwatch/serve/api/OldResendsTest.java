@@ -29,4 +29,14 @@ class OldResendsTest {
         assertThat(got.statuses()).containsExactly(400, 400, 200, 200);
         assertThat(served.node.transfers()).map(sent -> sent.id().toString()).containsExactly("old", "new");
     }
+
+    @Test
+    void whatMayBeAResendIsNotCalledInvalidWhileItCannotBeLookedUp() {
+        served.node.stored = new Read.Unavailable<>("no copy answers");
+
+        var got = served.admin.submitLines(transfer("old", "A", ROUNDED, "5"), "torn", transfer("new"));
+
+        assertThat(got.statuses()).containsExactly(429, 400, 200);
+        served.admin.submit(transfer("old", "A", ROUNDED, "5")).isProblem(429, "no copy answers");
+    }
 }

@@ -11,6 +11,8 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
@@ -42,9 +44,11 @@ class Pacs008ReaderTest {
                 Times.parse("2027-01-05T10:00:00Z", ZoneOffset.UTC),
                 false,
                 "FR");
-        assertThat(read(MESSAGE)).containsExactly(expected);
+        assertThat(read(MESSAGE))
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("resend")
+                .containsExactly(expected);
         assertThat(Messages.spellings(MESSAGE))
-                .allSatisfy(xml -> assertThat(read(xml)).containsExactly(expected));
+                .allSatisfy(xml -> assertThat(read(xml)).isEqualTo(read(MESSAGE)));
     }
 
     @Test
@@ -143,5 +147,65 @@ class Pacs008ReaderTest {
         assertRefused("<a>".repeat(100_000), "Depth");
         assertRefused("<!DOCTYPE d [<!ENTITY e 'x'>]>" + MESSAGE.replace("T1", "&e;"), "DOCTYPE");
         assertRefused(MESSAGE.replace("T1", "T&e;"), "entity");
+    }
+
+    @Test
+    void equalPaymentsUnderOneIdInAMessageAreNoResendsOfEachOther() {
+        var plain = transaction("SHOP", "900");
+        var accepted = plain.replace("<DbtrAcct>", "<AccptncDtTm>2027-01-05T10:00:00Z</AccptncDtTm><DbtrAcct>");
+        var withUetr = plain.replace("</PmtId>", "<UETR>u-1</UETR></PmtId>");
+
+        assertThat(List.of(
+                        document("M", plain, plain),
+                        document("M", accepted, accepted),
+                        document("M", plain, plain).replace("CreDtTm", "Unread"),
+                        document("M", withUetr, withUetr.replace("NOTPROVIDED", "INVOICE-2")),
+                        document("M", withUetr, withUetr)))
+                .map(Pacs008ReaderTest::read)
+                .map(both -> both.getLast().repeats(both.getFirst()))
+                .containsExactly(false, false, false, false, true);
+    }
+
+    @Test
+    void aTransactionMayBeSentAgainAtAnyPlaceButNotUnderALaterHeader() {
+        var all = IntStream.range(0, 10_000)
+                .mapToObj(i -> transaction("T" + i, "5"))
+                .toArray(String[]::new);
+        var firsts = read(document("M", all));
+        var swapped = document("M", all[9999], all[0]);
+
+        assertThat(read(swapped).getFirst().repeats(firsts.getLast())).isTrue();
+        assertThat(read(swapped).getLast().repeats(firsts.getFirst())).isTrue();
+        assertThat(read(swapped.replace("00:00Z", "00:00.000001Z")).getLast().repeats(firsts.getFirst()))
+                .isFalse();
+        assertThat(read(swapped.replace("10:00:00Z", "09:59:59.99Z")).getLast().repeats(firsts.getFirst()))
+                .isFalse();
+    }
+
+    @Test
+    void textOfAnyLengthThatIsNotReadDoesNoHarm() {
+        var text = "x".repeat(3 << 20);
+        var attached =
+                "<SplmtryData><A>" + text + "</A><B><![CDATA[" + text + "]]></B><!--" + text + "--></SplmtryData>";
+
+        assertThat(read("<Env>" + attached + MESSAGE.replace("</CdtTrfTxInf>", attached + "</CdtTrfTxInf>") + "</Env>"))
+                .isEqualTo(read(MESSAGE));
+        assertThat(read(MESSAGE.replace("4711", " ".repeat(9000) + "4&#55;<!-- -->1<![CDATA[1]]>" + " ".repeat(9000))))
+                .isEqualTo(read(MESSAGE));
+    }
+
+    @Test
+    void aPartThatIsNoValueIsRefusedUnparsedAndSpoilsNoOtherTransaction() {
+        var ids = new ArrayList<String>();
+        var xml = document("M", transaction("T1", "1").replace("4711", "<b>4711</b>"), transaction("T2", "1"));
+
+        Pacs008Reader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), row -> ids.add(row.get("id")));
+
+        assertThat(ids).containsExactly("T1", "T2");
+        assertRefused(xml, "CdtrAcct/Id/Othr/Id: got an element");
+        assertRefused(MESSAGE.replace("00Z", "00." + "0".repeat(1000) + "Z"), "CreDtTm: got an element or over 256");
+        assertRefused(
+                IntStream.range(0, 3000).mapToObj(i -> "<n" + i + "/>").collect(Collectors.joining("", "<a>", "</a>")),
+                "different names");
     }
 }

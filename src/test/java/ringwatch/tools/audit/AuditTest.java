@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,6 +20,21 @@ final class AuditTest {
 
         assertThat(audit.status()).as(audit.text()).isZero();
         assertThat(audit.text()).contains("5 of 5 rows", "3 of 3 alerts", "3 cases", "5 nodes");
+    }
+
+    @Test
+    void anOldAlertThatRunsThroughTwoSpellingsOfOneAccountIsNotJudged() throws IOException {
+        records.transfers.get("T1").put("payer", "COBADEFF:1").put("payee", "COBADEFF:1");
+        records.transfers.get("T2").put("payer", "COBADEFF:1");
+        records.transfers.get("T3").put("payee", "COBADEFF:1");
+        records.alerts.clear();
+        records.cases.clear();
+        records.alerts(List.of("COBADEFF:1", "COBADEFFXXX:1", "C"));
+
+        var audit = audit();
+
+        assertThat(audit.status()).as(audit.text()).isZero();
+        assertThat(audit.text()).contains("2 of 3 alerts");
     }
 
     @Test

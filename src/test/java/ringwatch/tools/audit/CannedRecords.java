@@ -31,7 +31,11 @@ final class CannedRecords {
         transfer(3, "C", "A", "72.00", "hold", "ring");
         transfer(4, "M", "D", "50.00", "review", "near_mule");
         transfer(5, "D", "K", "45.00", "review", "timeout");
-        alert("T3", Reason.RING, List.of("T1", "T2", "T3"), List.of("A", "B", "C"), List.of());
+        alerts(List.of("A", "B", "C"));
+    }
+
+    void alerts(List<String> ring) {
+        alert("T3", Reason.RING, List.of("T1", "T2", "T3"), ring, List.of());
         alert("T4", Reason.NEAR_MULE, List.of("T4"), List.of("D", "M", "X"), List.of("phone:123"));
         alert("T5", Reason.HIGH_RISK_FLOW, List.of("T4", "T5"), List.of("M", "D", "K"), List.of());
     }
