@@ -1,5 +1,6 @@
 package ringwatch.cluster.log.ratis;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -227,11 +228,17 @@ final class Appender extends LogAppenderBase {
         attempt++;
     }
 
-    /** The point's file may be replaced at any moment. The next heartbeat then starts over. */
+    /**
+     * The point's file may be replaced at any moment. The next heartbeat then starts over. Ratis would send its newest seats, which
+     * the follower forgets again with the first entry that it gets.
+     */
     private boolean install() {
         try {
-            var point = getServer().getStateMachine().getLatestSnapshot();
-            for (var request : newInstallSnapshotRequests(UUID.randomUUID().toString(), point)) {
+            var point = ((TrimPoint) getServer().getStateMachine().getStateMachineStorage()).pack();
+            for (var chunk : newInstallSnapshotRequests(UUID.randomUUID().toString(), point.file())) {
+                var request = chunk.toBuilder()
+                        .setLastRaftConfigurationLogEntryProto(point.seats())
+                        .build();
                 if (request.getLeaderTerm() != term
                         || peers.call(seat, new Message.Install(request.toByteArray()), Settings.CALL_TIMEOUT)
                                         .join()
@@ -241,6 +248,9 @@ final class Appender extends LogAppenderBase {
             }
             return true;
         } catch (IllegalStateException replaced) {
+            return false;
+        } catch (IOException e) {
+            context.fatal().accept(e);
             return false;
         }
     }

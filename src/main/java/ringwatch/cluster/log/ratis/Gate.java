@@ -33,6 +33,11 @@ final class Gate {
         return !floor.equals(SHUT);
     }
 
+    /** Whether a member that has synced and committed all through an index lacks nothing that it ever acknowledged. */
+    boolean isReachedBy(long committed) {
+        return counts && committed >= floor.last().index();
+    }
+
     boolean counts() {
         return counts;
     }

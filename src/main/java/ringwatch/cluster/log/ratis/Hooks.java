@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -84,6 +85,11 @@ final class Hooks extends BaseStateMachine {
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
         setLastAppliedTermIndex(TermIndex.valueOf(term, index));
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto seats) {
+        trimPoint.onSeatsCommitted(index, seats);
     }
 
     @Override

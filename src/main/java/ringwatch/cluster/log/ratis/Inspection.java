@@ -1,28 +1,27 @@
 package ringwatch.cluster.log.ratis;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import ringwatch.base.config.ClusterConfig;
 
 /**
- * Checks a member's files before Ratis opens them, since Ratis refuses to start on damage. What is left is an old disk or
- * an empty one, and the guard makes both safe.
+ * Checks a member's files before Ratis opens them, since Ratis refuses to start on some damage and believes the rest. What is
+ * left is an old disk or an empty one, and the guard makes both safe.
  *
- * <p>The last segment is only cut back to its last good entry. A power cut may tear it on all five members at once, and
- * they must not all give up their logs for that.
+ * <p>One cause may strike all five members at once, and they must not all give up their logs for it. So the small files, which a
+ * full disk empties, are made anew. The last segment, which a power cut tears, is cut back to its last good entry. A file that
+ * cannot be read is no damage: the node stops, and nothing is changed.
  */
 final class Inspection {
     private static final Logger LOG = LoggerFactory.getLogger(Inspection.class);
@@ -30,6 +29,11 @@ final class Inspection {
     private static final long OPEN = Long.MAX_VALUE;
 
     private final LogFolder folder;
+    private final List<Seat> known;
+    private final TrimPoint trimPoint;
+
+    /** Those with no entry above the trim point. */
+    private final List<Segment> spent = new ArrayList<>();
 
     /** A file's content is wrong, as opposed to out of reach. */
     static final class Damage extends IOException {
@@ -40,65 +44,103 @@ final class Inspection {
 
     private record Segment(Path file, long first, long last) {}
 
-    private Inspection(LogFolder folder) {
+    private Inspection(LogFolder folder, List<Seat> known) {
         this.folder = folder;
+        this.known = known;
+        trimPoint = new TrimPoint(folder.trimPoints());
     }
 
-    static void repair(LogFolder folder) throws IOException {
+    static void repair(LogFolder folder, List<Seat> known) throws IOException {
         try {
-            new Inspection(folder).inspect();
+            new Inspection(folder, known).inspect();
         } catch (Damage damage) {
             LOG.error(
-                    "The log is damaged: {}. Moving it to {}, and catching up from the other members",
+                    "The log is damaged: {}. Moved it to {}, and catching up from the other members",
                     damage.getMessage(),
-                    folder.damaged());
-            FileUtils.deleteFully(folder.damaged());
-            Files.move(folder.group(), folder.damaged());
+                    folder.damaged().takeFolder(folder.group()));
         }
     }
 
     private void inspect() throws IOException {
-        FileUtils.deleteFully(folder.incoming());
+        if (LogFolder.list(folder.group()).isEmpty()) {
+            return;
+        }
+        var trimmed = trimPoint.newest();
         if (LogFolder.list(folder.segments()).isEmpty()) {
-            FileUtils.deleteFully(folder.group());
+            if (!trimmed.equals(Place.NOWHERE)) {
+                throw new Damage(folder.segments(), "is empty");
+            }
             return;
         }
-        checkTerm(folder.segments().resolve("raft-meta"));
-        checkSeats(folder.segments().resolve("raft-meta.conf"));
-        long trimmed = TrimPoint.newest(folder.trimPoints()).index();
-        long needed = trimmed + 1;
-        for (var segment : segments()) {
-            if (segment.first() > needed) {
-                throw new Damage(segment.file(), "does not follow entry " + (needed - 1));
+        var segments = segments();
+        var last = checkSegments(segments, trimmed);
+        mendSeats(segments, trimmed);
+        mendVote(last.term());
+        FileUtils.deleteFully(folder.incoming());
+        for (var segment : spent) {
+            Files.delete(segment.file());
+        }
+    }
+
+    /** Returns where the log ends. */
+    private Place checkSegments(List<Segment> segments, Place trimmed) throws IOException {
+        var end = trimmed;
+        for (var segment : segments) {
+            if (segment.first() > end.index() + 1 || (!end.equals(trimmed) && segment.first() <= end.index())) {
+                throw new Damage(segment.file(), "does not follow entry " + end.index());
             }
-            long last = segment.last() <= trimmed ? segment.last() : check(segment);
-            if (last <= trimmed) {
-                Files.delete(segment.file());
+            var last = segment.last() <= trimmed.index() ? trimmed : check(segment);
+            if (last.index() > end.index()) {
+                end = last;
             } else {
-                needed = last + 1;
+                spent.add(segment);
             }
         }
+        return end;
     }
 
-    private static void checkTerm(Path file) throws IOException {
-        var text = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
-        var values = text.lines().filter(line -> !line.startsWith("#")).sorted().collect(Collectors.joining(" "));
-        if (!values.matches("term=\\d{1,18} votedFor=\\d*")) {
-            throw new Damage(file, "holds no term and vote");
-        }
-    }
-
-    private static void checkSeats(Path file) throws IOException {
-        if (!Files.exists(file)) {
+    private void mendSeats(List<Segment> segments, Place trimmed) throws IOException {
+        var file = new SeatsFile(folder);
+        if (trimmed.equals(Place.NOWHERE)) {
+            file.delete();
             return;
         }
-        try {
-            var seats = LogEntryProto.parseFrom(Files.readAllBytes(file)).getConfigurationEntry();
-            if (seats.getPeersCount() != ClusterConfig.LOG_SEATS) {
-                throw new Damage(file, "does not name the members");
+        var seats = trimPoint.storedSeats(trimmed);
+        if (seats.isEmpty()) {
+            var plausible = file.readIfPlausible(known);
+            seats = seatsInEntries(segments, trimmed).or(() -> plausible);
+            trimPoint.store(trimmed, seats.orElseThrow(() -> new Damage(folder.group(), "does not name the members")));
+        }
+        file.write(trimmed, seats.orElseThrow());
+    }
+
+    /**
+     * The last seats up to the trim point, or else the first after it. Those repeat the seats before them, or take the next step
+     * of a move, in which they include them or have been promised.
+     */
+    private static Optional<RaftConfigurationProto> seatsInEntries(List<Segment> segments, Place trimmed)
+            throws IOException {
+        Optional<RaftConfigurationProto> found = Optional.empty();
+        for (var segment : segments) {
+            for (var bytes :
+                    SegmentContent.of(Files.readAllBytes(segment.file())).entries()) {
+                var entry = LogEntryProto.parseFrom(bytes);
+                if (entry.getIndex() > trimmed.index() && found.isPresent()) {
+                    return found;
+                } else if (entry.hasConfigurationEntry()) {
+                    found = Optional.of(entry.getConfigurationEntry());
+                }
             }
-        } catch (InvalidProtocolBufferException e) {
-            throw new Damage(file, "is unreadable: " + e.getMessage());
+        }
+        return found;
+    }
+
+    /** A vote that is lost, or a term that is too low, is no worse than an old disk. */
+    private void mendVote(long lastTerm) throws IOException {
+        var file = VoteFile.in(folder.segments());
+        if (!VoteFile.isSound(file)) {
+            LOG.warn("{} holds no term and vote. Writing it anew, and keeping the log", file);
+            VoteFile.write(file, RaftStorageMetadata.valueOf(lastTerm, null));
         }
     }
 
@@ -113,14 +155,14 @@ final class Inspection {
                                 : new Segment(file, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
             }
         }
-        segments.sort(Comparator.comparingLong(Segment::first));
+        segments.sort(Comparator.comparingLong(Segment::first).thenComparingLong(Segment::last));
         return segments;
     }
 
-    /** Reads a segment through its checksums, and returns the index of its last good entry. */
-    private long check(Segment segment) throws IOException {
+    /** Reads a segment through its checksums, and returns its last good entry. */
+    private Place check(Segment segment) throws IOException {
         var content = SegmentContent.of(Files.readAllBytes(segment.file()));
-        long last = segment.first() + content.entries() - 1;
+        long last = segment.first() + content.entries().size() - 1;
         if (segment.last() != OPEN && (content.torn() || last != segment.last())) {
             throw new Damage(segment.file(), "fails its checksum after entry " + last);
         }
@@ -129,14 +171,16 @@ final class Inspection {
                     "{} is torn after entry {}. Cutting it there, with a copy in {}",
                     segment.file(),
                     last,
-                    folder.damaged());
-            FileUtils.deleteFully(folder.damaged());
-            Files.copy(
-                    segment.file(),
-                    Files.createDirectory(folder.damaged())
-                            .resolve(segment.file().getFileName()));
+                    folder.damaged().copyFile(segment.file()));
             FileUtils.truncateFile(segment.file().toFile(), content.goodBytes());
         }
-        return last;
+        if (content.entries().isEmpty()) {
+            return Place.NOWHERE;
+        }
+        var entry = LogEntryProto.parseFrom(content.entries().getLast());
+        if (entry.getIndex() != last) {
+            throw new Damage(segment.file(), "holds other entries than its name says");
+        }
+        return new Place(entry.getTerm(), last);
     }
 }

@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
 
-/** One member's files: Ratis's folder for the cluster, a lock, and whatever was last found damaged. */
+/** One member's files: Ratis's folder for the cluster, a lock, and whatever was found damaged. */
 final class LogFolder implements AutoCloseable {
     private final Path root;
     private final Path group;
@@ -68,12 +69,12 @@ final class LogFolder implements AutoCloseable {
         return group.resolve("tmp");
     }
 
-    Path damaged() {
-        return root.resolve("damaged");
+    DamagedLogs damaged() {
+        return new DamagedLogs(root);
     }
 
-    boolean holdsLog() {
-        return Files.exists(group);
+    boolean holdsLog() throws IOException {
+        return !list(group).isEmpty();
     }
 
     /** After a crash Ratis takes all that it can read for durable, though the last of it may only be in memory. */
@@ -107,14 +108,23 @@ final class LogFolder implements AutoCloseable {
         Folders.force(path);
     }
 
-    /** The children of a folder that may not exist yet. */
+    /** The children of a folder that may not exist yet. A look that fails, or a link to nowhere, is not an empty folder. */
     static List<Path> list(Path folder) throws IOException {
-        if (!Files.isDirectory(folder)) {
-            return List.of();
-        }
         try (var children = Files.list(folder)) {
             return children.toList();
+        } catch (NoSuchFileException missing) {
+            if (Files.isSymbolicLink(folder)) {
+                throw new IOException(folder + " is a link to a folder that is missing. Is it mounted?", missing);
+            }
+            return List.of();
         }
+    }
+
+    /** Leaves the old content if the write fails. A power cut may bring it back, until the folder is forced. */
+    static void replace(Path file, byte[] content) throws IOException {
+        var draft = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), content);
+        Folders.force(draft);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     @Override

@@ -13,19 +13,19 @@ final class MemberLinks {
     private final Context context;
 
     /** Owned by the loop. */
-    private final Map<Seat, Link> links = new HashMap<>();
+    private final Map<Integer, Link> links = new HashMap<>();
 
     MemberLinks(Context context) {
         this.context = context;
     }
 
-    /** On the loop. */
+    /** On the loop. The log's own address for a member is the last resort, since earlier releases let a wrong one in. */
     Link link(Seat seat) {
         return links.computeIfAbsent(
-                seat,
-                _ -> new Link(
+                seat.node(),
+                node -> new Link(
                         context.loop(),
-                        seat,
+                        Seat.find(Seat.of(context.config().members()), node).orElse(seat),
                         new Message.Hello(context.config().id().toString(), context.node(), seat.node()),
                         context.tls().map(MutualTls::connecting)));
     }

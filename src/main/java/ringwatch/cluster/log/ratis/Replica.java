@@ -41,7 +41,7 @@ final class Replica implements AutoCloseable {
     }
 
     static Replica start(Context context, Seat self, Gate gate, MemberLinks peers) throws IOException {
-        Inspection.repair(context.folder());
+        Inspection.repair(context.folder(), Seat.of(context.config().members()));
         var first = Seating.first(context.config());
         // A spare starts with no members, and learns them from the log.
         var members = first.holds(self.node()) ? first.current() : List.<Seat>of();

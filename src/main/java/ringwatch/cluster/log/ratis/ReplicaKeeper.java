@@ -24,6 +24,7 @@ final class ReplicaKeeper {
     private final AtomicLong trimAsked = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
     private volatile @Nullable Replica replica;
     private boolean founded;
+    private boolean isWhole;
 
     ReplicaKeeper(Context context, Gate gate, MemberLinks peers, Guard guard) {
         this.context = context;
@@ -62,6 +63,7 @@ final class ReplicaKeeper {
         try {
             guard.step(running, named);
             endFounding(running);
+            dropDamagedLogs(running);
             long through = trimAsked.get();
             if (through > running.log().getSnapshotIndex()
                     && through <= running.info().getLastAppliedIndex()) {
@@ -86,6 +88,13 @@ final class ReplicaKeeper {
         if (self.isPresent()) {
             guard.onStart();
             replica = Replica.start(context, self.get(), gate, peers);
+        }
+    }
+
+    private void dropDamagedLogs(Replica running) throws IOException {
+        if (!isWhole && gate.isReachedBy(running.log().getLastCommittedIndex())) {
+            context.folder().damaged().dropAllButTheLast();
+            isWhole = true;
         }
     }
 

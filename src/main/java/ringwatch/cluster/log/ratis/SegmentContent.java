@@ -2,10 +2,13 @@ package ringwatch.cluster.log.ratis;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much of one of Ratis's segment files is sound. After a header come the entries, each a length, that many bytes and
@@ -13,33 +16,35 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
  *
  * @param torn something other than zeros follows the good bytes
  */
-record SegmentContent(int entries, int goodBytes, boolean torn) {
+record SegmentContent(List<ByteBuffer> entries, int goodBytes, boolean torn) {
     static SegmentContent of(byte[] file) {
         int header = SegmentedRaftLogFormat.getHeaderLength();
-        int entries = 0;
+        var entries = new ArrayList<ByteBuffer>();
         int end = 0;
         if (file.length >= header
                 && ByteBuffer.wrap(file, 0, header).equals(SegmentedRaftLogFormat.getHeaderBytebuffer())) {
             end = header;
-            for (int next; (next = endOfEntry(file, end)) > end; end = next) {
-                entries++;
+            for (ByteBuffer entry; (entry = entryAt(file, end)) != null; end = entry.limit() + Integer.BYTES) {
+                entries.add(entry);
             }
         }
         return new SegmentContent(
                 entries, end, IntStream.range(end, file.length).anyMatch(at -> file[at] != 0));
     }
 
-    /** Returns {@code start} if no sound entry starts there. */
-    private static int endOfEntry(byte[] file, int start) {
+    /** The bytes between the length and the checksum, or null if no sound entry starts there. */
+    private static @Nullable ByteBuffer entryAt(byte[] file, int start) {
         try {
             var in = CodedInputStream.newInstance(file, start, file.length - start);
-            in.skipRawBytes(in.readRawVarint32());
+            int length = in.readRawVarint32();
+            int body = start + in.getTotalBytesRead();
+            in.skipRawBytes(length);
             var checksum = new CRC32C();
             checksum.update(file, start, in.getTotalBytesRead());
             boolean sound = Integer.reverseBytes(in.readFixed32()) == (int) checksum.getValue();
-            return sound ? start + in.getTotalBytesRead() : start;
+            return sound ? ByteBuffer.wrap(file, body, length) : null;
         } catch (IOException cutShort) {
-            return start;
+            return null;
         }
     }
 }

@@ -1,15 +1,17 @@
 package ringwatch.cluster.log.ratis;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
+import java.util.Comparator;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -18,70 +20,109 @@ import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
+import ringwatch.base.wire.Sealed;
 
 /**
- * What Ratis takes for a snapshot: a file that only names the last entry that was trimmed. A member that needs older
- * entries is sent this file, and its node gets the state that they made from another node. Whoever changes its folder holds its lock.
+ * What Ratis takes for a snapshot: a file that is named after the last entry that was trimmed, and holds the seats as of that
+ * entry. A member that needs older entries is sent this file, and its node gets the state that they made from another node.
+ * Whoever changes its folder holds its lock.
  */
 final class TrimPoint implements StateMachineStorage {
     private static final Pattern NAME = Pattern.compile("trimmed-(\\d+)-(\\d+)");
+    private static final Sealed<Content> SEALED = new Sealed<>(Content.class, 2);
 
     private final Path folder;
+
+    /** The seats at the point, and those that have been committed since, by index. */
+    private final NavigableMap<Long, RaftConfigurationProto> seats = new ConcurrentSkipListMap<>();
+
     private volatile @Nullable SnapshotInfo latest;
+
+    record Content(Place place, byte[] seats) {}
+
+    /** A point as it is sent to a follower, with its seats in the form of an entry. */
+    record Parcel(SnapshotInfo file, LogEntryProto seats) {}
 
     TrimPoint(Path folder) {
         this.folder = folder;
     }
 
-    static Place newest(Path folder) throws IOException {
-        var newest = Place.NOWHERE;
-        for (var file : LogFolder.list(folder)) {
-            var name = NAME.matcher(file.getFileName().toString());
-            if (name.matches()) {
-                var place = new Place(Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
-                if (!Arrays.equals(Files.readAllBytes(file), content(place))) {
-                    throw new Inspection.Damage(file, "fails its checksum");
-                }
-                newest = newest.isBelow(place) ? place : newest;
-            }
-        }
-        return newest;
+    /** Where the log is trimmed, by the names of the files. */
+    Place newest() throws IOException {
+        return LogFolder.list(folder).stream()
+                .map(file -> NAME.matcher(file.getFileName().toString()))
+                .filter(Matcher::matches)
+                .map(name -> new Place(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+                .max(Comparator.naturalOrder())
+                .orElse(Place.NOWHERE);
     }
 
-    /** Durably moves the point up. */
+    /** Empty if the file is damaged, or from a release that kept no seats in it. */
+    Optional<RaftConfigurationProto> storedSeats(Place place) throws IOException {
+        var content = SEALED.open(Files.readAllBytes(file(place))).filter(sound -> sound.place.equals(place));
+        return content.isEmpty()
+                ? Optional.empty()
+                : Optional.of(RaftConfigurationProto.parseFrom(content.get().seats));
+    }
+
+    static LogEntryProto asEntry(Place place, RaftConfigurationProto seats) {
+        return LogEntryProto.newBuilder()
+                .setTerm(place.term())
+                .setIndex(place.index())
+                .setConfigurationEntry(seats)
+                .build();
+    }
+
+    /** From any thread. */
+    void onSeatsCommitted(long index, RaftConfigurationProto committed) {
+        seats.put(index, committed);
+    }
+
+    /** Durably moves the point up, to an entry that Ratis has applied. */
     synchronized void advance(Place place) throws IOException {
-        var older = LogFolder.list(Files.createDirectories(folder));
-        var draft = Files.write(folder.resolve("draft"), content(place));
-        Folders.force(draft);
-        Files.move(draft, file(place), StandardCopyOption.ATOMIC_MOVE);
+        store(place, seatsAt(place));
+    }
+
+    synchronized void store(Place place, RaftConfigurationProto seatsThere) throws IOException {
+        LogFolder.replace(
+                Folders.create(folder).resolve(file(place).getFileName()),
+                SEALED.seal(new Content(place, seatsThere.toByteArray())));
         Folders.force(folder);
-        Folders.force(Objects.requireNonNull(folder.getParent()));
-        show(place);
-        for (var file : older) {
-            Files.deleteIfExists(file);
+        show(place, seatsThere);
+        for (var file : LogFolder.list(folder)) {
+            if (!file.equals(file(place))) {
+                Files.delete(file);
+            }
         }
+    }
+
+    /** Writes the file anew, so that no damage to it reaches another member. */
+    synchronized Parcel pack() throws IOException {
+        var place = Place.of(Objects.requireNonNull(latest).getTermIndex());
+        advance(place);
+        return new Parcel(Objects.requireNonNull(latest), asEntry(place, seatsAt(place)));
     }
 
     synchronized void load() throws IOException {
-        var place = newest(folder);
+        var place = newest();
         if (!place.equals(Place.NOWHERE)) {
-            show(place);
+            show(place, storedSeats(place).orElseThrow(() -> new Inspection.Damage(file(place), "fails its checksum")));
         }
     }
 
-    private void show(Place place) {
+    private RaftConfigurationProto seatsAt(Place place) {
+        return Objects.requireNonNull(seats.floorEntry(place.index()), "a log begins with its seats")
+                .getValue();
+    }
+
+    private void show(Place place, RaftConfigurationProto seatsThere) {
+        seats.put(place.index(), seatsThere);
+        seats.headMap(place.index()).clear();
         latest = new SingleFileSnapshotInfo(new FileInfo(file(place), null), place.term(), place.index());
     }
 
     private Path file(Place place) {
         return folder.resolve("trimmed-" + place.term() + "-" + place.index());
-    }
-
-    private static byte[] content(Place place) {
-        var text = "ringwatch trim point, format 1: term " + place.term() + ", index " + place.index();
-        var checksum = new CRC32C();
-        checksum.update(text.getBytes(US_ASCII));
-        return (text + ", crc32c " + checksum.getValue() + "\n").getBytes(US_ASCII);
     }
 
     @Override

@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -94,10 +97,17 @@ final class Members implements AutoCloseable {
         return root.resolve("new-" + node);
     }
 
+    /** One of Ratis's files or folders. */
+    Path file(int node, String name) {
+        return folder(node).resolve(config.id() + "/" + name);
+    }
+
+    /** The closed ones first. */
     List<Path> segments(int node) {
         try {
-            return LogFolder.list(folder(node).resolve(config.id() + "/current")).stream()
+            return LogFolder.list(file(node, "current")).stream()
                     .filter(file -> file.getFileName().toString().startsWith("log_"))
+                    .sorted()
                     .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -214,14 +224,32 @@ final class Members implements AutoCloseable {
         });
     }
 
-    /** Keeps a copy of an idle member's folder as it is now. */
+    /** Keeps a copy of an idle member's folder as it is now. It may still be renaming a small file. */
     void photograph(int node) throws IOException {
-        try (var files = Files.walk(folder(node))) {
-            for (var file : files.toList()) {
-                Files.copy(
-                        file, root.resolve("old-" + node).resolve(folder(node).relativize(file)));
+        var copy = root.resolve("old-" + node);
+        Files.walkFileTree(folder(node), new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) throws IOException {
+                return visitFile(folder, attributes);
             }
-        }
+
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                if (!isDraft(file)) {
+                    Files.copy(file, copy.resolve(folder(node).relativize(file)));
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+                return isDraft(file) ? FileVisitResult.CONTINUE : super.visitFileFailed(file, failure);
+            }
+        });
+    }
+
+    private static boolean isDraft(Path file) {
+        return file.toString().endsWith(".tmp");
     }
 
     void rollBack(int node) throws IOException {

@@ -1,9 +1,11 @@
 package ringwatch.cluster.log.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -20,10 +22,8 @@ class VoteFileTest {
 
     @Test
     void writersThatMeetLeaveTheLatestTermWithItsVote(@TempDir Path folder) throws IOException {
-        try (var storage = StorageImplUtils.newRaftStorage(
-                folder.toFile(), SizeInBytes.ZERO, RaftStorage.StartupOption.FORMAT, CorruptionPolicy.EXCEPTION)) {
-            storage.initialize();
-            var votes = new VoteFile(storage.getMetadataFile());
+        try (var storage = open(folder, RaftStorage.StartupOption.FORMAT)) {
+            var votes = new VoteFile(storage);
 
             LongStream.rangeClosed(1, 200).parallel().forEach(term -> vote(votes, term));
             votes.persist(RaftStorageMetadata.valueOf(200, null));
@@ -31,6 +31,28 @@ class VoteFileTest {
 
             assertThat(votes.getMetadata()).isEqualTo(RaftStorageMetadata.valueOf(200, CANDIDATE));
         }
+    }
+
+    @Test
+    void aWriteThatFailsLeavesTheLastVote(@TempDir Path folder) throws IOException {
+        try (var storage = open(folder, RaftStorage.StartupOption.FORMAT)) {
+            var votes = new VoteFile(storage);
+            vote(votes, 7);
+            Files.createSymbolicLink(folder.resolve("current/raft-meta.tmp"), Path.of("/dev/full"));
+
+            assertThatThrownBy(() -> vote(votes, 8)).hasMessageContaining("No space left");
+            assertThat(folder.resolve("current/raft-meta")).isRegularFile();
+        }
+        try (var storage = open(folder, RaftStorage.StartupOption.RECOVER)) {
+            assertThat(storage.getMetadataFile().getMetadata()).isEqualTo(RaftStorageMetadata.valueOf(7, CANDIDATE));
+        }
+    }
+
+    private static RaftStorage open(Path folder, RaftStorage.StartupOption option) throws IOException {
+        var storage =
+                StorageImplUtils.newRaftStorage(folder.toFile(), SizeInBytes.ZERO, option, CorruptionPolicy.EXCEPTION);
+        storage.initialize();
+        return storage;
     }
 
     private static void vote(VoteFile votes, long term) {
