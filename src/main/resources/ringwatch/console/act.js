@@ -1,7 +1,10 @@
 // Doing things, and showing what was done.
 import { json, messageOf, Problem, pathOf } from "./api.js";
 import { button, card, el, facts, toast } from "./dom.js";
-import { alertHref, chip, endLink, label, link, money, stateOf, time } from "./show.js";
+import { alertHref, chip, endLink, isWaiting, label, link, money, short, stateOf, time } from "./show.js";
+
+const CLOSING =
+  "Closes the case, and releases or rejects nothing. It is listed as Unresolved while any of its transfers waits.";
 
 /**
  * An action with no question is done at once.
@@ -11,16 +14,8 @@ const VERBS = {
   note: ["Add note", "added a note", "Notes cannot be changed or deleted."],
   take: ["Take case", "took the case"],
   put_back: ["Put back", "put the case back"],
-  confirm: [
-    "Confirm fraud",
-    "confirmed fraud",
-    "Closes the case. Its transfers stay stopped, and it is listed as Unresolved until they are released or rejected.",
-  ],
-  false_alarm: [
-    "False alarm",
-    "closed it as a false alarm",
-    "Closes the case. Its transfers stay stopped, and it is listed as Unresolved until they are released or rejected.",
-  ],
+  confirm: ["Confirm fraud", "confirmed fraud", CLOSING],
+  false_alarm: ["False alarm", "closed it as a false alarm", CLOSING],
   reopen: ["Reopen", "reopened the case", "Puts the case back in the queue."],
   release: ["Release", "released the transfer", "Tells the payment switch to pay. This cannot be undone."],
   reject: ["Reject", "rejected the transfer", "Tells the payment switch not to pay. This cannot be undone."],
@@ -40,10 +35,11 @@ const VERBS = {
 
 /**
  * What an action is about, and how much of it the page showed. The node refuses an action on a view that is out of date.
- * @typedef {{ kind: Thing["kind"], id: string, seen?: number, alerts_through?: number }} Subject
+ * @typedef {{ kind: Thing["kind"], id: string, name?: string } & View} Subject
+ * @typedef {{ seen?: number, read_at?: number, alerts_through?: number, position?: number }} View
  */
 
-/** @typedef {{ title: string, subject?: string, about: string, maxLength: number }} Question */
+/** @typedef {{ title: string, subject: string, about: string, maxLength: number }} Question */
 
 /**
  * Asks why, and stays open with the text if the work fails. Work that is sent cannot be called off, so the dialog
@@ -88,7 +84,7 @@ export function askWhy({ title, subject, about, maxLength }, work, refresh) {
     "form",
     {},
     el("h1", {}, title),
-    subject && el("p", "id", subject),
+    el("p", "id", subject),
     el("p", "soft", about),
     el("label", {}, "Why", why),
     error,
@@ -105,12 +101,17 @@ export function askWhy({ title, subject, about, maxLength }, work, refresh) {
   dialog.showModal();
 }
 
+/** A question belongs to the page that asked it. Work that was sent goes on, and tells its end in a toast. */
+export function closeDialogs() {
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+}
+
 /**
  * @param {Subject} subject
  * @param {string} action
  * @param {number} [despite]
  */
-export async function act({ kind, id, ...seen }, action, why = "", despite = undefined) {
+export async function act({ kind, id, name, ...seen }, action, why = "", despite = undefined) {
   /** @type {{ open_alert_count?: number }} */
   const done = await json(`${pathOf(kind, id)}/actions`, { action, why, despite, ...seen });
   const rest = done.open_alert_count ? " The case stays open, because new alerts came meanwhile." : "";
@@ -129,7 +130,7 @@ export function actionButton(subject, action, refresh, className = "", warning =
   const run = () =>
     about
       ? askWhy(
-          { title, subject: `${subject.kind} ${subject.id}`, about, maxLength: 2000 },
+          { title, subject: subject.name ?? `${subject.kind} ${subject.id}`, about, maxLength: 2000 },
           (why, despite) => act(subject, action, why, despite),
           refresh,
         )
@@ -165,17 +166,33 @@ export function activity(actions, ...controls) {
 }
 
 /**
+ * Who last did what to each of a transfer's cases.
+ * @param {Standing} transfer
+ */
+export const caseNews = (transfer) =>
+  transfer.case_actions.map((entry) =>
+    el(
+      "div",
+      "soft said",
+      `${entry.by} ${VERBS[entry.action]?.[1]}: `,
+      link("case", entry.case, short(entry.case, 21)),
+    ),
+  );
+
+/**
  * Release and reject, while the transfer waits for one.
  * @param {Transfer} transfer
  * @param {() => void} refresh
- * @param {{ styled?: boolean, seen?: number }} options `seen` is the position at which the page read the case
+ * @param {number} seen the position at which the page was read
  */
-export function resolveButtons(transfer, refresh, { styled = true, ...seen } = {}) {
+export function resolveButtons(transfer, refresh, seen, styled = true) {
   const lastAlert = Math.max(0, ...transfer.alerts.map((alert) => alert.number));
+  const { id, position, payer, payee } = transfer;
+  const name = `transfer ${id}: ${money(transfer.amount)} ${transfer.currency} from ${payer} to ${payee}`;
   /** @type {Subject} */
-  const subject = { kind: "transfer", id: transfer.id, alerts_through: lastAlert, ...seen };
+  const subject = { kind: "transfer", id, name, position, alerts_through: lastAlert, seen };
   return (
-    ["hold", "review"].includes(stateOf(transfer)) &&
+    isWaiting(transfer) &&
     el(
       "div",
       styled ? "row" : "row end",
@@ -201,9 +218,9 @@ export const caseLinks = (transfer) =>
  * @param {string} title
  * @param {Transfer} transfer
  * @param {() => void} refresh
- * @param {{ seen?: number }} [view]
+ * @param {number} seen
  */
-export const transferCard = (title, transfer, refresh, view) =>
+export const transferCard = (title, transfer, refresh, seen) =>
   card(
     title,
     el(
@@ -222,11 +239,21 @@ export const transferCard = (title, transfer, refresh, view) =>
       Cases: caseLinks(transfer),
       Id: link("transfer", transfer.id),
     }),
-    resolveButtons(transfer, refresh, view),
+    resolveButtons(transfer, refresh, seen),
   );
+
+/**
+ * Why a call failed, in the console's words.
+ * @param {unknown} failure
+ */
+export const causeOf = (failure) =>
+  messageOf(failure)
+    .replace(/^action: (refused, because )?/, "")
+    .replace(
+      / chose (\w+) at (\S+) \(position \d+\)/,
+      (_, action, at) => ` ${VERBS[action]?.[1] ?? action} at ${time(at)} UTC`,
+    );
 
 /** @param {unknown} failure */
 export const explain = (failure) =>
-  failure instanceof Problem && failure.status === 409
-    ? `Not done: ${failure.message.replace(/^action: (refused, because )?/, "")}.`
-    : messageOf(failure);
+  failure instanceof Problem && failure.status === 409 ? `Not done: ${causeOf(failure)}.` : messageOf(failure);

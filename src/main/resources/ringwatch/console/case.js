@@ -1,31 +1,13 @@
 // A case: what happened, the evidence, and what to do about it.
-import { actionButton, activity, askWhy, transferCard } from "./act.js";
+import { actionButton, activity, transferCard } from "./act.js";
 import { call, json, messageOf, pathOf } from "./api.js";
+import { resolveAllButton } from "./bulk.js";
 import { button, card, el, heading, hrefWith, table, toast } from "./dom.js";
 import { evidence } from "./evidence.js";
-import {
-  age,
-  alertCount,
-  alertHref,
-  chip,
-  count,
-  endLink,
-  hrefOf,
-  label,
-  lastPosition,
-  money,
-  stateOf,
-} from "./show.js";
+import { age, alertCount, alertHref, chip, count, endLink, hrefOf, lastPosition, money, stateOf } from "./show.js";
 
 const ALERTS_PER_PAGE = 10;
 const ALERTS_PER_EXPORT_CALL = 500;
-
-/** Why a release of all passes a transfer over, by the field that counts such. */
-const SPARED = {
-  confirmed_fraud: "as confirmed fraud",
-  payee_flagged: "as their payee has been flagged since",
-  in_other_cases: "in other cases",
-};
 
 /** @param {Visit} visit */
 export async function casePage(visit) {
@@ -35,7 +17,13 @@ export async function casePage(visit) {
   const alert = file.alerts.find(({ number }) => `${number}` === visit.query.get("alert")) ?? file.alerts[0];
   if (!alert) throw new Error("The case has no alerts after the one in this address.");
   /** @type {import("./act.js").Subject} */
-  const subject = { kind: "case", id: file.id, seen: file.seen, alerts_through: file.alerts_through };
+  const subject = {
+    kind: "case",
+    id: file.id,
+    seen: file.seen,
+    read_at: file.read_at,
+    alerts_through: file.alerts_through,
+  };
   /**
    * @param {string} action
    * @param {string} [className]
@@ -67,7 +55,7 @@ export async function casePage(visit) {
       el(
         "div",
         "stack",
-        transferCard("The transfer that was stopped", alert.subject, visit.reload, { seen: file.read_at }),
+        transferCard("The transfer that was stopped", alert.subject, visit.reload, file.read_at),
         activity([...file.actions, ...alert.subject.actions], control("note")),
       ),
     ),
@@ -101,7 +89,7 @@ function notices(file) {
 
 /** @param {Visit} visit */
 export async function transferPage(visit) {
-  /** @type {Transfer} */
+  /** @type {Standing} */
   const transfer = await json(`${pathOf("transfer", visit.id)}/file`);
   const note = actionButton(
     { kind: "transfer", id: transfer.id, seen: lastPosition(transfer.actions) },
@@ -110,7 +98,13 @@ export async function transferPage(visit) {
   );
   return [
     heading(transfer.id, "Transfer"),
-    el("div", "columns", transferCard("", transfer, visit.reload), activity(transfer.actions, note)),
+    ...transfer.objections.map(({ text }) => el("p", "notice", `Objection to a release: ${text}.`)),
+    el(
+      "div",
+      "columns",
+      transferCard("", transfer, visit.reload, transfer.read_at),
+      activity([...transfer.actions, ...transfer.case_actions], note),
+    ),
   ];
 }
 
@@ -149,33 +143,6 @@ function alertList(visit, file, shown) {
       file.next && el("a", { href: `${start}?after=${file.next}` }, "Later alerts"),
     ),
   );
-}
-
-/**
- * @param {Visit} visit
- * @param {CaseFile} file
- * @param {"release" | "reject"} action
- */
-function resolveAllButton(visit, file, action) {
-  const title = action === "release" ? "Release all" : "Reject all";
-  const about = `Tells the payment switch to ${action} every transfer of this case that is still waiting, also those on other pages${action === "release" ? ", but for confirmed fraud and payees that have been flagged since" : ""}. This cannot be undone.`;
-  /** @param {string} why */
-  async function resolveAll(why) {
-    const body = { action, why, alerts_through: file.alerts_through, seen: file.read_at };
-    /** @type {Record<string, number>} */
-    const sums = {};
-    for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
-      /** @type {Record<string, number> & { next: string | null }} */
-      const page = await json(`${pathOf("case", file.id)}/transfers?after=${after}`, body);
-      for (const name of ["resolved", ...Object.keys(SPARED)]) sums[name] = (sums[name] ?? 0) + (page[name] ?? 0);
-      after = page.next;
-      const spared = Object.entries(SPARED)
-        .filter(([name]) => sums[name])
-        .map(([name, cause]) => ` Still waiting ${cause}: ${count(sums[name] ?? 0)}.`);
-      toast(`${label(action)}: ${count(sums.resolved ?? 0)}.${spared.join("")}`);
-    }
-  }
-  return button(title, () => askWhy({ title, about, maxLength: 200 }, resolveAll, visit.reload));
 }
 
 /**

@@ -1,4 +1,5 @@
 // Signing in, the menu, and drawing the page that the address names.
+import { closeDialogs } from "./act.js";
 import { json, messageOf, Problem } from "./api.js";
 import { casePage, transferPage } from "./case.js";
 import { button, byId, card, el } from "./dom.js";
@@ -24,6 +25,7 @@ const PAGES = new Map([
 let session;
 let shown = new AbortController();
 let latest = shown;
+let shownAddress = "";
 
 /** The old page stays until the new one is ready, and a page that was overtaken is never shown. */
 async function draw() {
@@ -70,6 +72,8 @@ function show(visit, content) {
   if (visit.signal.aborted) return;
   shown.abort();
   shown = visit;
+  if (shownAddress !== location.hash) closeDialogs();
+  shownAddress = location.hash;
   byId("page").replaceChildren(el("div", "stack", ...content));
   byId("page").ariaBusy = null;
 }
@@ -126,6 +130,7 @@ function endSession() {
 }
 
 function signOut(problem = "") {
+  closeDialogs();
   endSession();
   setToken(null);
   latest.abort();
@@ -149,6 +154,9 @@ function signOut(problem = "") {
   field.focus();
 }
 
-addEventListener("hashchange", () => draw().then(() => scrollTo(0, 0)));
+addEventListener("hashchange", () => {
+  closeDialogs();
+  draw().then(() => scrollTo(0, 0));
+});
 draw();
 shareToken(draw);

@@ -1,8 +1,9 @@
 // The queue of cases, and that of timeouts.
-import { act, askWhy, caseLinks, explain, resolveButtons } from "./act.js";
+import { act, caseLinks, caseNews, explain, resolveButtons } from "./act.js";
 import { json, Problem } from "./api.js";
+import { releaseCleanButton } from "./bulk.js";
 import { button, el, heading, hrefWith, listed, table, tabs, toast } from "./dom.js";
-import { age, alertCount, alertHref, chip, count, endLink, label, link, money, short } from "./show.js";
+import { age, alertCount, alertHref, chip, chips, endLink, label, link, money, short } from "./show.js";
 
 /** @typedef {CaseState & { alert: Alert }} Queued */
 
@@ -67,7 +68,7 @@ async function readQueue(query) {
 
 /** @param {Visit} visit */
 export async function timeoutsPage(visit) {
-  /** @type {Listing<Transfer>} */
+  /** @type {Timeouts} */
   const queue = await json(`timeouts?${visit.query}&limit=${ROWS}`);
   const rows = table(queue.items, {
     Transfer: (transfer) => link("transfer", transfer.id, short(transfer.id, 21)),
@@ -75,21 +76,23 @@ export async function timeoutsPage(visit) {
     To: (transfer) => endLink(transfer, "payee"),
     [`Amount (${visit.me.currency})#`]: (transfer) => el("b", {}, money(transfer.amount)),
     "Waiting#": (transfer) => age(transfer.decided_at ?? transfer.time),
-    "The late check found": (transfer) => caseLinks(transfer) || chip(transfer.late_check ?? ""),
-    "": (transfer) => resolveButtons(transfer, visit.reload, { styled: false }),
+    "The late check found": (transfer) =>
+      el(
+        "div",
+        {},
+        caseLinks(transfer),
+        transfer.late_check === "clean" && chip("clean"),
+        chips([...new Set(transfer.objections.map(({ ground }) => ground))]),
+        ...caseNews(transfer),
+      ),
+    "": (transfer) => resolveButtons(transfer, visit.reload, transfer.read_at, false),
   });
-  const question = {
-    title: "Release all clean",
-    about:
-      "Releases every timeout whose late check has ended and found nothing, also those beyond this page, unless its payee has been flagged since. This cannot be undone.",
-    maxLength: 200,
-  };
   return [
     heading(
       "Timeouts",
       `Transfers in review because their checks missed the deadline. The checks ran on.${queue.items.length === ROWS ? ` These are the oldest ${ROWS}.` : ""}`,
       button("Refresh", visit.reload),
-      button(question.title, () => askWhy(question, releaseClean, visit.reload), "primary"),
+      releaseCleanButton(visit),
     ),
     el(
       "div",
@@ -97,24 +100,13 @@ export async function timeoutsPage(visit) {
       tabs(visit, "late_check", {
         "": "All",
         suspect: "Suspect",
-        flagged: "Payee flagged",
+        flagged: "With an objection",
         clean: "Clean",
         running: "Still checking",
       }),
     ),
     listed(queue, "No timeouts are waiting here.", rows),
   ];
-}
-
-/** @param {string} why */
-async function releaseClean(why) {
-  for (let released = 0, more = true; more; ) {
-    /** @type {{ released: number, more: boolean }} */
-    const batch = await json("timeouts/release", { why });
-    released += batch.released;
-    more = batch.more && batch.released > 0;
-    toast(`You released ${count(released)} clean timeouts${more ? " so far" : ""}.`);
-  }
 }
 
 /** @param {Queued} row */

@@ -18,9 +18,11 @@ const WORDS = {
   open: ["Open", "blue"],
   confirmed: ["Closed: fraud", ""],
   false_alarm: ["Closed: false alarm", ""],
-  running: ["Still checking", ""],
   clean: ["Clean", "green"],
-  flagged: ["Payee flagged since", "red"],
+  confirmed_fraud: ["Confirmed fraud", "red"],
+  payee_flagged: ["Payee flagged since", "red"],
+  payer_flagged: ["Payer flagged", "red"],
+  still_checking: ["Still checking", ""],
   exempt: ["Exempt", "green"],
   ready: ["Ready", "green"],
 };
@@ -49,6 +51,22 @@ export const chips = (words) => words.length > 0 && el("span", {}, ...words.map(
 export const stateOf = (transfer) =>
   transfer.resolution ?? transfer.decision ?? (transfer.history ? "history" : "undecided");
 
+/** @param {Transfer} transfer */
+export const isWaiting = (transfer) => ["hold", "review"].includes(stateOf(transfer));
+
+/**
+ * The API gives all amounts with the same number of decimals.
+ * @param {string[]} amounts
+ */
+export function sumOf(amounts) {
+  const decimals = amounts[0]?.split(".")[1]?.length ?? 0;
+  const digits = `${amounts.reduce((sum, amount) => sum + BigInt(amount.replace(".", "")), 0n)}`.padStart(
+    decimals + 1,
+    "0",
+  );
+  return decimals ? `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}` : digits;
+}
+
 /**
  * Works on the digits, so no amount is rounded.
  * @param {string} amount
@@ -57,6 +75,12 @@ export const money = (amount) => amount.replace(/^\d+/, (whole) => count(BigInt(
 
 /** @param {number | bigint} number */
 export const count = (number) => number.toLocaleString("en", { maximumFractionDigits: 0 });
+
+/**
+ * @param {number} number
+ * @param {string} noun in the singular
+ */
+export const counting = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
 /** @param {number} alerts */
 export const alertCount = (alerts) => count(alerts) + (alerts >= MAX_ALERT_COUNT ? "+" : "");

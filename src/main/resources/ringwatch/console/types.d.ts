@@ -13,6 +13,7 @@ interface Transfer {
   currency: string;
   time: string;
   payee_country: string | null;
+  position: number;
   history?: boolean;
   decision?: string;
   reasons?: string[];
@@ -21,8 +22,16 @@ interface Transfer {
   alerts: { kind: Kind; case: string; number: number }[];
   resolution: string | null;
   actions: Action[];
-  late_check?: string;
 }
+
+/** A transfer with all that bears on releasing it. */
+interface Standing extends Transfer {
+  read_at: number;
+  objections: { ground: string; text: string }[];
+  case_actions: (Action & { case: string })[];
+}
+
+type Timeouts = Listing<Standing & { late_check: string }> & { read_at: number; checked_through: number };
 
 interface Alert {
   kind: Kind;

@@ -8,15 +8,18 @@ import java.time.Duration;
 import java.util.Currency;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Retention;
+import ringwatch.base.model.Saved;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.serve.backup.Cursor;
 import ringwatch.serve.backup.Horizon;
 import ringwatch.serve.casework.CaseQueue;
+import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Sentence;
 import ringwatch.store.FactKey;
 import ringwatch.store.Table;
@@ -52,7 +55,9 @@ class RetentionTest {
             transfer = cluster.world.rivalOf(transfer);
             var row = cluster.decide(cluster.leader(), transfer);
             assertThat(cluster.decide(cluster.leader(), transfer)).isEqualTo(row);
-            assertThat(cluster.ask(node -> node.casework().transferFile(row.id()))
+            assertThat(cluster.ask(node -> node.casework().standings(List.of(row.id())))
+                            .getFirst()
+                            .file()
                             .history()
                             .entries())
                     .isEmpty();
@@ -102,6 +107,56 @@ class RetentionTest {
                 .singleElement()
                 .matches(position -> position > cluster.witness.cutoff.records());
         cluster.healAndCheck();
+    }
+
+    @Test
+    void theFeedKeepsTheFirstResolutionOfEachTransferThatHadAnId() {
+        var counted = resolveThreeTransfersOfOneId(true);
+
+        assertThat(resolvedAt()).isEqualTo(counted);
+    }
+
+    @Test
+    void aResolutionThatNamesNoTransferStaysInTheFeedWhenItsIdIsUsedAgain() {
+        var counted = resolveThreeTransfersOfOneId(false);
+
+        assertThat(resolvedAt()).startsWith(counted.getFirst()).isSubsetOf(counted);
+    }
+
+    @Test
+    @KnownBug("Of the resolutions that an older release saved for one reused id, the feed loses all but the first")
+    void allResolutionsThatNameNoTransferStayInTheFeed() {
+        var counted = resolveThreeTransfersOfOneId(false);
+
+        assertThat(resolvedAt()).isEqualTo(counted);
+    }
+
+    /** Each is released, and rejected a moment too late. All but the last are forgotten. Gives the releases' positions. */
+    private List<Long> resolveThreeTransfersOfOneId(boolean namingThem) {
+        cluster.retain(TWO_SECONDS);
+        var transfer = cluster.world.harmless();
+        for (int use = 0; use < 3; use++) {
+            cluster.runFor(ofSeconds(3));
+            transfer = cluster.world.rivalOf(transfer);
+            var row = cluster.decide(cluster.leader(), transfer);
+            for (var verb : List.of(Action.Verb.RELEASE, Action.Verb.REJECT)) {
+                var action = new Action(Action.Target.TRANSFER, row.id(), verb, "ada", use, "", 0, 0);
+                var event = new Event.Acted(namingThem ? action.forTransferAt(row.position()) : action);
+                cluster.clients.save(cluster.leader(), null, List.of(event));
+                cluster.runUntil("it is saved", cluster.clients::areIdle);
+            }
+        }
+        return cluster.witness.saved.stream()
+                .filter(saved ->
+                        saved.event() instanceof Event.Acted(var action) && action.verb() == Action.Verb.RELEASE)
+                .map(Saved::position)
+                .toList();
+    }
+
+    private List<Long> resolvedAt() {
+        return cluster.ask(node -> node.casework().resolutions("", 0, 100)).items().stream()
+                .map(History.Entry::position)
+                .toList();
     }
 
     @Test

@@ -9,7 +9,8 @@ import java.util.Locale;
  * @param subject a case's id, a transfer's id as the hub sees it, or an account
  * @param by the name of the author's token
  * @param seen the position of the last action on the subject that the author had seen, or 0
- * @param alertsThrough the number of the last alert that closing a case deals with; 0 for other verbs
+ * @param alertsThrough the number of the last alert that closing a case deals with. A release or rejection has its
+ *     {@link #transferPosition} here, and other verbs have 0
  */
 public record Action(
         Target target, Name subject, Verb verb, String by, long atMicros, String why, long seen, long alertsThrough) {
@@ -67,6 +68,15 @@ public record Action(
     /** Whether its author gave this reason. */
     public boolean hasReason(String given) {
         return why.equals(given) || why.startsWith(given + DESPITE);
+    }
+
+    /** Which of the transfers that have had its id a release or rejection is for. It is 0 in those of older releases. */
+    public long transferPosition() {
+        return verb.resolvesTransfer() ? alertsThrough : 0;
+    }
+
+    public Action forTransferAt(long position) {
+        return withAlertsThrough(position);
     }
 
     public Action withAlertsThrough(long number) {

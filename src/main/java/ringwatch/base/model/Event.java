@@ -49,5 +49,11 @@ public sealed interface Event {
      * The next {@code events} events of its batch are saved only if none of these cases was acted on, and none of these
      * accounts flagged, after the position {@code readAt}. Otherwise copies of this, which change nothing, take their places.
      */
-    record Condition(long readAt, List<Name> unchanged, int events) implements Event {}
+    record Condition(long readAt, List<Name> unchanged, int events) implements Event {
+        /** Among the names, it stands for every case. No account or case has a space in its name. */
+        public static final Name ANY_CASE = Name.of("any case");
+
+        /** Likewise, but only a confirmation of fraud changes it. */
+        public static final Name ANY_CONFIRMATION = Name.of("any confirmation");
+    }
 }

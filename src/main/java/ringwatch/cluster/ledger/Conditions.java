@@ -55,12 +55,20 @@ final class Conditions {
             if (change.position() <= condition.readAt()) {
                 return true;
             } else if (changedBy(change.event())
-                    .filter(condition.unchanged()::contains)
-                    .isPresent()) {
+                            .filter(condition.unchanged()::contains)
+                            .isPresent()
+                    || isAmongAnyCases(change.event(), condition.unchanged())) {
                 return false;
             }
         }
         return changes.size() < KEPT;
+    }
+
+    private static boolean isAmongAnyCases(Event change, List<Name> names) {
+        return change instanceof Event.Acted(var action)
+                && action.target() == Action.Target.CASE
+                && (names.contains(Event.Condition.ANY_CASE)
+                        || (action.verb() == Action.Verb.CONFIRM && names.contains(Event.Condition.ANY_CONFIRMATION)));
     }
 
     private void note(long position, Event event) {

@@ -31,12 +31,19 @@ final class ActionRoutes {
 
     private CompletionStage<Reply> onCase(Call call) {
         var id = call.parameter("id");
-        var action = Actions.parse(call, call.json(), Action.Target.CASE, id);
+        var row = call.json();
+        var action = Actions.parse(call, row, Action.Target.CASE, id);
+        long readAt = CaseRoutes.number("read_at", row.get("read_at"), Long.MAX_VALUE);
         return call.read(service.casework().caseFile(id, 0, 1), () -> CaseRoutes.missing("case", id), file -> file)
                 .thenCompose(file -> {
                     long through = Math.min(action.alertsThrough(), file.alertsThrough());
                     var attempt = new Actions.Attempt(action.withAlertsThrough(through), null);
-                    return actions.act(call, attempt, file.state().history());
+                    var history = file.state().history();
+                    boolean isNewClosing = action.verb().closesCase()
+                            && history.originalOf(attempt.action()).isEmpty();
+                    return ResolutionRoutes.refuseIfColleagueResolved(
+                                    service, call, id, isNewClosing ? readAt : Long.MAX_VALUE)
+                            .thenCompose(_ -> actions.act(call, attempt, history));
                 })
                 .thenCompose(entry -> action.verb().closesCase()
                         ? withOpenAlerts(call, id, entry.orElseThrow())

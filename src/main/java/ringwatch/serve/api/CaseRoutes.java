@@ -85,16 +85,17 @@ final class CaseRoutes {
                 call.caller().name());
         return call.read(
                 service.casework().queue(filter, limit(call, USUAL_ROWS, MAX_ROWS)),
-                rows -> listing(rows, views::queued));
+                rows -> Reply.ok(listing(rows, views::queued)));
     }
 
     private CompletionStage<Reply> timeouts(Call call) {
         var checks = Choices.some(call, "late_check", List.of(TimeoutQueue.LateCheck.values()));
         return call.read(
-                service.casework().timeouts(checks, limit(call, USUAL_ROWS, MAX_ROWS)),
-                rows -> listing(rows, row -> json -> {
-                    views.transfer(row.file()).write(json);
-                    json.writeStringProperty("late_check", row.check().label());
+                service.casework().timeouts(checks, Long.MAX_VALUE, limit(call, USUAL_ROWS, MAX_ROWS)),
+                page -> Reply.ok(json -> {
+                    listing(page.rows(), views::timeout).write(json);
+                    json.writeNumberProperty("checked_through", page.checkedThrough());
+                    json.writeNumberProperty("read_at", page.readAt());
                 }));
     }
 
@@ -112,17 +113,19 @@ final class CaseRoutes {
 
     private CompletionStage<Reply> transferFile(Call call) {
         var id = call.parameter("id");
-        return call.read(
-                service.casework().transferFile(Name.of(id)),
-                () -> missing("transfer", id),
-                file -> Reply.ok(views.transfer(file)));
+        return call.read(service.casework().standings(List.of(Name.of(id))), found -> {
+            if (found.isEmpty()) {
+                throw missing("transfer", id);
+            }
+            return Reply.ok(views.standing(found.getFirst()));
+        });
     }
 
-    private static <T> Reply listing(Listing<T> listing, Function<T, Json.Members> view) {
-        return Reply.ok(json -> {
+    private static <T> Json.Members listing(Listing<T> listing, Function<T, Json.Members> view) {
+        return json -> {
             Json.objects(json, "items", listing.items(), view);
             json.writeBooleanProperty("complete", listing.complete());
-        });
+        };
     }
 
     private static int limit(Call call, int usual, int most) {

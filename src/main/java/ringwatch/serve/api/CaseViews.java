@@ -11,6 +11,8 @@ import ringwatch.serve.casework.CaseState;
 import ringwatch.serve.casework.DecidedTransfers;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Sentence;
+import ringwatch.serve.casework.Standing;
+import ringwatch.serve.casework.TimeoutQueue;
 import ringwatch.serve.casework.TransferFile;
 import tools.jackson.core.JsonGenerator;
 
@@ -56,6 +58,29 @@ record CaseViews(Currency currency) {
                             .map(entry -> entry.action().verb().label())
                             .orElse(null));
             Json.objects(json, "actions", file.history().entries(), CaseViews::action);
+        };
+    }
+
+    /** A transfer, with all that someone should see before releasing or rejecting it. */
+    Json.Members standing(Standing standing) {
+        return json -> {
+            transfer(standing.file()).write(json);
+            json.writeNumberProperty("read_at", standing.readAt());
+            Json.objects(json, "objections", standing.objections(), objection -> _ -> {
+                json.writeStringProperty("ground", Choices.label(objection.ground()));
+                json.writeStringProperty("text", objection.text());
+            });
+            Json.objects(json, "case_actions", standing.lastCaseActions(), entry -> _ -> {
+                action(entry).write(json);
+                json.writeStringProperty("case", entry.action().subject().toString());
+            });
+        };
+    }
+
+    Json.Members timeout(TimeoutQueue.Row row) {
+        return json -> {
+            standing(row.standing()).write(json);
+            json.writeStringProperty("late_check", row.check().label());
         };
     }
 

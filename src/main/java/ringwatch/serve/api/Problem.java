@@ -31,6 +31,10 @@ final class Problem extends RuntimeException {
         return new Problem(503, "This node cannot answer now: " + cause);
     }
 
+    Problem saying(String more) {
+        return new Problem(status, String.valueOf(getMessage()).replaceFirst("\\.$", "") + ". " + more, headers);
+    }
+
     Answer answer() {
         return new Answer(status, this::write);
     }

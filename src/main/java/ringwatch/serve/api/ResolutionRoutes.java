@@ -1,8 +1,11 @@
 package ringwatch.serve.api;
 
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Predicate;
@@ -14,6 +17,7 @@ import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.TimeoutQueue;
+import ringwatch.serve.casework.TransferFile;
 
 /**
  * Releases and rejections. Each is judged on its transfer's {@link Standing}, and saved on the condition that this has
@@ -24,7 +28,7 @@ final class ResolutionRoutes {
     private static final int MAX_BULK = 1000;
 
     private static final int MAX_BULK_WHY_CHARS = 200;
-    private static final int MAX_TRIES = 5;
+    private static final int MAX_TRIES = 8;
 
     private final Service service;
     private final Actions actions;
@@ -44,14 +48,20 @@ final class ResolutionRoutes {
     /**
      * An action on one transfer, and what its author knew.
      *
+     * @param position the transfer's, or 0 for whichever has the id
      * @param despite she overrules the objections through this position
      */
-    private record Request(Action action, long seen, long alertsThrough, long despite) {}
+    private record Request(Action action, long position, long seen, long alertsThrough, long despite) {
+        Request pinnedTo(long transferPosition) {
+            return new Request(action, transferPosition, seen, alertsThrough, despite);
+        }
+    }
 
     private CompletionStage<Reply> onTransfer(Call call) {
         var row = call.json();
         var request = new Request(
                 Actions.parse(call, row, Action.Target.TRANSFER, call.parameter("id")),
+                CaseRoutes.number("position", row.get("position"), 0),
                 Actions.seenIfGiven(row),
                 Actions.alertsThrough(row),
                 CaseRoutes.number("despite", row.get("despite"), 0));
@@ -64,8 +74,19 @@ final class ResolutionRoutes {
                 throw CaseRoutes.missing("transfer", call.parameter("id"));
             }
             var standing = found.getFirst();
+            long position = standing.file().position();
+            if (request.position != 0 && request.position != position) {
+                throw new Problem(409, "action: refused, because the id now belongs to another transfer");
+            }
             var history = standing.file().history();
-            var attempt = new Actions.Attempt(request.action, null);
+            // A resend must equal what was stored, which names no transfer if an older release stored it.
+            var attempt = new Actions.Attempt(
+                    history.resolution()
+                            .filter(_ -> request.action.verb().resolvesTransfer())
+                            .map(entry ->
+                                    request.action.forTransferAt(entry.action().transferPosition()))
+                            .orElse(request.action),
+                    null);
             if (request.action.verb().resolvesTransfer() && history.resolution().isEmpty()) {
                 refuseIfStale(request, standing);
                 var objections = objectionsTo(request.action.verb(), standing);
@@ -73,13 +94,18 @@ final class ResolutionRoutes {
                     return objected(objections).now();
                 }
                 var action = objections.isEmpty() ? request.action : request.action.despite(textOf(objections));
-                attempt = new Actions.Attempt(action, standing.condition());
+                attempt = attempt(action, standing);
             }
             return actions.act(call, attempt, history)
                     .thenCompose(entry -> entry.isPresent()
                             ? Reply.ok(CaseViews.action(entry.get())).now()
-                            : onTransfer(call, request, triesLeft - 1));
+                            : onTransfer(call, request.pinnedTo(position), triesLeft - 1));
         });
+    }
+
+    private static Actions.Attempt attempt(Action resolution, Standing standing) {
+        return new Actions.Attempt(
+                resolution.forTransferAt(standing.file().position()), standing.condition(resolution.verb()));
     }
 
     private static void refuseIfStale(Request request, Standing standing) {
@@ -120,15 +146,18 @@ final class ResolutionRoutes {
     }
 
     private CompletionStage<Reply> releaseClean(Call call) {
+        var row = call.json();
         var bulk = new Bulk(
                 call,
                 Action.Verb.RELEASE,
-                call.json(),
+                row,
                 standing -> standing.file().findings().isEmpty());
-        var clean = service.casework().timeouts(List.of(TimeoutQueue.LateCheck.CLEAN), MAX_BULK);
-        return call.read(clean, listing -> listing).thenCompose(listing -> {
-            var ids = listing.items().stream().map(row -> row.file().transfer().id());
-            return bulk.resolve(ids.toList(), MAX_TRIES)
+        long through = CaseRoutes.number("checked_through", row.get("checked_through"), Long.MAX_VALUE);
+        var clean = service.casework().timeouts(List.of(TimeoutQueue.LateCheck.CLEAN), through, MAX_BULK);
+        return call.read(clean, TimeoutQueue.Page::rows).thenCompose(listing -> {
+            var files =
+                    listing.items().stream().map(timeout -> timeout.standing().file());
+            return bulk.resolve(files.toList())
                     .thenApply(_ -> Reply.ok(json -> {
                         json.writeNumberProperty("released", bulk.resolved);
                         json.writeBooleanProperty("more", listing.items().size() == MAX_BULK || !listing.complete());
@@ -152,6 +181,8 @@ final class ResolutionRoutes {
                             .changeByColleague(call.caller().name(), seen));
                 }
             }
+            refuseIfResolved(
+                    standing.file().history().changeByColleague(call.caller().name(), seen));
             return verb == Action.Verb.REJECT || findings.size() == 1;
         });
         var page = service.casework().caseFile(id, Paging.after(call), CaseRoutes.MAX_ALERTS);
@@ -160,12 +191,16 @@ final class ResolutionRoutes {
                     if (verb == Action.Verb.RELEASE) {
                         refuseIfAllIsFraud(file, through);
                     }
-                    var ids = file.exhibits().stream()
+                    var files = file.exhibits().stream()
                             .filter(exhibit -> exhibit.alert().number() <= through)
-                            .map(exhibit -> exhibit.alert().transfer())
-                            .distinct();
+                            .map(CaseFile.Exhibit::subject)
+                            .toList();
+
                     boolean more = file.next() != 0 && file.next() < through;
-                    return bulk.resolve(ids.toList(), MAX_TRIES)
+                    // Only the first page looks at the whole case, or each would read all that those before it
+                    // resolved.
+                    return refuseIfColleagueResolved(service, call, id, Paging.after(call) == 0 ? seen : Long.MAX_VALUE)
+                            .thenCompose(_ -> bulk.resolve(files))
                             .thenApply(_ -> Reply.ok(json -> {
                                 json.writeNumberProperty("resolved", bulk.resolved);
                                 json.writeNumberProperty("in_other_cases", bulk.passedOver);
@@ -174,6 +209,32 @@ final class ResolutionRoutes {
                                 json.writeStringProperty("next", more ? Long.toString(file.next()) : null);
                             }));
                 });
+    }
+
+    /** A page of a case is out of date once a colleague has released or rejected one of the case's transfers. */
+    static CompletionStage<Boolean> refuseIfColleagueResolved(Service service, Call call, String caseId, long readAt) {
+        if (readAt == Long.MAX_VALUE) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return call.read(
+                service.casework().resolvedByColleague(caseId, call.caller().name(), readAt), found -> {
+                    refuseIfResolved(found.items().stream().findFirst());
+                    if (!found.complete()) {
+                        throw new Problem(
+                                409, "action: refused, because too much has happened since the case was read");
+                    }
+                    return true;
+                });
+    }
+
+    private static void refuseIfResolved(Optional<History.Entry> byColleague) {
+        byColleague.map(History.Entry::action).ifPresent(action -> {
+            var deed = action.verb() == Action.Verb.RELEASE ? "released" : "rejected";
+            throw new Problem(
+                    409,
+                    "action: refused, because %s has since %s the case's transfer %s"
+                            .formatted(action.by(), deed, action.subject()));
+        });
     }
 
     private static void refuseIfAllIsFraud(CaseFile file, long through) {
@@ -191,6 +252,10 @@ final class ResolutionRoutes {
         private final String why;
         private final Predicate<Standing> wanted;
         private final Map<Standing.Ground, Integer> objected = new EnumMap<>(Standing.Ground.class);
+
+        /** Of the transfers that are meant. By the time of the save, an id may belong to a later one. */
+        private final Set<Long> positions = new HashSet<>();
+
         private int resolved;
         private int passedOver;
 
@@ -201,7 +266,22 @@ final class ResolutionRoutes {
             this.wanted = wanted;
         }
 
-        CompletionStage<Boolean> resolve(List<Name> ids, int triesLeft) {
+        /** If it is cut short after some were saved, the problem says so. */
+        CompletionStage<Boolean> resolve(List<TransferFile> files) {
+            files.forEach(file -> positions.add(file.position()));
+            return resolve(
+                            files.stream()
+                                    .map(file -> file.transfer().id())
+                                    .distinct()
+                                    .toList(),
+                            MAX_TRIES)
+                    .exceptionallyCompose(failure -> CompletableFuture.failedStage(
+                            resolved > 0 && failure.getCause() instanceof Problem problem
+                                    ? problem.saying("Before that, this call resolved " + resolved)
+                                    : failure));
+        }
+
+        private CompletionStage<Boolean> resolve(List<Name> ids, int triesLeft) {
             if (ids.isEmpty()) {
                 return CompletableFuture.completedFuture(true);
             }
@@ -225,9 +305,13 @@ final class ResolutionRoutes {
         }
 
         private boolean admit(Standing standing) {
+            if (!positions.contains(standing.file().position())) {
+                return false;
+            }
+            boolean isWanted = wanted.test(standing);
             if (standing.file().history().resolution().isPresent()) {
                 return false;
-            } else if (!wanted.test(standing)) {
+            } else if (!isWanted) {
                 passedOver++;
                 return false;
             }
@@ -238,10 +322,10 @@ final class ResolutionRoutes {
 
         private Actions.Attempt attempt(Standing standing) {
             var id = standing.file().transfer().id();
-            return new Actions.Attempt(
+            return ResolutionRoutes.attempt(
                     new Action(
                             Action.Target.TRANSFER, id, verb, call.caller().name(), CaseRoutes.nowMicros(), why, 0, 0),
-                    standing.condition());
+                    standing);
         }
     }
 
@@ -260,6 +344,10 @@ final class ResolutionRoutes {
                         (after, limit) -> service.casework().resolutions(bank, after, limit), entry -> json -> {
                             json.writeStringProperty(
                                     "id", entry.action().subject().toString().substring(prefix.length()));
+                            if (entry.action().transferPosition() != 0) {
+                                json.writeNumberProperty(
+                                        "transfer_position", entry.action().transferPosition());
+                            }
                             (bank.isEmpty() ? CaseViews.action(entry) : CaseViews.deed(entry)).write(json);
                         })
                 .handle(call);

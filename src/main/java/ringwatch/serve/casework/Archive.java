@@ -3,6 +3,7 @@ package ringwatch.serve.casework;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -86,21 +87,60 @@ final class Archive {
         reads.askAll(subjects, keys::shard, subject -> new HistoryOf(target, subject), then);
     }
 
-    /** Whether each transfer's payee is a mule at a position. */
-    void askPayeeFlags(Reads reads, List<TransferFile> files, long position, Consumer<List<FlagState>> then) {
-        var payees = files.stream().map(file -> file.transfer().payee()).toList();
-        reads.askAll(payees, keys::shard, payee -> new MuleFlagOf(payee, position), then);
+    /** A transfer's id stands for the transfer that has it now, or if that is forgotten, for the one last resolved. */
+    History history(Action.Target target, Name subject) {
+        if (target != Action.Target.TRANSFER) {
+            return fold(target, subject, 0, _ -> true);
+        }
+        return historyOfTransfer(
+                subject,
+                Transfers.positionOf(facts, keys.shard(subject), subject).orElseGet(() -> lastResolved(subject)));
     }
 
-    History history(Action.Target target, Name subject) {
+    /**
+     * The release or rejection at a position, if it was its transfer's first. One that does not name its transfer is taken
+     * to be for the one that has the id now, unless that came later. Then it is for the first that had the id.
+     */
+    Optional<History.Entry> resolutionAt(Name id, long position) {
+        long transfer = action(Action.Target.TRANSFER, id, position).transferPosition();
+        if (transfer == 0) {
+            long present = Transfers.positionOf(facts, keys.shard(id), id).orElse(0);
+            transfer = present < position ? present : 0;
+        }
+        return historyOfTransfer(id, transfer).resolution().filter(entry -> entry.position() == position);
+    }
+
+    Action action(Action.Target target, Name subject, long position) {
+        var key = FactKey.of(Indexes.actionsPrefix(keys, target, subject), position);
+        return Indexes.ACTION.decode(Objects.requireNonNull(facts.get(keys.shard(subject), Table.ACTIONS, key)));
+    }
+
+    /** What was done to a forgotten transfer does not pass to the next with its id. */
+    private History historyOfTransfer(Name id, long position) {
+        return fold(
+                Action.Target.TRANSFER,
+                id,
+                position,
+                action -> action.transferPosition() == 0 || action.transferPosition() == position);
+    }
+
+    private long lastResolved(Name id) {
+        return fold(Action.Target.TRANSFER, id, 0, _ -> true).entries().stream()
+                .map(History.Entry::action)
+                .filter(action -> action.verb().resolvesTransfer())
+                .reduce((_, later) -> later)
+                .map(Action::transferPosition)
+                .orElse(0L);
+    }
+
+    private History fold(Action.Target target, Name subject, long after, Predicate<Action> belongs) {
         History[] history = {History.EMPTY};
         var prefix = Indexes.actionsPrefix(keys, target, subject);
-        // What was done to a forgotten transfer does not pass to the next with its id.
-        long after = target == Action.Target.TRANSFER
-                ? Transfers.positionOf(facts, keys.shard(subject), subject).orElse(0)
-                : 0;
         facts.scanNumbers(keys.shard(subject), Table.ACTIONS, prefix, after, Long.MAX_VALUE, (key, value) -> {
-            history[0] = history[0].with(FactKey.number(key), Indexes.ACTION.decode(value));
+            var action = Indexes.ACTION.decode(value);
+            if (belongs.test(action)) {
+                history[0] = history[0].with(FactKey.number(key), action);
+            }
             return true;
         });
         return history[0];
@@ -110,6 +150,14 @@ final class Archive {
         var payment = Transfers.at(facts, shard, position);
         var number = facts.get(shard, Table.ROWS, FactKey.of(position));
         var row = number == null ? null : facts.get(shard, Table.ROW_FEED, number);
+        return new TransferFile(
+                new StoredTransfer(position, payment, row == null ? null : ROW.decode(row)),
+                findings(shard, position),
+                historyOfTransfer(payment.transfer().id(), position));
+    }
+
+    /** The alerts of the transfer at a position. */
+    List<Indexes.Finding> findings(int shard, long position) {
         var findings = new ArrayList<Indexes.Finding>();
         facts.scan(
                 shard,
@@ -117,10 +165,7 @@ final class Archive {
                 FactKey.of(position),
                 FactKey.NONE,
                 (_, value) -> findings.add(Indexes.Finding.CODEC.decode(value)));
-        return new TransferFile(
-                new StoredTransfer(position, payment, row == null ? null : ROW.decode(row)),
-                findings,
-                history(Action.Target.TRANSFER, payment.transfer().id()));
+        return findings;
     }
 
     Alert alert(int shard, long number) {

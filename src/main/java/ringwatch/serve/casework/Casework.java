@@ -49,15 +49,26 @@ public final class Casework {
                 (moment, reads, done) -> readers.cases.list(reads, filter, moment.alerts(), limit, found(done)));
     }
 
-    public CompletableFuture<Read<Listing<TimeoutQueue.Row>>> timeouts(List<TimeoutQueue.LateCheck> checks, int limit) {
-        return afterChecks(through -> (moment, reads, done) ->
-                readers.timeouts.list(reads, checks, through, moment.lastPosition(), limit, found(done)));
+    /** A transfer above {@code checkedThrough} counts as still being checked, even if its check has ended. */
+    public CompletableFuture<Read<TimeoutQueue.Page>> timeouts(
+            List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
+        return afterChecks(through -> (moment, reads, done) -> readers.timeouts.list(
+                reads, checks, Math.min(through, checkedThrough), moment.lastPosition(), limit, found(done)));
     }
 
     /** Of those of the transfers that exist. */
     public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids) {
-        return afterChecks(through -> (moment, reads, done) ->
-                Standing.read(readers.archive, reads, ids, through, moment.lastPosition(), found(done)));
+        return afterChecks(through -> (moment, reads, done) -> readers.archive.askTransfers(
+                reads,
+                ids,
+                files -> readers.standings.read(reads, files, through, moment.lastPosition(), found(done))));
+    }
+
+    /** The first release or rejection after a position, of one of a case's transfers, by someone other than the asker. */
+    public CompletableFuture<Read<Listing<History.Entry>>> resolvedByColleague(
+            String caseId, String asker, long after) {
+        return inquiries.ofShards((moment, reads, done) ->
+                readers.resolutions.byColleague(reads, caseId, asker, after, moment.lastPosition(), found(done)));
     }
 
     /** A page of the feed of decisions, with their transfers. */
@@ -83,11 +94,6 @@ public final class Casework {
                 new CaseFile.PageOf(id, after, moment.alerts(), limit),
                 moment.lastPosition(),
                 file -> done.accept(Read.of(file))));
-    }
-
-    public CompletableFuture<Read<TransferFile>> transferFile(Name id) {
-        return inquiries.ofShards((_, reads, done) -> readers.archive.askTransfers(
-                reads, List.of(id), files -> done.accept(Read.of(files.stream().findFirst()))));
     }
 
     public CompletableFuture<Read<List<History>>> histories(Action.Target target, List<Name> subjects) {

@@ -9,14 +9,19 @@ import ringwatch.store.Facts;
 public final class Readers {
     final Archive archive;
     final CaseQueue cases;
+    final Standings standings;
     final TimeoutQueue timeouts;
     final Resolutions resolutions;
     final Neighbours neighbours;
 
+    private final ConfirmedLegs confirmedLegs;
+
     public Readers(Keys keys, Edges edges, Facts facts) {
         archive = new Archive(keys, facts);
         cases = new CaseQueue(archive);
-        timeouts = new TimeoutQueue(archive);
+        confirmedLegs = new ConfirmedLegs(archive);
+        standings = new Standings(archive, confirmedLegs);
+        timeouts = new TimeoutQueue(archive, standings);
         resolutions = new Resolutions(archive);
         neighbours = new Neighbours(archive, edges);
     }
@@ -24,6 +29,7 @@ public final class Readers {
     public void serve(Answers answers) {
         archive.serve(answers);
         cases.serve(answers);
+        confirmedLegs.serve(answers);
         timeouts.serve(answers);
         resolutions.serve(answers);
         neighbours.serve(answers);

@@ -2,6 +2,7 @@ package ringwatch.serve.casework;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
@@ -19,6 +20,9 @@ final class Resolutions {
     @WireId(706)
     record Scan(String bank, long through, Rank from, int wanted) implements Question.Query<Hits> {}
 
+    @WireId(716)
+    record ScanCase(String caseId, String asker, long through, Rank from) implements Question.Query<Hits> {}
+
     record Hit(History.Entry entry) implements ListMerge.Item {
         @Override
         public Rank rank() {
@@ -35,7 +39,14 @@ final class Resolutions {
     }
 
     void serve(Answers answers) {
-        answers.serve(Scan.class, Hits.class, this::scan);
+        answers.serve(Scan.class, Hits.class, (shard, ask) -> scan(shard, ask, _ -> true));
+        answers.serve(
+                ScanCase.class,
+                Hits.class,
+                (shard, ask) -> scan(
+                        shard,
+                        new Scan("", ask.through, ask.from, 1),
+                        action -> !action.by().equals(ask.asker) && isInCase(shard, action, ask.caseId)));
     }
 
     void page(
@@ -55,16 +66,33 @@ final class Resolutions {
                         Rank.of(after + 1));
     }
 
-    private Hits scan(int shard, Scan scan) {
+    /** Costs what has been resolved since, however large the case is. */
+    void byColleague(
+            Reads reads, String caseId, String asker, long after, long through, Consumer<Listing<History.Entry>> done) {
+        new ListMerge<Hit, Hits>(
+                        reads,
+                        1,
+                        hits -> done.accept(new Listing<>(
+                                hits.items().stream().map(Hit::entry).toList(), hits.gaveUpAt() == null)))
+                .gather(
+                        ListMerge.everyShard(archive.keys, (from, _) -> new ScanCase(caseId, asker, through, from)),
+                        Rank.of(after + 1));
+    }
+
+    private boolean isInCase(int shard, Action resolution, String caseId) {
+        return archive.findings(shard, resolution.transferPosition()).stream()
+                .anyMatch(finding -> finding.caseId().equals(caseId));
+    }
+
+    private Hits scan(int shard, Scan scan, Predicate<Action> wanted) {
         var boundedScan = new BoundedScan<Hit>(scan.wanted);
         var prefix = new Indexes.Worklist.Resolved(scan.bank).prefix();
         archive.facts.scanNumbers(shard, Table.WORKLISTS, prefix, scan.from.major() - 1, scan.through, (key, value) -> {
             long position = FactKey.number(key);
             return boundedScan.step(
                     Rank.of(position),
-                    () -> archive.history(Action.Target.TRANSFER, new Name(value))
-                            .resolution()
-                            .filter(entry -> entry.position() == position)
+                    () -> archive.resolutionAt(new Name(value), position)
+                            .filter(entry -> wanted.test(entry.action()))
                             .map(Hit::new));
         });
         return new Hits(boundedScan.items(), boundedScan.next());

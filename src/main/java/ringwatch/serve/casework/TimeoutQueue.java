@@ -1,8 +1,9 @@
 package ringwatch.serve.casework;
 
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -16,12 +17,15 @@ import ringwatch.store.Table;
 
 /** Lists the transfers that timed out and that nobody has released or rejected, in the order of their decisions. */
 public final class TimeoutQueue {
+    /** Only other shards can tell the clean from the flagged, so many are asked for once the first have not filled the page. */
+    private static final int MIN_PER_FURTHER_QUESTION = 125;
+
     /** What came of the checks that missed the deadline. */
     public enum LateCheck {
         RUNNING,
         CLEAN,
         SUSPECT,
-        /** They found nothing, but the payee has been flagged as a mule since. */
+        /** They found nothing, but there is an objection to a release all the same. */
         FLAGGED;
 
         public String label() {
@@ -30,21 +34,26 @@ public final class TimeoutQueue {
     }
 
     /** A transfer in the queue. */
-    public record Row(TransferFile file, LateCheck check) {}
+    public record Row(Standing standing, LateCheck check) {}
+
+    /** The start of the queue as of a position. The checks of all transfers through {@code checkedThrough} had ended. */
+    public record Page(Listing<Row> rows, long readAt, long checkedThrough) {}
 
     /** The checks of all transfers through {@code checkedThrough} have ended, and their alerts are stored. */
     @WireId(710)
     record Scan(List<LateCheck> wantedChecks, long checkedThrough, Rank from, int wanted)
             implements Question.Query<Hits> {}
 
-    record Hit(Rank rank, Row row) implements ListMerge.Item {}
+    record Hit(Rank rank, TransferFile file) implements ListMerge.Item {}
 
     record Hits(List<Hit> items, @Nullable Rank next) implements ListMerge.Part<Hit> {}
 
     private final Archive archive;
+    private final Standings standings;
     private final List<ResolvedRuns> resolved;
 
-    TimeoutQueue(Archive archive) {
+    TimeoutQueue(Archive archive, Standings standings) {
+        this.standings = standings;
         this.archive = archive;
         this.resolved =
                 Stream.generate(ResolvedRuns::new).limit(archive.keys.shards()).toList();
@@ -54,45 +63,45 @@ public final class TimeoutQueue {
         answers.serve(Scan.class, Hits.class, this::scan);
     }
 
-    void list(
-            Reads reads,
-            List<LateCheck> checks,
-            long checkedThrough,
-            long position,
-            int limit,
-            Consumer<Listing<Row>> done) {
+    void list(Reads reads, List<LateCheck> checks, long checkedThrough, long readAt, int limit, Consumer<Page> done) {
         var onShards = checks.stream()
                 .map(check -> check == LateCheck.FLAGGED ? LateCheck.CLEAN : check)
                 .toList();
-        new ListMerge<Hit, Hits>(
-                        reads,
-                        limit,
-                        (hits, then) -> markFlagged(
-                                reads,
-                                hits,
-                                position,
-                                marked -> then.accept(marked.stream()
-                                        .filter(hit -> checks.contains(hit.row.check))
-                                        .toList())),
-                        hits -> done.accept(new Listing<>(
-                                hits.items().stream().map(Hit::row).toList(), hits.gaveUpAt() == null)))
+        int least =
+                checks.contains(LateCheck.CLEAN) == checks.contains(LateCheck.FLAGGED) ? 0 : MIN_PER_FURTHER_QUESTION;
+        var rows = new HashMap<Rank, Row>();
+        ListMerge.Sieve<Hit> sieve = (hits, then) ->
+                standings.read(reads, hits.stream().map(Hit::file).toList(), checkedThrough, readAt, found -> {
+                    for (int i = 0; i < hits.size(); i++) {
+                        var row = rowOf(found.get(i), checkedThrough);
+                        if (checks.contains(row.check)) {
+                            rows.put(hits.get(i).rank, row);
+                        }
+                    }
+                    then.accept(hits.stream()
+                            .filter(hit -> rows.containsKey(hit.rank))
+                            .toList());
+                });
+        new ListMerge<Hit, Hits>(reads, limit, sieve, hits -> {
+                    var page = hits.items().stream().map(hit -> Objects.requireNonNull(rows.get(hit.rank)));
+                    done.accept(
+                            new Page(new Listing<>(page.toList(), hits.gaveUpAt() == null), readAt, checkedThrough));
+                })
                 .gather(
                         ListMerge.everyShard(
-                                archive.keys, (from, wanted) -> new Scan(onShards, checkedThrough, from, wanted)),
+                                archive.keys,
+                                (from, wanted) -> new Scan(
+                                        onShards,
+                                        checkedThrough,
+                                        from,
+                                        from.equals(Rank.FIRST) ? wanted : Math.max(wanted, least))),
                         Rank.FIRST);
     }
 
-    private void markFlagged(Reads reads, List<Hit> hits, long position, Consumer<List<Hit>> then) {
-        archive.askPayeeFlags(reads, hits.stream().map(hit -> hit.row.file).toList(), position, flags -> {
-            var marked = new ArrayList<>(hits);
-            for (int i = 0; i < hits.size(); i++) {
-                var row = hits.get(i).row;
-                if (row.check == LateCheck.CLEAN && row.file.isOutdatedBy(flags.get(i))) {
-                    marked.set(i, new Hit(hits.get(i).rank, new Row(row.file, LateCheck.FLAGGED)));
-                }
-            }
-            then.accept(marked);
-        });
+    private static Row rowOf(Standing standing, long checkedThrough) {
+        var check = checkOf(standing.file(), checkedThrough);
+        return new Row(
+                standing, check == LateCheck.CLEAN && !standing.objections().isEmpty() ? LateCheck.FLAGGED : check);
     }
 
     /** Seeks again after each run that it can jump over. */
@@ -109,8 +118,8 @@ public final class TimeoutQueue {
                     var file = archive.transfer(shard, FactKey.number(value));
                     boolean isResolved = file.history().resolution().isPresent();
                     runs.add(after[0], isResolved ? number : number - 1);
-                    return Optional.of(new Hit(Rank.of(number), new Row(file, checkOf(file, scan.checkedThrough))))
-                            .filter(hit -> !isResolved && scan.wantedChecks.contains(hit.row.check));
+                    return Optional.of(new Hit(Rank.of(number), file))
+                            .filter(_ -> !isResolved && scan.wantedChecks.contains(checkOf(file, scan.checkedThrough)));
                 });
                 after[0] = runs.skip(number);
                 jumped[0] = looked && after[0] > number;

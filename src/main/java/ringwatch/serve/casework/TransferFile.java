@@ -14,6 +14,10 @@ public record TransferFile(StoredTransfer stored, List<Indexes.Finding> findings
         return stored.payment().transfer();
     }
 
+    public long position() {
+        return stored.position();
+    }
+
     /** Whether its payee's mule flag came after its check, which therefore did not know of it. */
     boolean isOutdatedBy(FlagState payee) {
         return payee.set()
@@ -24,6 +28,11 @@ public record TransferFile(StoredTransfer stored, List<Indexes.Finding> findings
     /** The checks of all transfers through the position have ended, and their alerts are stored. */
     boolean isBeingChecked(long checkedThrough) {
         return findings.isEmpty() && stored.position() > checkedThrough;
+    }
+
+    /** Held or in review, and neither released nor rejected. */
+    boolean isWaiting() {
+        return wasStopped() && history.resolution().isEmpty();
     }
 
     /** Held or in review, whether or not someone has resolved it since. */

@@ -69,8 +69,31 @@ final class Browser implements AutoCloseable {
     /** Presses a button, and answers its question. */
     void act(String words, String why) {
         press(words);
-        find(By.cssSelector("dialog textarea")).sendKeys(why);
+        answer(words, why);
+    }
+
+    /** Answers the question that is open. */
+    void answer(String words, String why) {
+        until("the question", () -> {
+            find(By.cssSelector("dialog textarea")).sendKeys(why);
+            return true;
+        });
         press(words);
+    }
+
+    void back() {
+        driver.navigate().back();
+    }
+
+    /** The next call that changes something reaches the node, and its answer is lost. */
+    void loseNextAnswer() {
+        driver.executeScript("""
+                const plain = window.fetch;
+                window.fetch = (path, how) => {
+                  if (how.method !== 'POST') return plain(path, how);
+                  window.fetch = plain;
+                  return plain(path, how).then(() => Promise.reject(new Error('lost')));
+                };""");
     }
 
     void enter(String selector, String text) {

@@ -269,6 +269,30 @@ class CaseworkIT {
     }
 
     @Test
+    void aHeldLegOfAConfirmedRingAndAMulesOwnPaymentHaveObjections() throws Exception {
+        admin.post("/v1/flags", "{'subject':'JB','flag':'mule'}").ok();
+        admin.submitLines(
+                        timed("j1", "JA", "JB", "100", "10:00"),
+                        timed("j2", "JB", "JC", "90", "11:00"),
+                        timed("j3", "JC", "JA", "80", "12:00"))
+                .lines();
+        var mule = "/v1/cases/" + caseOf(cluster, ana, "j1");
+        var ring = caseOf(cluster, ana, "j3");
+        confirm(ana, "/v1/cases/" + ring);
+        admin.post("/v1/flags", "{'subject':'JA','flag':'mule'}").ok();
+
+        assertThat(ben.get("/v1/transfers/j1/file").ok().get("objections"))
+                .extracting(objection -> objection.get("ground").asString())
+                .containsExactly("confirmed_fraud", "payer_flagged");
+        ben.post("/v1/transfers/j1/actions", "{'action':'release','why':'fine'}")
+                .isProblem(409, ring + ", which cites this transfer, and the payer JA is flagged");
+        ben.post("/v1/transfers/j1/actions", "{'action':'reject','why':'no','position':999999999}")
+                .isProblem(409, "another transfer");
+        ben.post(mule + "/transfers", "{'action':'release','why':'fine'}").ok();
+        assertThat(ids(ana.get("/v1/resolutions"))).doesNotContain("j1");
+    }
+
+    @Test
     void anActionOnAViewThatLacksAnAlertOrAColleaguesFlagIsRefused() throws Exception {
         muleCase("VM", "v1", "10");
         ana.post("/v1/accounts/PAYER-v1/actions", "{'action':'flag_mule','why':'police'}")

@@ -130,7 +130,7 @@ class ConsoleIT {
                 .ok();
         browser.act("False alarm", "looks fine");
 
-        browser.sees("Not done: ben chose confirm");
+        browser.sees("Not done: ben confirmed fraud at");
         browser.press("Cancel");
         browser.sees("Closed: fraud", "ben confirmed fraud");
 
@@ -175,7 +175,7 @@ class ConsoleIT {
         CaseworkIT.confirm(ben, "/v1/cases/" + id);
 
         browser.act("Release all", "looks fine");
-        browser.sees("Not done: ben chose confirm");
+        browser.sees("Not done: ben confirmed fraud at");
         browser.press("Cancel");
         browser.sees("Closed: fraud");
         browser.act("Release", "looks fine");
@@ -203,6 +203,73 @@ class ConsoleIT {
 
         browser.sees("Released: 1. Still waiting as confirmed fraud: 1.");
         assertThat(resolved()).contains("n2").doesNotContain("n1");
+    }
+
+    @Test
+    void aTransfersOwnPageKnowsWhatColleaguesDidToItsCase() throws Exception {
+        var id = muleCase("OM", "o1", "10");
+        var seen = ben.get("/v1/cases/" + id + "/file").ok().get("alerts_through");
+        muleCase("OM", "o2", "70000");
+        browser.enter("[type=search]", "o2");
+        browser.sees("70,000.00 EUR", "Nobody has acted yet");
+        ben.post("/v1/cases/" + id + "/actions", "{'action':'confirm','why':'a mule','alerts_through':" + seen + "}")
+                .ok();
+
+        browser.act("Release", "fine");
+
+        browser.sees("transfer o2: 70,000.00 EUR from PAYER-O2 to OM", "Not done: ben confirmed fraud at");
+        assertThat(browser.text()).doesNotContain("position");
+        browser.press("Cancel");
+        browser.sees("ben confirmed fraud\na mule");
+        assertThat(resolved()).doesNotContain("o2");
+    }
+
+    @Test
+    void aCasesPageKnowsWhatColleaguesDidToItsTransfers() throws Exception {
+        muleCase("GM", "g1", "10");
+        var id = muleCase("GM", "g2", "20");
+        for (var words : List.of("Release all", "Confirm fraud")) {
+            var rejected = words.equals("Release all") ? "g1" : "g2";
+            openCase(id);
+            browser.reload();
+            browser.sees("Case " + id);
+            ben.post("/v1/transfers/" + rejected + "/actions", "{'action':'reject','why':'fraud'}")
+                    .ok();
+
+            browser.act(words, "as I see it");
+
+            browser.sees("Not done: ben has since rejected the case's transfer " + rejected);
+            browser.press("Cancel");
+        }
+    }
+
+    @Test
+    void releasingAllNamesWhatItPaysAndEndsWithItsPage() throws Exception {
+        var first = muleCase("AM", "a1", "10");
+        muleCase("BM", "b1", "100000");
+        var second = muleCase("BM", "b2", "50000.50");
+        openCase(first);
+        openCase(second);
+
+        browser.press("Release all");
+        browser.sees("case " + second + ": 2 waiting transfers, 150,000.50 EUR in all");
+        browser.back();
+
+        browser.sees("Case " + first);
+        assertThat(browser.text()).doesNotContain("This cannot be undone");
+    }
+
+    @Test
+    void aBulkActionWhoseAnswerIsLostCountsWhatItDid() throws Exception {
+        muleCase("LM", "l1", "1");
+        openCase(muleCase("LM", "l2", "2"));
+        browser.loseNextAnswer();
+
+        browser.act("Release all", "fine");
+        browser.sees("Cut short", "Released: 2 so far.");
+        browser.press("Release all");
+
+        browser.sees("Released: 2.");
     }
 
     @Test
@@ -330,7 +397,7 @@ class ConsoleIT {
         browser.press("Timeouts");
         browser.sees("Payee flagged since");
         browser.act("Release all clean", "too soon");
-        browser.sees("You released");
+        browser.sees("Released: ");
         assertThat(timeouts("flagged")).isNotEmpty().isEqualTo(toTheNewMule);
         picture("timeouts");
         browser.asPhone(true);
@@ -338,6 +405,11 @@ class ConsoleIT {
         assertThat(browser.scrollsSideways()).isFalse();
         browser.asPhone(false);
         admin.post("/v1/flags", "{'subject':'TB','flag':'mule','remove':true}").ok();
+        admin.post("/v1/flags", "{'subject':'TA','flag':'mule'}").ok();
+        browser.press("Refresh");
+        browser.sees("Payer flagged");
+        assertThat(timeouts("flagged")).isEqualTo(toTheNewMule);
+        admin.post("/v1/flags", "{'subject':'TA','flag':'mule','remove':true}").ok();
 
         browser.press("Timeouts");
         browser.act("Release all clean", "a stall");
@@ -350,6 +422,16 @@ class ConsoleIT {
                 .containsAll(clean)
                 .doesNotContainAnyElementsOf(suspect);
         browser.press("Suspect");
+        browser.until(
+                "the suspects",
+                () -> browser.address().endsWith("suspect")
+                        && browser.textOf("table").contains("bad"));
+        var mule = "/v1/cases/" + caseOf(suspect.getFirst());
+        ben.post(mule + "/actions", "{'action':'take'}").ok();
+        browser.act("Release", "from the list");
+        browser.sees("Not done: ben took the case");
+        browser.press("Cancel");
+        browser.sees("ben took the case: mule-");
         browser.press("Mule");
         browser.sees("which was flagged as a mule");
     }

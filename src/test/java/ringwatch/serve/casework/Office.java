@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
@@ -56,7 +57,11 @@ final class Office {
     }
 
     Name timeout(String id, String payee) {
-        var transfer = new Transfer(Name.of(id), Name.of("A"), Name.of(payee), 1, 1, false, null);
+        return timeout(id, "A", payee);
+    }
+
+    Name timeout(String id, String payer, String payee) {
+        var transfer = new Transfer(Name.of(id), Name.of(payer), Name.of(payee), 1, 1, false, null);
         int shard = keys.shard(transfer.id());
         var decided = new Change.Decided(++rows, new Row(transfer.id(), ++position, List.of(Reason.TIMEOUT), 1, 0));
         facts.write(Transfers.factsOf(shard, position, new Event.Live(transfer)));
@@ -70,6 +75,16 @@ final class Office {
         var alert = next(transfer, kind, account, amountMinor);
         facts.write(factsOf(alert, true));
         return alert;
+    }
+
+    /** An alert on a new transfer that closes a ring of these legs. Gives the case. */
+    Name ring(String account, Name... legs) {
+        var closing = timeout("closing" + position);
+        var cited = Stream.concat(Stream.of(legs), Stream.of(closing)).toList();
+        var evidence = new Evidence(Reason.RING, cited, List.of(Name.of(account)), List.of(), position);
+        var alert = new Alert(++alerts, closing, position, 1, evidence, position, 1);
+        facts.write(factsOf(alert, true));
+        return Name.of(alert.caseId());
     }
 
     Alert next(Name transfer, Reason kind, String account, long amountMinor) {
@@ -95,10 +110,14 @@ final class Office {
         facts.write(batch);
     }
 
+    Standing standing(Name id, long checkedThrough) {
+        List<Standing> found = await(done -> readers.archive.askTransfers(
+                reads, List.of(id), files -> readers.standings.read(reads, files, checkedThrough, position, done)));
+        return found.getFirst();
+    }
+
     List<Standing.Ground> objectionsTo(Name id, long checkedThrough) {
-        List<Standing> found =
-                await(done -> Standing.read(readers.archive, reads, List.of(id), checkedThrough, position, done));
-        return found.getFirst().objections().stream()
+        return standing(id, checkedThrough).objections().stream()
                 .map(Standing.Objection::ground)
                 .toList();
     }
@@ -116,7 +135,8 @@ final class Office {
     }
 
     Listing<TimeoutQueue.Row> timeouts(List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
-        return await(done -> readers.timeouts.list(reads, checks, checkedThrough, position, limit, done));
+        return await(done -> readers.timeouts.list(
+                reads, checks, checkedThrough, position, limit, page -> done.accept(page.rows())));
     }
 
     <T> T await(Consumer<Consumer<T>> query) {

@@ -125,7 +125,7 @@ class QueuesTest {
                 int limit = 1 + random.nextInt(40);
                 assertThat(office.timeouts(List.of(LateCheck.CLEAN), office.position, limit)
                                 .items())
-                        .map(row -> row.file().transfer().id())
+                        .map(row -> row.standing().file().transfer().id())
                         .isEqualTo(waiting.stream()
                                 .filter(id -> !suspect.contains(id))
                                 .limit(limit)
@@ -160,8 +160,8 @@ class QueuesTest {
                         .items())
                 .hasSize(1);
         assertThat(office.reads.questions() - before)
-                .as("one for each shard, and one for the payee's flag")
-                .isEqualTo(3);
+                .as("for each shard one for timeouts and one for confirmed legs, and one for each end's flag")
+                .isEqualTo(6);
     }
 
     @Test
@@ -172,7 +172,7 @@ class QueuesTest {
         office.flag("MULE");
 
         assertThat(office.timeouts(List.of(LateCheck.CLEAN), office.position, 2).items())
-                .map(row -> row.file().transfer().id())
+                .map(row -> row.standing().file().transfer().id())
                 .containsExactly(good);
         assertThat(office.timeouts(List.of(LateCheck.FLAGGED), office.position, 100)
                         .items())

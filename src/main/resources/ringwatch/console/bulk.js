@@ -1,0 +1,196 @@
+// Releasing or rejecting many transfers: what is at stake beforehand, and what came of it however it ended.
+import { askWhy, causeOf, explain } from "./act.js";
+import { json, messageOf, pathOf } from "./api.js";
+import { button, toast } from "./dom.js";
+import { count, counting, isWaiting, label, money, sumOf } from "./show.js";
+
+const ALERTS_PER_CALL = 500;
+const MAX_TIMEOUTS_LISTED = 200;
+const RESOLUTIONS_PER_CALL = 2000;
+
+/** Why a release of all passes a transfer over, by the field that counts such. */
+const SPARED = {
+  confirmed_fraud: "as confirmed fraud",
+  payee_flagged: "as their payee has been flagged since",
+  payer_flagged: "as their payer is flagged",
+  in_other_cases: "in other cases",
+};
+
+/**
+ * `run` goes through all the transfers, and reports how many each call resolved. It gives what it left undone.
+ * @typedef {{ subject: string, readAt: number, run: (why: string, report: (resolved: number) => void) => Promise<string> }} Plan
+ */
+
+/**
+ * @param {Visit} visit
+ * @param {CaseFile} file
+ * @param {"release" | "reject"} action
+ */
+export function resolveAllButton(visit, file, action) {
+  const spares = action === "release" ? ", but for those with an objection and those in another case too" : "";
+  const about = `Tells the payment switch to ${action} every transfer of this case that is still waiting, also those on other pages${spares}. This cannot be undone.`;
+  return bulkButton(visit, action, action === "release" ? "Release all" : "Reject all", about, async () => {
+    const { amounts, readAt } = await waitingIn(file);
+    return {
+      subject: `case ${file.id}: ${stake(amounts, "waiting transfer", visit)}`,
+      readAt,
+      async run(why, report) {
+        const body = { action, why, alerts_through: file.alerts_through, seen: file.read_at };
+        /** @type {Record<string, number>} */
+        const sums = {};
+        for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
+          /** @type {Record<string, number> & { next: string | null }} */
+          const page = await json(`${pathOf("case", file.id)}/transfers?after=${after}`, body);
+          for (const name of Object.keys(SPARED)) sums[name] = (sums[name] ?? 0) + (page[name] ?? 0);
+          report(page.resolved ?? 0);
+          after = page.next;
+        }
+        return Object.entries(SPARED)
+          .filter(([name]) => sums[name])
+          .map(([name, cause]) => ` Still waiting ${cause}: ${count(sums[name] ?? 0)}.`)
+          .join("");
+      },
+    };
+  });
+}
+
+/** @param {Visit} visit */
+export function releaseCleanButton(visit) {
+  const about =
+    "Releases every timeout whose late check has ended and found nothing, also those beyond this page, unless it has an objection. This cannot be undone.";
+  const control = bulkButton(visit, "release", "Release all clean", about, async () => {
+    /** @type {Timeouts} */
+    const clean = await json(`timeouts?late_check=clean&limit=${MAX_TIMEOUTS_LISTED}`);
+    const amounts = clean.items.map((transfer) => transfer.amount);
+    const isAll = clean.complete && amounts.length < MAX_TIMEOUTS_LISTED;
+    return {
+      subject: `${isAll ? "" : "At least "}${stake(amounts, "clean timeout", visit, isAll ? "" : "at least ")}`,
+      readAt: clean.read_at,
+      async run(why, report) {
+        for (;;) {
+          /** @type {{ released: number, more: boolean }} */
+          const batch = await json("timeouts/release", { why, checked_through: clean.checked_through });
+          report(batch.released);
+          if (!batch.more) return "";
+          if (!batch.released) return " The search stopped at its limit, so clean ones may be left.";
+        }
+      },
+    };
+  });
+  control.className = "primary";
+  return control;
+}
+
+/**
+ * @param {string[]} amounts
+ * @param {string} noun
+ * @param {Visit} visit
+ */
+const stake = (amounts, noun, visit, hedge = "") =>
+  `${counting(amounts.length, noun)}, ${hedge}${money(sumOf(amounts))} ${visit.me.currency} in all`;
+
+/**
+ * The amounts that wait, among the alerts that the page knows of.
+ * @param {CaseFile} file
+ */
+async function waitingIn(file) {
+  /** @type {Map<number, string>} */
+  const byPosition = new Map();
+  let readAt = file.read_at;
+  for (let after = /** @type {string | null} */ ("0"); after !== null && Number(after) < file.alerts_through; ) {
+    /** @type {CaseFile} */
+    const page = await json(`${pathOf("case", file.id)}/file?limit=${ALERTS_PER_CALL}&after=${after}`);
+    for (const { number, subject } of page.alerts) {
+      if (number <= file.alerts_through && isWaiting(subject)) byPosition.set(subject.position, subject.amount);
+    }
+    readAt = page.read_at;
+    after = page.next;
+  }
+  return { amounts: [...byPosition.values()], readAt };
+}
+
+/**
+ * @param {Visit} visit
+ * @param {"release" | "reject"} action
+ * @param {string} title
+ * @param {string} about
+ * @param {() => Promise<Plan>} makePlan
+ */
+function bulkButton(visit, action, title, about, makePlan) {
+  const control = button(title, async () => {
+    const address = location.hash;
+    control.disabled = true;
+    control.textContent = "Counting…";
+    try {
+      const plan = await makePlan();
+      if (!visit.signal.aborted && location.hash === address && !document.querySelector("dialog")) {
+        askWhy({ title, subject: plan.subject, about, maxLength: 200 }, workOf(plan, action, visit.me), visit.reload);
+      }
+    } catch (failure) {
+      toast(messageOf(failure));
+    }
+    control.disabled = false;
+    control.textContent = title;
+  });
+  return control;
+}
+
+/**
+ * A call that failed may have resolved some all the same. From then on, only the feed of resolutions knows how many.
+ * @param {Plan} plan
+ * @param {"release" | "reject"} action
+ * @param {Me} me
+ * @returns {(why: string) => Promise<void>}
+ */
+function workOf(plan, action, me) {
+  /** @type {Set<string>} */
+  const reasons = new Set();
+  let resolved = 0;
+  let hasFailed = false;
+  let isExact = true;
+  const recount = () =>
+    countResolutions(
+      plan.readAt,
+      (each) => each.by === me.name && each.action === action && reasons.has(each.why.trim()),
+    ).then(
+      (found) => {
+        resolved = found;
+        isExact = true;
+      },
+      () => {
+        isExact = false;
+      },
+    );
+  const tally = () => `${label(action)}: ${isExact ? "" : "at least "}${count(resolved)}`;
+  return async (why) => {
+    reasons.add(why.trim());
+    try {
+      const rest = await plan.run(why, (more) => {
+        resolved += more;
+        toast(`${tally()} so far.`);
+      });
+      if (hasFailed) await recount();
+      toast(`${tally()}.${rest}`);
+    } catch (failure) {
+      hasFailed = true;
+      await recount();
+      if (isExact && !resolved) throw new Error(explain(failure));
+      throw new Error(`Cut short: ${causeOf(failure).replace(/\.$/, "")}. ${tally()} so far.`);
+    }
+  };
+}
+
+/**
+ * @param {number} position
+ * @param {(resolution: Action) => boolean} isWanted
+ */
+async function countResolutions(position, isWanted) {
+  let found = 0;
+  for (let after = `${position}`; ; ) {
+    /** @type {{ items: Action[], next: string }} */
+    const page = await json(`resolutions?after=${after}&limit=${RESOLUTIONS_PER_CALL}`);
+    if (!page.items.length) return found;
+    found += page.items.filter(isWanted).length;
+    after = page.next;
+  }
+}

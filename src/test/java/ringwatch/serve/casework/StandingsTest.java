@@ -1,0 +1,136 @@
+package ringwatch.serve.casework;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Action.Target;
+import ringwatch.base.model.Action.Verb;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.cluster.ledger.BatchId;
+import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.Clusters;
+import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.cluster.ledger.Proposal;
+import ringwatch.serve.casework.Standing.Ground;
+import ringwatch.serve.casework.TimeoutQueue.LateCheck;
+import ringwatch.store.MemoryFacts;
+
+/** What speaks against a release, when it is read and at its place in the log. */
+class StandingsTest {
+    private final Office office = new Office(1, 3, new MemoryFacts());
+
+    @Test
+    void aMulesOwnPaymentIsNotCleanWhetherTheFlagCameBeforeOrAfter() {
+        var before = office.timeout("before", "MULE", "SHOP");
+        office.flag("MULE");
+        var after = office.timeout("after", "MULE", "SHOP");
+        var other = office.timeout("other");
+
+        assertThat(office.objectionsTo(before, office.position)).containsExactly(Ground.PAYER_FLAGGED);
+        assertThat(listed(office, LateCheck.FLAGGED)).containsExactly(before, after);
+        assertThat(listed(office, LateCheck.CLEAN)).containsExactly(other);
+    }
+
+    @Test
+    void aLegIsNotCleanForAsLongAsAnAlertThatCitesItIsConfirmed() {
+        for (int seed = 0; seed < 20; seed++) {
+            var random = new SplittableRandom(seed);
+            var busy = new Office(seed, 1 + random.nextInt(5), new MemoryFacts());
+            var legs = new ArrayList<Name>();
+            var cited = new HashMap<Name, Set<Name>>();
+            var confirmed = new HashMap<Name, Set<Name>>();
+            for (int round = 0; round < 60; round++) {
+                legs.add(busy.timeout("leg" + round));
+                var leg = legs.get(random.nextInt(legs.size()));
+                var ring = busy.ring("A" + random.nextInt(8), leg);
+                cited.computeIfAbsent(ring, _ -> new HashSet<>()).add(leg);
+                if (random.nextInt(3) == 0 && confirmed.putIfAbsent(ring, Set.copyOf(cited.get(ring))) == null) {
+                    busy.act(Target.CASE, ring, Verb.CONFIRM);
+                } else if (random.nextInt(3) == 0 && confirmed.remove(ring) != null) {
+                    busy.act(Target.CASE, ring, Verb.REOPEN);
+                }
+
+                assertThat(listed(busy, LateCheck.FLAGGED))
+                        .as("seed %d", seed)
+                        .isEqualTo(legs.stream()
+                                .filter(id -> confirmed.values().stream().anyMatch(fraud -> fraud.contains(id)))
+                                .toList());
+            }
+        }
+    }
+
+    @Test
+    void moreConfirmationsAndAlertsThanOneQuestionReadsAreAllFound() {
+        var legs = IntStream.range(0, 7000)
+                .mapToObj(i -> office.timeout("leg" + i))
+                .toList();
+        legs.subList(0, 3500).forEach(leg -> office.act(Target.CASE, office.ring(leg.toString(), leg), Verb.CONFIRM));
+        var huge = legs.subList(3500, 6999).stream()
+                .map(leg -> office.ring("HUGE", leg))
+                .toList();
+        office.act(Target.CASE, huge.getFirst(), Verb.CONFIRM);
+        office.ring("HUGE", legs.getLast());
+
+        assertThat(listed(office, LateCheck.FLAGGED)).isEqualTo(legs.subList(0, 6999));
+    }
+
+    @Test
+    void aFewWithAnObjectionAreFoundBehindThousandsOfCleanOnes() {
+        var wide = new Office(1, 60, new MemoryFacts());
+        IntStream.range(0, 10_000).forEach(i -> wide.timeout("T" + i));
+        wide.timeout("last", "MULE");
+        wide.flag("MULE");
+
+        assertThat(wide.timeouts(List.of(LateCheck.FLAGGED), wide.position, 100).items())
+                .hasSize(1);
+    }
+
+    @Test
+    void noReleaseIsSavedAfterAConfirmationOfACaseThatWasNotKnownWhenItWasRead() {
+        var id = office.timeout("T");
+        var running = office.standing(id, 0);
+        var clean = office.standing(id, office.position);
+
+        assertThat(isSavedAfter(onCase(Verb.CONFIRM), running, Verb.RELEASE)).isFalse();
+        assertThat(isSavedAfter(onCase(Verb.FALSE_ALARM), running, Verb.REJECT)).isFalse();
+        assertThat(isSavedAfter(onCase(Verb.CONFIRM), clean, Verb.RELEASE)).isFalse();
+        assertThat(isSavedAfter(new Event.Flagged(Name.of("A"), Flag.MULE, false), clean, Verb.RELEASE))
+                .isFalse();
+        assertThat(isSavedAfter(onCase(Verb.TAKE), clean, Verb.RELEASE)).isTrue();
+        assertThat(isSavedAfter(onCase(Verb.CONFIRM), clean, Verb.REJECT)).isTrue();
+    }
+
+    private static boolean isSavedAfter(Event change, Standing standing, Verb verb) {
+        var id = standing.file().transfer().id();
+        var resolution = new Event.Acted(new Action(Target.TRANSFER, id, verb, "ana", 1, "why", 0, 0));
+        var beforeTheRead = new Event.HighRisk("KP", false);
+        var batch = new Proposal.Batch(
+                new BatchId(7, 1), null, List.of(beforeTheRead, change, standing.condition(verb), resolution));
+        return new Ledger(LedgerState.first(Clusters.of(5)))
+                .apply(new Envelope.Opened(1, 1, 1, List.of(batch), 0)).stream()
+                        .flatMap(accepted -> ((Change.Accepted) accepted).events().stream())
+                        .anyMatch(saved -> saved.event().equals(resolution));
+    }
+
+    private static Event onCase(Verb verb) {
+        return new Event.Acted(new Action(Target.CASE, Name.of("mule-1"), verb, "ben", 1, "why", 0, 1));
+    }
+
+    private static List<Name> listed(Office office, LateCheck check) {
+        return office.timeouts(List.of(check), office.position, 10_000).items().stream()
+                .map(row -> row.standing().file().transfer().id())
+                .toList();
+    }
+}
