@@ -5,6 +5,7 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.RequestOptions;
 import java.net.URI;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A frozen node keeps its connections open, so only silence shows it. But silence may also mean a long call. So a
  * silent node is asked for {@code /healthz}, and its calls go elsewhere only when that stays unanswered too.
+ *
+ * <p>It may also be the connection that is dead, as after a firewall has lost its table. So a silent one gets no further
+ * call, and the next probe makes a new one.
  *
  * <p>A node that is not ready refuses transfers just as an overloaded one does. So it is asked for {@code /readyz} before its first
  * transfer, and again after a refusal.
@@ -60,7 +64,13 @@ final class Link {
     private boolean isKnownReady;
     private boolean everHeard;
     private boolean shunned;
-    private boolean probing;
+    private @Nullable Future<Integer> probe;
+
+    /** The one that the last call got, unless it has been given up since. */
+    private @Nullable HttpConnection connection;
+
+    private boolean wasConnectionHeard;
+    private boolean mayHaveStranded;
     private long heardNanos;
     private long probedNanos;
     private long shunnedNanos = System.nanoTime() - SLOW_START_NANOS;
@@ -120,7 +130,7 @@ final class Link {
     private Future<Integer> statusOf(String path) {
         return http.request(options(Call.get(path)).setIdleTimeout(PROBE_LIMIT_MILLIS))
                 // Without handlers, Vert.x logs a broken connection.
-                .compose(request -> request.exceptionHandler(_ -> {}).send())
+                .compose(request -> noted(request).exceptionHandler(_ -> {}).send())
                 .map(response -> response.exceptionHandler(_ -> {}).statusCode());
     }
 
@@ -133,36 +143,74 @@ final class Link {
         trust = silent
                 ? LEAST_TRUST
                 : Math.clamp((double) (nowNanos - shunnedNanos) / SLOW_START_NANOS, LEAST_TRUST, 1);
-        if (!probing && (shunned ? nowNanos - probedNanos > SHUN_NANOS : silent)) {
+        if (probe == null && (shunned ? nowNanos - probedNanos > SHUN_NANOS : silent)) {
             probe(nowNanos);
         }
         long patience = everHeard ? PROBE_PATIENCE_NANOS : FIRST_PROBE_PATIENCE_NANOS;
-        if (silent && probing && nowNanos - Math.max(probedNanos, heardNanos) > patience) {
+        if (silent && probe != null && nowNanos - Math.max(probedNanos, heardNanos) > patience) {
             shunned = true;
             List.copyOf(attempts).stream()
                     .filter(attempt -> attempt.listener.mayMove(attempt.request != null))
                     .forEach(attempt -> attempt.lose("it is silent"));
+            if (wasConnectionHeard) {
+                giveUpConnection();
+            }
         }
+        if (mayHaveStranded && !shunned) {
+            moveStranded();
+        }
+    }
+
+    /** The calls that must wait for their answer keep it open for as long as they do. */
+    private void giveUpConnection() {
+        if (connection != null) {
+            var _ = connection.shutdown(Duration.ofNanos(ATTEMPT_LIMIT_NANOS));
+            attempts.forEach(attempt -> attempt.isStranded |= attempt.request != null);
+            mayHaveStranded = true;
+        }
+        connection = null;
+        wasConnectionHeard = false;
+        readiness = null;
+        probe = null;
+    }
+
+    /** Those that had nowhere to go while every node was silent. */
+    private void moveStranded() {
+        mayHaveStranded = false;
+        List.copyOf(attempts).stream()
+                .filter(attempt -> attempt.isStranded && attempt.listener.mayMove(true))
+                .forEach(attempt -> attempt.end("its connection is dead"));
+    }
+
+    private HttpClientRequest noted(HttpClientRequest request) {
+        connection = request.connection();
+        return request;
     }
 
     /** A shunned node is taken back once it says that it is ready. */
     private void probe(long nowNanos) {
         boolean forReadiness = shunned;
-        probing = true;
+        var asking = statusOf(forReadiness ? "/readyz" : "/healthz");
+        probe = asking;
         probedNanos = nowNanos;
-        statusOf(forReadiness ? "/readyz" : "/healthz").onComplete(answer -> {
-            probing = false;
+        asking.onComplete(answer -> {
+            if (!asking.equals(probe)) {
+                return;
+            }
+            probe = null;
             if (answer.succeeded()) {
                 heard();
                 shunned &= !(forReadiness && answer.result() == 200);
             } else {
                 shunned = true;
+                giveUpConnection();
             }
         });
     }
 
     private void heard() {
         everHeard = true;
+        wasConnectionHeard = true;
         heardNanos = System.nanoTime();
     }
 
@@ -178,6 +226,7 @@ final class Link {
         private final Listener listener;
         private final long startNanos = System.nanoTime();
         private @Nullable HttpClientRequest request;
+        private boolean isStranded;
 
         Attempt(Listener listener) {
             this.listener = listener;
@@ -201,7 +250,7 @@ final class Link {
                 fail(opened.cause());
                 return;
             }
-            var stream = opened.result().exceptionHandler(this::fail);
+            var stream = noted(opened.result()).exceptionHandler(this::fail);
             if (!attempts.contains(this)) {
                 cancel(stream);
             } else {
@@ -241,8 +290,12 @@ final class Link {
 
         /** Leaves the stream alone: a server takes a few hundred cancellations for an attack, and hangs up on all calls. */
         void lose(String cause) {
+            shunned |= attempts.contains(this);
+            end(cause);
+        }
+
+        private void end(String cause) {
             if (attempts.remove(this)) {
-                shunned = true;
                 listener.lost(Link.this, request != null, cause);
             }
         }

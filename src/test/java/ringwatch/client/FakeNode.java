@@ -4,11 +4,14 @@ import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
@@ -23,6 +26,8 @@ public final class FakeNode implements AutoCloseable {
 
     public final List<Seen> seen = new CopyOnWriteArrayList<>();
     public final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+    private final Set<HttpConnection> met = ConcurrentHashMap.newKeySet();
+    private volatile Set<HttpConnection> dead = Set.of();
     public volatile boolean frozen;
     public volatile boolean isReady = true;
     private final URI url;
@@ -37,7 +42,8 @@ public final class FakeNode implements AutoCloseable {
                     if (!probe) {
                         seen.add(call);
                     }
-                    if (!frozen) {
+                    met.add(request.connection());
+                    if (!frozen && !dead.contains(request.connection())) {
                         (probe
                                         ? (Handler<Seen>) it -> it.answer(
                                                 isReady || !request.path().equals("/readyz") ? 200 : 503, "{}")
@@ -49,6 +55,11 @@ public final class FakeNode implements AutoCloseable {
                 .await()
                 .actualPort();
         url = URI.create("http://127.0.0.1:" + port);
+    }
+
+    /** Nothing on the connections that are open now is ever answered. New ones work. */
+    public void loseConnections() {
+        dead = Set.copyOf(met);
     }
 
     public static ClientSettings settings(FakeNode... nodes) {

@@ -174,6 +174,23 @@ class RingwatchClientTest {
     }
 
     @Test
+    void connectsAnewWhenEveryConnectionHasDiedInSilence() {
+        try (var one = new FakeNode(call -> call.answer(200, "{}"));
+                var other = new FakeNode(call -> call.answer(200, "{}"));
+                var client = new RingwatchClient(FakeNode.settings(one, other).withThreads(1))) {
+            for (int round = 0; round < 3; round++) {
+                var replies = Stream.generate(() -> client.submit(new byte[1000]))
+                        .limit(20)
+                        .toList();
+
+                assertThat(replies).allMatch(reply -> reply.join().status() == 200);
+                one.loseConnections();
+                other.loseConnections();
+            }
+        }
+    }
+
+    @Test
     void sendsNoTransferToANodeUntilItIsReady() {
         try (var starting = new FakeNode(call -> call.answer(200, "starting"));
                 var other = new FakeNode(call -> call.answer(200, "other"));
@@ -216,7 +233,10 @@ class RingwatchClientTest {
                 var client = new RingwatchClient(FakeNode.settings(sleeper, other))) {
             assertThat(answerers(client)).contains("sleeper", "other");
             sleeper.frozen = true;
-            var changes = List.of(client.post("/v1/flags", "{}"), client.post("/v1/flags", "{}"));
+            // So many, since the sleeper's share of them depends on how quick its first answers were.
+            var changes = Stream.generate(() -> client.post("/v1/flags", "{}"))
+                    .limit(200)
+                    .toList();
             var transfers =
                     Stream.generate(() -> client.submit(TRANSFER)).limit(1000).toList();
             assertThat(transfers).allMatch(reply -> reply.join().text().equals("other"));
@@ -224,10 +244,15 @@ class RingwatchClientTest {
             sleeper.frozen = false;
             assertThat(Stream.generate(() -> answerers(client)).anyMatch(names -> names.contains("sleeper")))
                     .isTrue();
-            sleeper.seen.stream()
+            var waiting = sleeper.seen.stream()
                     .filter(call -> call.request().path().equals("/v1/flags"))
-                    .forEach(call -> call.answer(200, "sleeper"));
-            assertThat(changes).map(reply -> reply.join().text()).containsExactlyInAnyOrder("sleeper", "other");
+                    .toList();
+            waiting.forEach(call -> call.answer(200, "sleeper"));
+            assertThat(changes)
+                    .map(reply -> reply.join().text())
+                    .containsOnly("sleeper", "other")
+                    .filteredOn("sleeper"::equals)
+                    .hasSameSizeAs(waiting);
         }
     }
 
