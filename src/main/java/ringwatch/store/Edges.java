@@ -20,17 +20,76 @@ public interface Edges {
         boolean advance(int edges, Visitor visitor);
     }
 
-    /** The edges of one list whose amount and time lie in these ranges, ends included. */
-    record Band(long account, Direction direction, long minAmount, long maxAmount, long minTime, long maxTime) {}
+    /**
+     * A place in a list. An out-list runs from its earliest edge and an in-list from its latest, and refs order the edges
+     * of one time in the same way. A payroll run can give millions of edges one time, so a place may lie among them.
+     *
+     * @param ref that of the last edge before the place, or {@link #ALL} if it lies past every edge of its time
+     */
+    record Cut(long time, long ref) {
+        public static final long ALL = 0;
+
+        public static Cut past(long time) {
+            return new Cut(time, ALL);
+        }
+
+        /** Whether an edge lies before this place. */
+        public boolean isPast(Direction direction, long edgeTime, long edgeRef) {
+            if (edgeTime != time) {
+                return direction == Direction.OUT ? edgeTime < time : edgeTime > time;
+            }
+            return ref == ALL || (direction == Direction.OUT ? edgeRef <= ref : edgeRef >= ref);
+        }
+    }
+
+    /**
+     * The edges of one list whose amount and time lie in these ranges, ends included.
+     *
+     * @param pastRef unless it is {@link #FROM_THE_FIRST}, the edges of the nearest time are left out through this ref
+     */
+    record Band(
+            long account,
+            Direction direction,
+            long minAmount,
+            long maxAmount,
+            long minTime,
+            long maxTime,
+            long pastRef) {
+        /** So the ref of any cut serves as that of the band beyond it. */
+        public static final long FROM_THE_FIRST = Cut.ALL;
+
+        public Band(long account, Direction direction, long minAmount, long maxAmount, long minTime, long maxTime) {
+            this(account, direction, minAmount, maxAmount, minTime, maxTime, FROM_THE_FIRST);
+        }
+
+        public long nearTime() {
+            return direction == Direction.OUT ? minTime : maxTime;
+        }
+
+        /** Whether an edge lies in it, whatever its amount. */
+        public boolean spans(long time, long ref) {
+            return time >= minTime
+                    && time <= maxTime
+                    && (pastRef == FROM_THE_FIRST || !new Cut(nearTime(), pastRef).isPast(direction, time, ref));
+        }
+
+        /** What is left of it beyond a place in it. */
+        public Band beyond(Cut cut) {
+            int step = cut.ref == Cut.ALL ? 1 : 0;
+            return direction == Direction.OUT
+                    ? new Band(account, direction, minAmount, maxAmount, cut.time + step, maxTime, cut.ref)
+                    : new Band(account, direction, minAmount, maxAmount, minTime, cut.time - step, cut.ref);
+        }
+    }
 
     /**
      * A band's nearest edges: the earliest of an out-list, the latest of an in-list.
      *
      * @param edges four longs each, as a {@link Visitor} gets them, the nearest first
-     * @param cutTime every edge of the band from its near end through this time is here, and no other
+     * @param cut every edge of the band from its near end to this place is here, and no other
      * @param remaining about how many lie beyond the cut. It is 0 only if none does
      */
-    record Slice(long[] edges, long cutTime, long remaining) {
+    record Slice(long[] edges, Cut cut, long remaining) {
         public static final int STRIDE = 4;
 
         /** The same cut, without the edges at or below a position. */
@@ -44,11 +103,11 @@ public interface Edges {
                     kept.addElements(kept.size(), edges, at, STRIDE);
                 }
             }
-            return kept.size() == edges.length ? this : new Slice(kept.toLongArray(), cutTime, remaining);
+            return kept.size() == edges.length ? this : new Slice(kept.toLongArray(), cut, remaining);
         }
     }
 
-    /** Gives about {@code limit} edges, and always moves the cut on. It costs what it gives, whatever the list's size. */
+    /** Gives at most {@code limit} edges, and always moves the cut on. It costs what it gives, whatever the list's size. */
     Slice slice(Band band, int limit, long position);
 
     /** Says that these bands are about to be sliced. It changes nothing but speed. */

@@ -97,11 +97,21 @@ public final class Mesh {
     }
 
     public void send(int to, Object message, Transport.Way way) {
+        var _ = sendIfItFits(to, message, way);
+    }
+
+    /** Returns false, and sends nothing, if the receiver would refuse so large a frame and close a connection that others use. */
+    public boolean sendIfItFits(int to, Object message, Transport.Way way) {
         var kind = Objects.requireNonNull(byType.get(message.getClass()));
         if (to == self) {
             kind.deliver(self, message);
-        } else {
-            transport.send(to, kind.frame(message), way);
+            return true;
         }
+        var frame = kind.frame(message);
+        boolean fits = frame.length <= Transport.MAX_FRAME_BYTES - Integer.BYTES;
+        if (fits) {
+            transport.send(to, frame, way);
+        }
+        return fits;
     }
 }

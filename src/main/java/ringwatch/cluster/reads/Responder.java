@@ -1,6 +1,7 @@
 package ringwatch.cluster.reads;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -135,7 +136,7 @@ final class Responder {
     private void reply(int to, Asks asks, boolean behind, Slots answers) {
         var replies = new Replies(asks.label(), behind, loop.queueDelayNanos(), answers);
         try {
-            mesh.send(to, replies, asks.label().way());
+            sendWhatFits(to, replies);
         } catch (RuntimeException unwritable) {
             failureLog.survive(FailureLog.Work.QUESTION, unwritable);
             for (int i = 0; i < answers.size(); i++) {
@@ -144,7 +145,17 @@ final class Responder {
                     answers.values()[i] = null;
                 }
             }
-            mesh.send(to, replies, asks.label().way());
+            sendWhatFits(to, replies);
+        }
+    }
+
+    /** The asker puts the questions that get no answer again. */
+    private void sendWhatFits(int to, Replies replies) {
+        var answers = replies.answers().values();
+        for (int kept = answers.length;
+                !mesh.sendIfItFits(to, replies, replies.label().way()); ) {
+            kept /= 2;
+            Arrays.fill(answers, kept, answers.length, null);
         }
     }
 

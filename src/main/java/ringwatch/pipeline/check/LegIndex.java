@@ -96,8 +96,7 @@ final class LegIndex {
             var leg = unpack(end / 2);
             if (leg.amount >= Math.max(1, band.minAmount())
                     && leg.amount <= band.maxAmount()
-                    && leg.timeMicros >= band.minTime()
-                    && leg.timeMicros <= band.maxTime()) {
+                    && band.spans(leg.timeMicros, leg.ref)) {
                 edges.add(ends[end ^ 1]);
                 edges.add(leg.amount);
                 edges.add(leg.timeMicros);

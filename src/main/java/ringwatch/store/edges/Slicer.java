@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.Arrays;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges.Band;
+import ringwatch.store.Edges.Cut;
 import ringwatch.store.Edges.Slice;
 
 /**
@@ -14,6 +15,7 @@ import ringwatch.store.Edges.Slice;
  * their near ends until it has enough.
  *
  * <p>Both directions are handled as one by a <i>rank</i> of each time, which is lower the nearer the time is.
+ * Refs are ranked likewise, and order the edges of one time.
  */
 final class Slicer implements Source.Parts {
     /** After stepping over this many edges that do not match, a slice settles for fewer than its limit. */
@@ -31,8 +33,7 @@ final class Slicer implements Source.Parts {
     private final boolean earliestFirst;
     private final int limit;
     private final long maxRef;
-    private final ObjectHeapPriorityQueue<Rest> rests =
-            new ObjectHeapPriorityQueue<>((a, b) -> Long.compare(a.rank, b.rank));
+    private final ObjectHeapPriorityQueue<Rest> rests = new ObjectHeapPriorityQueue<>(this::compare);
     private long[] found = NO_EDGES;
     private int count;
     private int misses;
@@ -94,15 +95,17 @@ final class Slicer implements Source.Parts {
 
     Slice finish() {
         long cutRank = Long.MIN_VALUE;
-        while (!rests.isEmpty() && ((count < limit && misses < MAX_MISSES) || rests.first().rank <= cutRank)) {
+        long lastRef = 0;
+        while (!rests.isEmpty() && count < limit && misses < MAX_MISSES) {
             var nearest = rests.first();
             if (nearest.bucket == WHOLE_PART) {
                 addBuckets(rests.dequeue().edges, nearest.low, nearest.high);
             } else {
                 cutRank = nearest.rank;
-                read(nearest);
+                lastRef = read(nearest);
             }
         }
+        boolean isInATie = !rests.isEmpty() && rests.first().rank <= cutRank;
         long remaining = 0;
         while (!rests.isEmpty()) {
             remaining += sizeOf(rests.dequeue());
@@ -110,8 +113,18 @@ final class Slicer implements Source.Parts {
         long farEnd = earliestFirst ? band.maxTime() : band.minTime();
         return new Slice(
                 count == 0 ? NO_EDGES : Arrays.copyOf(found, count * STRIDE),
-                remaining == 0 ? farEnd : rank(cutRank),
+                remaining == 0 ? Cut.past(farEnd) : new Cut(rank(cutRank), isInATie ? lastRef : Cut.ALL),
                 remaining);
+    }
+
+    /** A part that is not yet taken apart may have any ref. */
+    private int compare(Rest one, Rest other) {
+        if (one.rank != other.rank) {
+            return Long.compare(one.rank, other.rank);
+        } else if (one.bucket == WHOLE_PART || other.bucket == WHOLE_PART) {
+            return Integer.compare(one.bucket, other.bucket);
+        }
+        return Long.compare(rank(refOf(one.edges, nearIndex(one))), rank(refOf(other.edges, nearIndex(other))));
     }
 
     private void addMatches(SortedEdges edges, int from, int to) {
@@ -135,13 +148,37 @@ final class Slicer implements Source.Parts {
 
     private void add(SortedEdges edges, int bucket, int low, int high) {
         var rest = new Rest(edges, bucket, low, high, 0);
+        if (band.pastRef() != Band.FROM_THE_FIRST) {
+            skipListed(rest);
+        }
         if (lookAt(rest)) {
             rests.enqueue(rest);
         }
     }
 
-    /** Takes the nearest edge of all if it is in the band, and moves on. */
-    private void read(Rest nearest) {
+    /** Moves past the edges of the band's nearest time that lie before the band. */
+    private void skipListed(Rest rest) {
+        long key = SortKey.of(rest.bucket, band.nearTime());
+        int listed = 0;
+        for (int most = rest.high - rest.low; listed < most; ) {
+            int middle = (listed + most) >>> 1;
+            int index = earliestFirst ? rest.low + middle : rest.high - 1 - middle;
+            if (rest.edges.sortKey(index) == key && !band.spans(band.nearTime(), refOf(rest.edges, index))) {
+                listed = middle + 1;
+            } else {
+                most = middle;
+            }
+        }
+        skip(rest, listed);
+    }
+
+    private void skip(Rest rest, int edges) {
+        rest.low += earliestFirst ? edges : 0;
+        rest.high -= earliestFirst ? 0 : edges;
+    }
+
+    /** Takes the nearest edge of all if it is in the band, moves on, and returns its ref. */
+    private long read(Rest nearest) {
         var edges = nearest.edges;
         int index = nearIndex(nearest);
         long amount = edges.amount(index);
@@ -154,13 +191,13 @@ final class Slicer implements Source.Parts {
         } else {
             misses++;
         }
-        nearest.low += earliestFirst ? step : 0;
-        nearest.high -= earliestFirst ? 0 : step;
+        skip(nearest, step);
         if (lookAt(nearest)) {
             rests.changed();
         } else {
             rests.dequeue();
         }
+        return refOf(edges, index);
     }
 
     /** Notes the rank of the nearest edge, and returns whether that is in the bucket and the band's time. */
@@ -211,6 +248,11 @@ final class Slicer implements Source.Parts {
     /** It is its own inverse. */
     private long rank(long time) {
         return earliestFirst ? time : ~time;
+    }
+
+    /** A void edge keeps its place among the others. */
+    private static long refOf(SortedEdges edges, int index) {
+        return edges.ref(index) & Shard.MAX_REF;
     }
 
     private static long firstKey(Band band, int bucket) {

@@ -1,5 +1,7 @@
 package ringwatch.cluster.reads;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,6 +30,10 @@ final class Fleet {
     /** Its answer is the shards that it named, if they are whole where it is answered. */
     @WireId(902)
     record Visit(int[] shards) implements Question<int[]> {}
+
+    /** Its answer is so many bytes. */
+    @WireId(903)
+    record Fill(int bytes) implements Question<byte[]> {}
 
     private record Task(Runnable work, long queuedNanos) {}
 
@@ -99,6 +105,7 @@ final class Fleet {
                     (_, visit) -> IntStream.of(visit.shards)
                             .filter(copies.whole()::get)
                             .toArray());
+            questions.serve(Fill.class, byte[].class, (_, fill) -> new byte[fill.bytes]);
             var loops = new Shards.Loops(
                     clock, quickLoops == 1 ? List.of(quick) : List.of(quick, clock), clock, query, background);
             shards = new Shards(loops, mesh, ledger, presence, copies, questions, id);
@@ -126,6 +133,7 @@ final class Fleet {
 
         @Override
         public void send(int to, byte[] frame) {
+            assertThat(frame.length).as("a frame that closes its connection").isLessThan(MAX_FRAME_BYTES);
             if (!isCut.test(id, to)) {
                 lastArrivalNanos = Math.max(lastArrivalNanos, clock.nowNanos() + sendNanos);
                 clock.after(

@@ -63,6 +63,19 @@ class RouterTest {
     }
 
     @Test
+    void answersThatWouldOverfillOneFrameAllArrive() {
+        var reads = asker.shards.quick().getFirst().reads(new Job(0));
+        var sizes = new ArrayList<Integer>();
+
+        for (int i = 0; i < 5; i++) {
+            reads.ask(0, new Fleet.Fill(15 << 20), answer -> sizes.add(answer.length));
+        }
+        fleet.run(100);
+
+        assertThat(sizes).hasSize(5).containsOnly(15 << 20);
+    }
+
+    @Test
     void backgroundWorkThatNeverEndsDelaysNoQuery() {
         copies.forEach(copy -> copy.background.hold(true));
         askEachMillisecond(1000, Lane.BACKGROUND);

@@ -28,7 +28,10 @@ record EdgeModel(List<Edge> edges) {
             return amount >= band.minAmount()
                     && amount <= band.maxAmount()
                     && time >= band.minTime()
-                    && time <= band.maxTime();
+                    && time <= band.maxTime()
+                    && (band.pastRef() == 0
+                            || time != band.nearTime()
+                            || (direction == Direction.OUT ? ref > band.pastRef() : ref < band.pastRef()));
         }
     }
 
@@ -83,17 +86,14 @@ record EdgeModel(List<Edge> edges) {
                 .filter(edge -> edge.isIn(band))
                 .toList();
         var throughCut = inBand.stream()
-                .filter(edge -> out ? edge.time() <= slice.cutTime() : edge.time() >= slice.cutTime())
+                .filter(edge -> slice.cut().isPast(band.direction(), edge.time(), edge.ref()))
                 .toList();
         assertThat(edgesOf(band, slice)).isEqualTo(throughCut);
         assertThat(slice.remaining()).isGreaterThanOrEqualTo(inBand.size() - throughCut.size());
         if (slice.remaining() > 0) {
-            assertThat(slice.cutTime()).isBetween(band.minTime(), band.maxTime());
-            assertThat(throughCut.stream()
-                            .filter(edge -> edge.time() != slice.cutTime())
-                            .count())
-                    .isLessThan(limit);
+            assertThat(slice.cut().time()).isBetween(band.minTime(), band.maxTime());
         }
+        assertThat(throughCut).hasSizeLessThanOrEqualTo(limit);
         return slice;
     }
 }

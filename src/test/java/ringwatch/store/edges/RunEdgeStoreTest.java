@@ -6,6 +6,7 @@ import static ringwatch.store.Direction.IN;
 import static ringwatch.store.Direction.OUT;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -94,7 +95,7 @@ class RunEdgeStoreTest {
         int slices = 0;
         for (long from = 0, remaining = 1; remaining > 0; slices++) {
             var slice = model.checkSlice(store, new Band(HUB, OUT, 9_001, 9_001, from, CROWD), 32, position);
-            from = slice.cutTime() + 1;
+            from = slice.cut().time() + 1;
             remaining = slice.remaining();
         }
 
@@ -103,16 +104,26 @@ class RunEdgeStoreTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aCrowdOfEqualTimesComesWholeOrNotAtAll(boolean sealed) {
+    void aCrowdOfEqualTimesComesInShortSlicesThatMissNothing(boolean sealed) {
         for (int i = 0; i < CROWD; i++) {
-            add(IN, 100, 50);
+            add(IN, 100 + i % 900, 50);
+            add(OUT, 100 + i % 900, 50);
         }
         add(IN, 900, 60);
+        add(OUT, 900, 60);
         announce(sealed);
-        var band = EdgeModel.whole(HUB, IN);
 
-        assertThat(model.checkSlice(store, band, 1, position).remaining()).isEqualTo(CROWD);
-        assertThat(model.checkSlice(store, band, 2, position).remaining()).isZero();
+        for (var direction : List.of(IN, OUT)) {
+            var band = EdgeModel.whole(HUB, direction);
+            var listed = new ArrayList<EdgeModel.Edge>();
+            for (long remaining = 1; remaining > 0; ) {
+                var slice = model.checkSlice(store, band, CROWD / 7, position);
+                listed.addAll(EdgeModel.edgesOf(band, slice));
+                band = band.beyond(slice.cut());
+                remaining = slice.remaining();
+            }
+            assertThat(listed).doesNotHaveDuplicates().hasSize(CROWD + 1);
+        }
     }
 
     @Test

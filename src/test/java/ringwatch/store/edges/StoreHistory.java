@@ -166,7 +166,8 @@ final class StoreHistory {
             int limit = random.nextInt(1, 40);
             var slice = model.checkSlice(store, band, limit, position);
             if (slice.remaining() > 0) {
-                assertThat(EdgeModel.edgesOf(band, slice)).hasSizeGreaterThanOrEqualTo(limit);
+                assertThat(EdgeModel.edgesOf(band, slice)).hasSize(limit);
+                model.checkSlice(store, band.beyond(slice.cut()), limit, position);
             }
         }
     }

@@ -78,11 +78,13 @@ final class DeadEnds {
     Edges.Slice slice(Wanted wanted, long position) {
         var band = wanted.band();
         var list = lists.getOrDefault(band.account(), ThinnedList.EMPTY);
-        var slice = band.minTime() <= list.throughMicros()
+        var slice = list.reaches(band.minTime(), band.pastRef() + 1)
                 ? list.slice(wanted, position, edges)
                 : edges.slice(band, wanted.limit(), position);
-        boolean busy = slice.remaining() >= limits.busyEdges || list.throughMicros() >= 0;
-        if (busy && slice.remaining() > 0 && slice.cutTime() > list.throughMicros()) {
+        boolean busy = slice.remaining() >= limits.busyEdges || list.through().time() >= 0;
+        if (busy
+                && slice.remaining() > 0
+                && !list.reaches(slice.cut().time(), slice.cut().ref())) {
             long size = slice.edges().length / Edges.Slice.STRIDE;
             if (listed.merge(band.account(), size, Long::sum) >= limits.listedEdges) {
                 scanWanted = true;
@@ -184,12 +186,12 @@ final class DeadEnds {
         scanWanted = thinning.isPresent();
         thinning.ifPresent(chosen -> {
             var started = new Underway(chosen, new ArrayList<>());
-            long afterMicros = chosen.list().throughMicros();
+            var after = chosen.list().through();
             underway = started;
             notice.background()
                     .accept(reads -> HubScan.take(
                             chosen.hub,
-                            afterMicros,
+                            after,
                             limits.stretchEdges,
                             new Reader(keys, notice.through(), reads, Lane.BACKGROUND),
                             scan -> onScanned(started, scan)));

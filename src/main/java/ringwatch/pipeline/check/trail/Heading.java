@@ -38,8 +38,18 @@ enum Heading {
 
     /** An account's edges in an amount range, from just after one trail time through another. */
     Edges.Band band(long account, long minAmount, long maxAmount, long after, long until) {
+        return band(account, minAmount, maxAmount, after, Edges.Band.FROM_THE_FIRST, until);
+    }
+
+    /** The same, without those of the very next time that come before a cut at {@code pastRef}. */
+    Edges.Band band(long account, long minAmount, long maxAmount, long after, long pastRef, long until) {
         return this == FORWARD
-                ? new Edges.Band(account, Direction.OUT, minAmount, maxAmount, Math.max(0, after + 1), until)
-                : new Edges.Band(account, Direction.IN, minAmount, maxAmount, Math.max(0, -until), -after - 1);
+                ? new Edges.Band(account, Direction.OUT, minAmount, maxAmount, Math.max(0, after + 1), until, pastRef)
+                : new Edges.Band(account, Direction.IN, minAmount, maxAmount, Math.max(0, -until), -after - 1, pastRef);
+    }
+
+    /** The last trail time whose edges all lie before a cut. */
+    long listedThrough(Edges.Cut cut) {
+        return time(cut.time()) - (cut.ref() == Edges.Cut.ALL ? 0 : 1);
     }
 }

@@ -9,7 +9,7 @@ import ringwatch.base.model.Transfer;
 import ringwatch.store.Edges;
 
 /**
- * The next stretch in time of a hub's payments, and when a leg first follows each, as of one position.
+ * The next stretch of a hub's payments, and when a leg first follows each, as of one position.
  *
  * @param followedFrom by the number of the edge in the slice. No leg follows it before this time
  */
@@ -18,8 +18,9 @@ record HubScan(Edges.Slice slice, long[] followedFrom) {
 
     private static final long END = Transfer.MAX_TIME_MICROS;
 
-    static void take(long hub, long afterMicros, int edges, Reader reader, Consumer<HubScan> then) {
-        var stretch = Heading.FORWARD.band(hub, 1, Transfer.MAX_AMOUNT_MINOR, afterMicros, END);
+    static void take(long hub, Edges.Cut after, int edges, Reader reader, Consumer<HubScan> then) {
+        var stretch =
+                Heading.FORWARD.band(hub, 1, Transfer.MAX_AMOUNT_MINOR, -1, END).beyond(after);
         reader.list(List.of(new Wanted(stretch, edges)), false, slices -> {
             var slice = slices.getFirst();
             // A hub's last payments are left alone, so that those still to come fall after what is scanned.
@@ -32,12 +33,12 @@ record HubScan(Edges.Slice slice, long[] followedFrom) {
         return slice.remaining() == 0;
     }
 
-    /** Takes a slice with a limit of one, whose edges all have one time. */
+    /** Takes a slice with a limit of one. */
     private static long firstTimeOf(Edges.Slice slice) {
         if (slice.edges().length > 0) {
             return slice.edges()[2];
         }
-        return slice.remaining() > 0 ? slice.cutTime() : NEVER;
+        return slice.remaining() > 0 ? slice.cut().time() : NEVER;
     }
 
     private void probeFrom(int first, int size, Reader reader, Consumer<HubScan> then) {

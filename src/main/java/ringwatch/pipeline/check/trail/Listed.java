@@ -6,7 +6,7 @@ import ringwatch.store.Edges;
 
 /** The answer to a {@link Listing}. Most probes of a large round find nothing, and those take no room here. */
 record Listed(List<Found> found) {
-    static final Edges.Slice NOTHING = new Edges.Slice(new long[0], 0, 0);
+    static final Edges.Slice NOTHING = new Edges.Slice(new long[0], Edges.Cut.past(0), 0);
 
     private static final Listed EMPTY = new Listed(List.of());
 

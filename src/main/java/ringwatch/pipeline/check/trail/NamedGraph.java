@@ -78,6 +78,6 @@ final class NamedGraph implements Graph {
                 edges.addElements(edges.size(), slice.edges(), i + 1, STRIDE - 1);
             }
         }
-        return new Edges.Slice(edges.toLongArray(), slice.cutTime(), slice.remaining());
+        return new Edges.Slice(edges.toLongArray(), slice.cut(), slice.remaining());
     }
 }

@@ -29,7 +29,7 @@ final class Region {
     private final LongOpenHashSet members = new LongOpenHashSet();
     private final LongOpenHashSet exits = new LongOpenHashSet();
 
-    /** Pairs of a member and the trail time through which its legs have been listed. */
+    /** Three longs for each member: itself, and the trail time and the ref through which its legs have been listed. */
     private final LongArrayFIFOQueue unlisted = new LongArrayFIFOQueue();
 
     private final long begunAt;
@@ -102,11 +102,13 @@ final class Region {
     }
 
     List<Wanted> nextRound() {
-        int accounts = Math.min(unlisted.size() / 2, ACCOUNTS_AT_ONCE);
+        int accounts = Math.min(unlisted.size() / 3, ACCOUNTS_AT_ONCE);
         var round = new ArrayList<Wanted>(accounts);
         for (int i = 0; i < accounts; i++) {
             long account = unlisted.dequeueLong();
-            var band = heading.band(account, 1, Transfer.MAX_AMOUNT_MINOR, unlisted.dequeueLong(), -Heading.DAWN - 1);
+            long after = unlisted.dequeueLong();
+            var band = heading.band(
+                    account, 1, Transfer.MAX_AMOUNT_MINOR, after, unlisted.dequeueLong(), -Heading.DAWN - 1);
             round.add(new Wanted(band, Math.min(EDGES_AT_ONCE / accounts, Probe.MAX_LIMIT)));
         }
         return round;
@@ -121,8 +123,10 @@ final class Region {
                 met |= add(slice.edges()[at]) && isOpposite.test(slice.edges()[at]);
             }
             if (slice.remaining() > 0) {
-                unlisted.enqueue(round.get(i).band().account());
-                unlisted.enqueue(heading.time(slice.cutTime()));
+                queue(
+                        round.get(i).band().account(),
+                        heading.listedThrough(slice.cut()),
+                        slice.cut().ref());
             }
             work += Probe.LOOKUP_WORK + slice.edges().length / STRIDE;
         }
@@ -152,9 +156,14 @@ final class Region {
     private boolean add(long account) {
         boolean isNew = (base == null || !base.contains(account)) && members.add(account);
         if (isNew) {
-            unlisted.enqueue(account);
-            unlisted.enqueue(Heading.DAWN);
+            queue(account, Heading.DAWN, Edges.Band.FROM_THE_FIRST);
         }
         return isNew;
+    }
+
+    private void queue(long account, long after, long pastRef) {
+        unlisted.enqueue(account);
+        unlisted.enqueue(after);
+        unlisted.enqueue(pastRef);
     }
 }

@@ -9,18 +9,19 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import ringwatch.store.Direction;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
 
 /**
- * A hub's payments up to some time, without those that no leg follows. Immutable. Many a notice adds a payment or two, so they
+ * A hub's payments up to some place, without those that no leg follows. Immutable. Many a notice adds a payment or two, so they
  * lie in pages, and a new list shares the unchanged ones with the old.
  *
  * @param pages in order of time and ref, and none empty. A payment has four longs as in a slice, and then the time before which no
  *     leg follows it
  */
-record ThinnedList(long throughMicros, List<long[]> pages, int size) {
-    static final ThinnedList EMPTY = new ThinnedList(-1, List.of(), 0);
+record ThinnedList(Edges.Cut through, List<long[]> pages, int size) {
+    static final ThinnedList EMPTY = new ThinnedList(Edges.Cut.past(-1), List.of(), 0);
 
     private static final int AMOUNT = 1;
     private static final int TIME = 2;
@@ -37,7 +38,7 @@ record ThinnedList(long throughMicros, List<long[]> pages, int size) {
     private static final int SAMPLED = 16;
 
     /** Each payment is added, or takes the place of the one with its ref. */
-    ThinnedList with(Collection<long[]> payments, long newThroughMicros) {
+    ThinnedList with(Collection<long[]> payments, Edges.Cut newThrough) {
         var sorted = payments.stream()
                 .sorted(Comparator.<long[]>comparingLong(one -> one[TIME]).thenComparingLong(one -> one[REF]))
                 .toList();
@@ -58,40 +59,43 @@ record ThinnedList(long throughMicros, List<long[]> pages, int size) {
         for (; passed < pages.size(); passed++) {
             merged.add(pages.get(passed));
         }
-        return new ThinnedList(newThroughMicros, merged, newSize);
+        return new ThinnedList(newThrough, merged, newSize);
+    }
+
+    /** Whether a place among the hub's payments lies in what was scanned. */
+    boolean reaches(long timeMicros, long ref) {
+        return through.isPast(Direction.OUT, timeMicros, ref);
     }
 
     /** As {@link Edges#slice}, for a band that starts in this list. What lies after it is read from the store. */
     Edges.Slice slice(Wanted wanted, long position, Edges store) {
         var band = wanted.band();
         var found = new LongArrayList();
-        long cutTime = band.maxTime();
+        var cut = Edges.Cut.past(band.maxTime());
         long beyond = 0;
-        int number = pageOf(band.minTime(), 0);
-        int at = pages.isEmpty() ? 0 : firstFrom(pages.get(number), band.minTime(), 0);
+        int number = pageOf(band.minTime(), band.pastRef() + 1);
+        int at = pages.isEmpty() ? 0 : firstFrom(pages.get(number), band.minTime(), band.pastRef() + 1);
         for (int step = 1; number < pages.size() && pages.get(number)[TIME] <= band.maxTime(); number++) {
             long[] page = pages.get(number);
             for (; at < page.length && page[at + TIME] <= band.maxTime(); at += step * FIELDS) {
                 if (!isWanted(page, at, wanted, position)) {
                     continue;
-                } else if (page[at + TIME] > cutTime) {
+                } else if (found.size() == wanted.limit() * STRIDE) {
                     beyond += step;
                     step = beyond < COUNTED ? 1 : SAMPLED;
                     continue;
                 }
                 found.addElements(found.size(), page, at, STRIDE);
-                cutTime = found.size() >= wanted.limit() * STRIDE ? page[at + TIME] : cutTime;
+                cut = found.size() == wanted.limit() * STRIDE ? new Edges.Cut(page[at + TIME], page[at + REF]) : cut;
             }
             at = Math.max(0, at - page.length);
         }
-        if (beyond > 0 || band.maxTime() <= throughMicros) {
-            return new Edges.Slice(found.toLongArray(), cutTime, beyond);
+        if (beyond > 0 || reaches(band.maxTime(), Long.MAX_VALUE)) {
+            return new Edges.Slice(found.toLongArray(), cut, beyond);
         }
-        var later =
-                Heading.FORWARD.band(band.account(), band.minAmount(), band.maxAmount(), throughMicros, band.maxTime());
-        var rest = store.slice(later, Math.max(1, wanted.limit() - found.size() / STRIDE), position);
+        var rest = store.slice(band.beyond(through), Math.max(1, wanted.limit() - found.size() / STRIDE), position);
         found.addElements(found.size(), rest.edges());
-        return new Edges.Slice(found.toLongArray(), rest.cutTime(), rest.remaining());
+        return new Edges.Slice(found.toLongArray(), rest.cut(), rest.remaining());
     }
 
     private static boolean isWanted(long[] page, int at, Wanted wanted, long position) {

@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import ringwatch.store.Direction;
+import ringwatch.store.Edges;
 
 /** Keeps one hub's {@link ThinnedList} true as transfers are announced. Guarded by the lock of {@link DeadEnds}. */
 final class Thinning {
@@ -26,7 +28,7 @@ final class Thinning {
     private final Long2ObjectOpenHashMap<long[]> newlyKept = new Long2ObjectOpenHashMap<>();
 
     private ThinnedList list = ThinnedList.EMPTY;
-    private long throughMicros = list.throughMicros();
+    private Edges.Cut through = list.through();
     private long scanned;
 
     Thinning(long hub) {
@@ -38,8 +40,8 @@ final class Thinning {
     }
 
     ThinnedList list() {
-        if (!newlyKept.isEmpty() || throughMicros != list.throughMicros()) {
-            list = list.with(newlyKept.values(), throughMicros);
+        if (!newlyKept.isEmpty() || !through.equals(list.through())) {
+            list = list.with(newlyKept.values(), through);
             newlyKept.clear();
             newlyKept.trim();
         }
@@ -47,7 +49,7 @@ final class Thinning {
     }
 
     void onAnnounced(Leg leg) {
-        follow(leg, -1);
+        follow(leg, ThinnedList.EMPTY.through());
     }
 
     /** Takes in a scan, and the legs that were announced between its position and now. */
@@ -65,13 +67,15 @@ final class Thinning {
             }
         }
         scanned += edges.length / STRIDE;
-        long before = throughMicros;
-        throughMicros = scan.slice().cutTime();
+        var before = through;
+        through = scan.slice().cut();
         missed.forEach(leg -> follow(leg, before));
     }
 
-    private void follow(Leg leg, long afterMicros) {
-        if (leg.payer() == hub && leg.timeMicros() > afterMicros && leg.timeMicros() <= throughMicros) {
+    private void follow(Leg leg, Edges.Cut after) {
+        if (leg.payer() == hub
+                && !after.isPast(Direction.OUT, leg.timeMicros(), leg.ref())
+                && through.isPast(Direction.OUT, leg.timeMicros(), leg.ref())) {
             // A payment that arrives late may have been followed long ago.
             keep(new long[] {leg.payee(), leg.amount(), leg.timeMicros(), leg.ref()}, 0, 0);
         }

@@ -46,6 +46,9 @@ final class Trail {
     /** Next legs through this trail time have been listed. */
     long cursor;
 
+    /** Of those one tick after the cursor, as far as this ref. */
+    private long pastRef = Edges.Band.FROM_THE_FIRST;
+
     /** No next leg after this trail time is of use. */
     long until;
 
@@ -130,7 +133,7 @@ final class Trail {
         return false;
     }
 
-    /** Whether a leg lies in the range that is still to be listed. */
+    /** Whether a leg lies in the range that is not yet wholly listed. */
     boolean awaits(long nextAmount, long timeMicros) {
         long nextTime = heading.time(timeMicros);
         return nextAmount >= minAmount && nextAmount <= maxAmount && nextTime > cursor && nextTime <= until;
@@ -181,13 +184,14 @@ final class Trail {
 
     /** The range of the next leg, in the list stored under the account's key. */
     Edges.Band band(long key) {
-        return heading.band(key, minAmount, maxAmount, cursor, until);
+        return heading.band(key, minAmount, maxAmount, cursor, pastRef, until);
     }
 
     void onListed(Edges.Slice slice) {
         remaining = slice.remaining();
         if (remaining > 0) {
-            cursor = heading.time(slice.cutTime());
+            cursor = heading.listedThrough(slice.cut());
+            pastRef = slice.cut().ref();
             busy = true;
             gateway = gateway == null && legs > 0 ? this : gateway;
         }

@@ -43,7 +43,9 @@ final class LeavingShard implements Edges {
 
     @Override
     public Slice slice(Band band, int limit, long position) {
-        return isGone(band.account(), Read.SLICE) ? new Slice(new long[0], 0, 0) : edges.slice(band, limit, position);
+        return isGone(band.account(), Read.SLICE)
+                ? new Slice(new long[0], Cut.past(0), 0)
+                : edges.slice(band, limit, position);
     }
 
     @Override

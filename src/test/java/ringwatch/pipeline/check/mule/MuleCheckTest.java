@@ -144,6 +144,24 @@ class MuleCheckTest {
     }
 
     @Test
+    void manyTransfersWithOneWhoOnceHadAMulesCustomerAreRefutedTogether() {
+        own("SUPPLIER", "c1");
+        own("SUPPLIER", "c2");
+        own("M", "c1");
+        pay("FRIEND", "SHOP");
+        IntStream.range(0, MANY).forEach(_ -> pay("SHOP", "SUPPLIER"));
+        flag("M", Flag.MULE);
+        graph.settle();
+        judge(pay("A", "SHOP"));
+
+        assertThat(questionsToJudge(pay("B", "SHOP"), false)).isLessThan(10);
+
+        own("FRIEND", "c1");
+        graph.settle();
+        assertThat(judge(pay("C", "SHOP"))).isPresent();
+    }
+
+    @Test
     void aHubIsReadOnceAndThenFollowsNewMules() {
         manyPay("BUSY");
         graph.settle();

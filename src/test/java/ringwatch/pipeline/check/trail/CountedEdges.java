@@ -26,7 +26,7 @@ final class CountedEdges implements Edges {
         var slice = edges.slice(band, Math.min(limit, mostEdges), position);
         probes++;
         listed += slice.edges().length / Slice.STRIDE;
-        return new Slice(slice.edges(), slice.cutTime(), slice.remaining() * exaggeration);
+        return new Slice(slice.edges(), slice.cut(), slice.remaining() * exaggeration);
     }
 
     @Override

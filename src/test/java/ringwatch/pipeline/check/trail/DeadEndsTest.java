@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.loop.ManualLoop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Cutoff;
@@ -117,17 +119,18 @@ final class DeadEndsTest {
     }
 
     /** Scans of a few edges each, which finish some notices after they start, while legs arrive in any order of time. */
-    @Test
-    void agreesWithTheOracleWhileScansAreUnderway() {
+    @ParameterizedTest
+    @CsvSource({"50, 1000", "5, 500"})
+    void agreesWithTheOracleWhileScansAreUnderway(int times, int leastRings) {
         long rings = IntStream.range(0, 300)
                 .parallel()
-                .mapToLong(DeadEndsTest::ringsAmongScans)
+                .mapToLong(seed -> ringsAmongScans(seed, times))
                 .sum();
 
-        assertThat(rings).isGreaterThan(1000);
+        assertThat(rings).isGreaterThan(leastRings);
     }
 
-    private static long ringsAmongScans(int seed) {
+    private static long ringsAmongScans(int seed, int times) {
         var random = new SplittableRandom(seed);
         var limits = new DeadEnds.Limits(1, 2, random.nextInt(1, 6), 1000, 1);
         var bank = new Bank(new Keys(seed, 4), random.nextInt(1, 6), 1, Bank.LIMITS, limits);
@@ -137,7 +140,7 @@ final class DeadEndsTest {
         for (int i = 0; i < 200; i++) {
             var payer = "A" + random.nextInt(random.nextBoolean() ? 2 : 40);
             var payee = "A" + random.nextInt(random.nextInt(4) == 0 ? 2 : 40);
-            var newest = bank.pay(payer, payee, random.nextInt(8, 13), random.nextInt(50));
+            var newest = bank.pay(payer, payee, random.nextInt(8, 13), random.nextInt(times));
             oracle.add(new Saved(newest.position(), new Event.Live(newest.transfer())));
             subjects.add(newest);
             if (random.nextInt(3) == 0) {

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
@@ -98,15 +98,15 @@ final class HeadStartTest {
         assertThat(verdicts).containsExactly(Optional.empty());
     }
 
-    /** A third of the flood is older than the base, and three legs share each time. */
+    /** A third of the flood is older than the base, and three legs share each time, or all share one. */
     @ParameterizedTest
-    @EnumSource
-    void floodOfRecentLegsIsListedOnceAndInShortSlices(Heading heading) {
+    @CsvSource({"FORWARD, 100", "BACKWARD, 100", "FORWARD, 1", "BACKWARD, 1"})
+    void floodOfRecentLegsIsListedOnceAndInShortSlices(Heading heading, int times) {
         var bank = new Bank();
         var tail = new LogTail(bank.graph.keys());
         var batch = new ArrayList<Saved>();
         for (int i = 0; i < 300; i++) {
-            int time = 10 + i * 37 % 100;
+            int time = 10 + i * 37 % times;
             var leg = heading == Heading.FORWARD
                     ? bank.pay("HUB", "A" + i, 100, time)
                     : bank.pay("A" + i, "HUB", 100, time);
@@ -118,12 +118,12 @@ final class HeadStartTest {
         long hub = bank.graph.keys().key(Name.of("HUB"));
 
         var listed = new ArrayList<Long>();
-        for (long after = Heading.DAWN, remaining = 1; remaining > 0; ) {
-            var band = heading.band(hub, 100, 100, after, Transfer.MAX_TIME_MICROS);
+        var band = heading.band(hub, 100, 100, Heading.DAWN, Transfer.MAX_TIME_MICROS);
+        for (long remaining = 1; remaining > 0; ) {
             var slice = overlay.on(new Wanted(band, 32), bank.graph.edges().slice(band, 32, 100));
             assertThat(slice.edges().length / STRIDE).isLessThanOrEqualTo(64);
             IntStream.range(0, slice.edges().length / STRIDE).forEach(i -> listed.add(slice.edges()[i * STRIDE]));
-            after = heading.time(slice.cutTime());
+            band = band.beyond(slice.cut());
             remaining = slice.remaining();
         }
 

@@ -98,6 +98,27 @@ final class HostileShapesTest {
     }
 
     @Test
+    void payrollRunAtOneInstantCostsAStrangerLittle() {
+        for (int i = 0; i < 50_000; i++) {
+            bank.pay("V", "EMPLOYEE" + i, 2 * AMOUNT + random.nextInt(100_000), 1000);
+        }
+        assertNoRingWithin(200);
+    }
+
+    @Test
+    void ringThroughTheMiddleOfTwoRunsAtOneInstantIsFound() {
+        for (int i = 0; i < 20_000; i++) {
+            bank.pay("V", "EMPLOYEE" + i, AMOUNT, 1000);
+            bank.pay("DEBTOR" + i, "U", AMOUNT, 3000);
+        }
+        var tooEarly = judged();
+        bank.pay("EMPLOYEE10000", "DEBTOR10000", AMOUNT, 2000);
+
+        assertThat(bank.ring(tooEarly)).isEmpty();
+        assertThat(bank.ring(judged())).isPresent();
+    }
+
+    @Test
     void legsThatWereHardToFindAreNotSoughtTwice() {
         for (int i = 0; i < 20_000; i++) {
             bank.pay("V", "PAYEE" + i, AMOUNT, i);

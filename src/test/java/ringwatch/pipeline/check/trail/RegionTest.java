@@ -46,7 +46,10 @@ final class RegionTest {
         var region = Region.around(1, Heading.FORWARD, null, 10);
         region.follow(1, 2);
         region.onAnnounced(11);
-        region.absorb(region.nextRound(), List.of(new Edges.Slice(new long[] {2, 1, 1, 1}, 0, 0)), _ -> false);
+        region.absorb(
+                region.nextRound(),
+                List.of(new Edges.Slice(new long[] {2, 1, 1, 1}, Edges.Cut.past(0), 0)),
+                _ -> false);
 
         var proven = listed(region).withBase(11);
 

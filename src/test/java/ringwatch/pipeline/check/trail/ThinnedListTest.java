@@ -26,7 +26,7 @@ class ThinnedListTest {
         var all = new HashMap<Long, long[]>();
         for (int step = 0; step < 200; step++) {
             var payments = payments(step % 40 == 5 ? 700 : random.nextInt(4));
-            list = list.with(payments.values(), TIMES);
+            list = list.with(payments.values(), Edges.Cut.past(TIMES));
             all.putAll(payments);
 
             assertThat(list.size()).isEqualTo(all.size());
@@ -36,9 +36,9 @@ class ThinnedListTest {
 
     @Test
     void onePaymentCopiesOnlyItsOwnPage() {
-        var before = ThinnedList.EMPTY.with(payments(POSITIONS).values(), TIMES);
+        var before = ThinnedList.EMPTY.with(payments(POSITIONS).values(), Edges.Cut.past(TIMES));
 
-        var after = before.with(payments(1).values(), TIMES);
+        var after = before.with(payments(1).values(), Edges.Cut.past(TIMES));
 
         assertThat(after.pages())
                 .hasSizeGreaterThan(10)
@@ -48,22 +48,26 @@ class ThinnedListTest {
 
     private void checkSlice(ThinnedList list, Map<Long, long[]> all) {
         int minTime = random.nextInt(TIMES);
-        var band = new Edges.Band(1, Direction.OUT, 2, 8, minTime, random.nextInt(minTime, TIMES));
+        var band = new Edges.Band(
+                1, Direction.OUT, 2, 8, minTime, random.nextInt(minTime, TIMES), Ref.of(random.nextInt(POSITIONS), 0));
         int limit = random.nextInt(1, 400);
         List<long[]> inBand = all.values().stream()
                 .filter(one -> one[1] >= 2 && one[1] <= 8 && one[2] >= minTime && one[2] <= band.maxTime())
+                .filter(one -> one[2] > minTime || one[3] > band.pastRef())
                 .filter(one -> one[4] <= 5)
                 .sorted(Comparator.<long[]>comparingLong(one -> one[2]).thenComparingLong(one -> one[3]))
                 .toList();
 
         var slice = list.slice(new Wanted(band, limit, 5), POSITIONS, null);
 
-        var expected = inBand.stream().filter(one -> one[2] <= slice.cutTime()).toList();
+        var expected = inBand.stream()
+                .filter(one -> slice.cut().isPast(Direction.OUT, one[2], one[3]))
+                .toList();
         assertThat(slice.edges())
                 .isEqualTo(expected.stream()
                         .flatMapToLong(one -> Arrays.stream(one, 0, STRIDE))
                         .toArray());
-        assertThat(expected.size()).isGreaterThanOrEqualTo(Math.min(limit, inBand.size()));
+        assertThat(expected.size()).isEqualTo(Math.min(limit, inBand.size()));
         assertThat(slice.remaining() > 0).isEqualTo(expected.size() < inBand.size());
     }
 

@@ -127,6 +127,16 @@ public final class Filters {
         }
     }
 
+    /** For a check that waits. The reads that an import has put off go at once, since no further notice may ever come. */
+    public void hurry() {
+        if (notices.isBulk) {
+            notices.change(() -> {
+                notices.isBulk = false;
+                Stream.of(filters).forEach(Filter::advance);
+            });
+        }
+    }
+
     public boolean isWarm() {
         return Stream.of(filters).anyMatch(Filter::isWarm);
     }

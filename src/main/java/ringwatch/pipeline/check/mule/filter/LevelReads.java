@@ -79,7 +79,7 @@ final class LevelReads {
     /**
      * Goes on with its pass, or begins another, unless a wave is under way.
      *
-     * @param canWait nothing needs another pass before the next notice, however late that comes
+     * @param canWait only a check could need another pass before the next notice, and it would {@link Filters#hurry}
      */
     void advance(long levelCovered, int logEnd, boolean isAwaited, boolean canWait) {
         if (unanswered > 0 || sendWave(isAwaited)) {

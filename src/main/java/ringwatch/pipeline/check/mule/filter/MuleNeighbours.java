@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.mule.filter;
 
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 
@@ -32,6 +33,17 @@ public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hu
             }
         }
         return mayTouchHub(key);
+    }
+
+    /** Whether every neighbour with a key passes a test. Those of a hub have no name here, so they fail it. */
+    public boolean hasOnly(long key, Predicate<Name> test) {
+        var log = filter.graph.log;
+        for (int entry = log.newest(Level.NEIGHBOUR.ordinal(), key); entry != EntryLog.NONE; entry = log.older(entry)) {
+            if (!test.test(log.name(entry, 0))) {
+                return false;
+            }
+        }
+        return !mayTouchHub(key);
     }
 
     @Override

@@ -22,8 +22,8 @@ final class Notices {
     /** Whether the node has caught up with {@link #through}. Until then no read could see all that is needed. */
     boolean isCurrent;
 
-    /** Whether the last notice was for part of an import, which no check follows closely. */
-    boolean isBulk;
+    /** Whether the last notice was for part of an import, and no check has waited for the filter since. */
+    volatile boolean isBulk;
 
     Consumer<Consumer<Reads>> background = _ -> {};
 

@@ -30,7 +30,7 @@ final class KeptEdges {
     private final EntryLog log;
 
     private final Map<WantedKeys, Selection> selections = new HashMap<>();
-    private EdgePage.@Nullable Cursor unread = EdgePage.Cursor.START;
+    private EdgePage.@Nullable Cursor unread;
     private boolean isBeingRead;
     private AtomicLong total;
     private long size;
@@ -38,6 +38,7 @@ final class KeptEdges {
     /** It must be given every edge above {@code readAt}. It adds its size to {@code total}. */
     KeptEdges(long account, long readAt, Object holdings, AtomicLong total, int chunkBits) {
         this.account = account;
+        this.unread = EdgePage.Cursor.start(account);
         this.readAt = readAt;
         this.holdings = holdings;
         this.total = total;
@@ -67,7 +68,7 @@ final class KeptEdges {
         }
         EdgePage page = null;
         try {
-            page = EdgePage.read(edges, account, from, limit, readAt);
+            page = EdgePage.read(edges, from, limit, readAt);
         } finally {
             endReading(page);
         }
@@ -85,7 +86,7 @@ final class KeptEdges {
         for (var edge : selection.keysByRef.tailMap(probe.beforeRef() - 1).long2LongEntrySet()) {
             if (refs.size() == probe.maxLeads() || !probe.wants(edge.getLongKey())) {
                 break;
-            } else if (wanted.has(edge.getLongValue(), probe.forgottenThrough(), probe.position())) {
+            } else if (probe.leadsTo(edge.getLongValue(), wanted)) {
                 refs.add(edge.getLongKey());
             }
         }

@@ -1,11 +1,13 @@
 package ringwatch.pipeline.check.mule.hubs;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Subject;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.check.mule.filter.WantedKeys;
 import ringwatch.store.Ref;
 
 /**
@@ -13,6 +15,7 @@ import ringwatch.store.Ref;
  *
  * @param target if given, only transfers with this key at the far end are wanted. Otherwise, those with a neighbour of a mule
  * @param beforeRef only transfers with a lower {@link Ref} are wanted
+ * @param spent in rising order, the keys at the far end that are not wanted after all
  * @param attempt how many answers came before, for this account
  * @param retry what the last answer said
  */
@@ -23,6 +26,7 @@ public record Probe(
         long forgottenThrough,
         long position,
         long beforeRef,
+        long[] spent,
         int maxLeads,
         int attempt,
         Retry retry)
@@ -43,6 +47,9 @@ public record Probe(
         static final Leads NONE = new Leads(new long[0], 0, Retry.AT_ONCE);
     }
 
+    public static final int MOST_SPENT = 1024;
+
+    private static final long[] NO_KEYS = {};
     private static final int QUICK_ATTEMPTS = 16;
     private static final int LATER_LEADS = 256;
     private static final int LONGEST_PAUSE_MILLIS = 20;
@@ -55,14 +62,24 @@ public record Probe(
                 subject.forgottenThrough(),
                 position,
                 Ref.of(position + 1, 0),
+                NO_KEYS,
                 maxLeads,
                 0,
                 Retry.AT_ONCE);
     }
 
-    public Probe after(Leads leads) {
+    public Probe after(Leads leads, long[] spentKeys) {
+        long[] sorted = target == null ? Arrays.stream(spentKeys).sorted().toArray() : NO_KEYS;
         return new Probe(
-                account, target, forgottenThrough, position, leads.beforeRef, LATER_LEADS, attempt + 1, leads.retry);
+                account,
+                target,
+                forgottenThrough,
+                position,
+                leads.beforeRef,
+                sorted,
+                LATER_LEADS,
+                attempt + 1,
+                leads.retry);
     }
 
     @Override
@@ -77,6 +94,10 @@ public record Probe(
 
     boolean wants(long ref) {
         return ref < beforeRef && Ref.position(ref) > forgottenThrough;
+    }
+
+    boolean leadsTo(long key, WantedKeys wanted) {
+        return Arrays.binarySearch(spent, key) < 0 && wanted.has(key, forgottenThrough, position);
     }
 
     /** From no more than {@code maxLeads} refs, newest first. */

@@ -108,7 +108,7 @@ public final class Prober {
 
             @Override
             public boolean visit(long other, long amountMinor, long timeMicros, long ref) {
-                if (probe.wants(ref) && wanted.has(other, probe.forgottenThrough(), probe.position())) {
+                if (probe.wants(ref) && probe.leadsTo(other, wanted)) {
                     refs.add(ref);
                 }
                 return --left >= 0 && (probe.attempt() > 0 || refs.size() < probe.maxLeads());

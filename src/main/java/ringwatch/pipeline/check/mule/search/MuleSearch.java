@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.mule.search;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -54,6 +55,9 @@ public final class MuleSearch {
     private final Map<Claim, Boolean> confirmed = new HashMap<>(0);
     /** The leads that were read, and the accounts that they led to. */
     private final Set<Record> tried = new HashSet<>(0);
+
+    /** The keys of neighbours to which no further transfer of the payee's is of use. */
+    private final LongArrayList spent = new LongArrayList(0);
 
     private @Nullable MuleNeighbours neighbours;
     private boolean hasListed;
@@ -112,9 +116,11 @@ public final class MuleSearch {
     /** Waits for the filter to read on. If it has been closed meanwhile, the search begins again with another. */
     void pause(Runnable move) {
         var awaited = neighbours();
+        filters.hurry();
         agenda.pause(() -> {
             if (awaited.equals(neighbours) && awaited.isClosed()) {
                 tried.clear();
+                spent.clear();
                 begin();
             } else if (awaited.equals(neighbours)) {
                 var _ = filters.neighboursAt(position); // That keeps it in use.
@@ -202,7 +208,7 @@ public final class MuleSearch {
                 agenda.add(() -> read(path, probe.target() == null ? Level.NEIGHBOUR : Level.MULE, ref));
             }
             if (leads.beforeRef() != 0) {
-                agenda.defer(() -> ask(path, probe.after(leads)));
+                agenda.defer(() -> ask(path, probe.after(leads, spent.toLongArray())));
             }
         });
     }
@@ -217,9 +223,18 @@ public final class MuleSearch {
 
     private void step(Path path, Level level, Leg leg) {
         var other = leg.otherThan(path.end());
-        if (other != null && (level == Level.MULE || (neighbours().everHas(keys.key(other)) && tried.add(other)))) {
+        if (other != null && (level == Level.MULE || isNewNeighbour(other))) {
             arrive(path.by(leg), level, other);
         }
+    }
+
+    private boolean isNewNeighbour(Name account) {
+        long key = keys.key(account);
+        boolean isNew = neighbours().everHas(key) && tried.add(account);
+        if (isNew && spent.size() < Probe.MOST_SPENT && neighbours().hasOnly(key, tried::contains)) {
+            spent.add(key);
+        }
+        return isNew;
     }
 
     private void unlessExempt(Path path, Consumer<Path> then) {
