@@ -5,6 +5,7 @@ import java.time.Duration;
 import ringwatch.base.loop.Loop;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Transport;
+import ringwatch.pipeline.write.ShardPages;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
 
@@ -40,6 +41,10 @@ public interface Machine {
     /** How much of the log may wait in memory for the writer. */
     default long maxBacklogBytes() {
         return 32 << 20;
+    }
+
+    default ShardPages.Size pageSize() {
+        return ShardPages.Size.USUAL;
     }
 
     default boolean isHeapNearlyFull() {

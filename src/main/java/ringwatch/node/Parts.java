@@ -258,14 +258,14 @@ final class Parts {
         checkpointer.onHoldingsChanged();
     }
 
-    private static Questions questions(
+    private Questions questions(
             GraphWriter.Stores stores, Kept kept, List<Check> checks, AccountLookup accounts, Readers readers) {
         var questions = new Questions();
         checks.forEach(check -> check.serve(questions));
         accounts.serve(questions);
         new RowSink(kept).serve(questions);
         new AlertSink(kept).serve(questions);
-        new ShardPages(stores).serve(questions);
+        new ShardPages(stores, machine.pageSize()).serve(questions);
         readers.serve(questions);
         return questions;
     }

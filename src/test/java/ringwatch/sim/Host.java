@@ -15,6 +15,7 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.reads.FailureLog;
 import ringwatch.node.Node;
+import ringwatch.pipeline.write.ShardPages;
 import ringwatch.serve.Service;
 import ringwatch.store.Damaged;
 
@@ -39,6 +40,7 @@ final class Host {
     boolean heapIsFull;
     boolean isCold;
     long edgeMemoryBytes = Long.MAX_VALUE;
+    ShardPages.Size pageSize = ShardPages.Size.USUAL;
 
     BuggyCheck.@Nullable Bug bug;
 
@@ -63,7 +65,11 @@ final class Host {
     /** How often since it was last ready. */
     int wipesInARow;
 
+    /** The log's last index when this process started. */
+    long committedAtStart;
+
     private final Scheduler scheduler;
+    private final SimulatedLog log;
 
     /** How to break the connection of each call that is not answered yet. */
     private final Set<Runnable> openCalls = new LinkedHashSet<>();
@@ -74,6 +80,7 @@ final class Host {
     Host(int id, Scheduler scheduler, Shape shape, ClusterConfig config, SimulatedNetwork network, SimulatedLog log) {
         this.id = id;
         this.scheduler = scheduler;
+        this.log = log;
         this.shape = shape;
         this.config = config;
         this.network = network;
@@ -88,6 +95,7 @@ final class Host {
         if (!machine.isAlive()) {
             scheduler.trace("start", id);
             machine = new SimulatedMachine(scheduler, this);
+            committedAtStart = log.lastIndex();
             logMember.onStarted();
             machine.io.deliver(() -> {
                 var node = new Node(

@@ -50,6 +50,18 @@ final class Seeds {
                 mischief -> mischief.changeRetentionDuring(resizes ? Mischief::playResizing : Mischief::play));
     }
 
+    /** A run in which nodes come and go and the retention changes, while each shard takes many pages. */
+    static long runWithSmallPages(long seed) {
+        boolean resizes = seed % 2 == 0;
+        var cluster =
+                new SimulatedCluster(seed, scheduler -> Shape.draw(scheduler).withLatecomers(resizes ? 1 : 0));
+        cluster.shrinkPages();
+        return play(
+                seed,
+                cluster,
+                mischief -> mischief.changeRetentionDuring(resizes ? Mischief::playResizing : Mischief::play));
+    }
+
     private static long run(long seed, Function<Scheduler, Shape> shape, Consumer<Mischief> story) {
         return play(seed, new SimulatedCluster(seed, shape), story);
     }

@@ -21,6 +21,7 @@ import ringwatch.base.model.Retention;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.write.ShardPages;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Read;
 import ringwatch.serve.query.Results;
@@ -77,6 +78,7 @@ final class SimulatedCluster {
                 new NoticesComeFirst(scheduler, witness),
                 new AlertsAreInTime(scheduler, witness, health, hosts),
                 new ThreeDisksHoldEachShard(witness, hosts, config),
+                new CatchesUpFirst(hosts),
                 new NoWorkFails(hosts),
                 new CalmIsPrompt(scheduler, witness, health),
                 new ReturnsToNormal(scheduler, health, hosts),
@@ -209,6 +211,11 @@ final class SimulatedCluster {
     /** Slows every node, so that five decide about this many transfers a second. */
     void limitCapacity(int perSecond) {
         hosts.forEach(host -> faults.slowDisk(host, Drive.USUAL_SYNC_NANOS, Nanos.millis(320) / perSecond));
+    }
+
+    /** For the processes that start from now on. Every rebuild, move and backup then takes many pages, which may come from different copies. */
+    void shrinkPages() {
+        hosts.forEach(host -> host.pageSize = new ShardPages.Size(3 + host.id, 300 + 50 * host.id));
     }
 
     long crashesAt(CrashPoint point) {

@@ -10,6 +10,7 @@ import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.log.RestoredLog;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Machine;
+import ringwatch.pipeline.write.ShardPages;
 import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
@@ -57,6 +58,11 @@ final class SimulatedMachine implements Machine, Transport {
     @Override
     public long edgeMemoryBytes() {
         return host.edgeMemoryBytes;
+    }
+
+    @Override
+    public ShardPages.Size pageSize() {
+        return host.pageSize;
     }
 
     @Override

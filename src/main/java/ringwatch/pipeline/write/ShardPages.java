@@ -11,9 +11,12 @@ import ringwatch.store.Table;
 
 /** Hands out a shard in pages. It keeps no state, so whoever is copying can go on at any other copy. */
 public final class ShardPages {
-    private static final int EDGES_PER_PAGE = 32_768;
-    private static final int FACT_BYTES_PER_PAGE = 500 << 10;
     private static final int FIRST_PAGE_BYTES = 1 << 10;
+
+    /** Where a page ends. Copies need not agree on it. */
+    public record Size(int edges, int factBytes) {
+        public static final Size USUAL = new Size(32_768, 500 << 10);
+    }
 
     /** Asks for the next of a shard's edges at or below a position. */
     @WireId(215)
@@ -40,8 +43,10 @@ public final class ShardPages {
     private final EdgeStore edges;
     private final Facts facts;
     private final Cutoffs cutoffs;
+    private final Size size;
 
-    public ShardPages(GraphWriter.Stores stores) {
+    public ShardPages(GraphWriter.Stores stores, Size size) {
+        this.size = size;
         this.edges = stores.edges();
         this.facts = stores.facts();
         this.cutoffs = stores.cutoffs();
@@ -52,7 +57,7 @@ public final class ShardPages {
                 EdgesFrom.class,
                 EdgePage.class,
                 (shard, ask) ->
-                        new EdgePage(edges.page(shard, ask.position, ask.from, EDGES_PER_PAGE), cutoffs.erasedSince()));
+                        new EdgePage(edges.page(shard, ask.position, ask.from, size.edges), cutoffs.erasedSince()));
         answers.serve(FactsFrom.class, FactPage.class, this::factPage);
     }
 
@@ -60,9 +65,9 @@ public final class ShardPages {
         var page = new SortedFacts.Builder(FIRST_PAGE_BYTES);
         facts.scan(shard, ask.table, FactKey.NONE, ask.from, (key, value) -> {
             page.add(key, value);
-            return page.bytes() < FACT_BYTES_PER_PAGE;
+            return page.bytes() < size.factBytes;
         });
-        var next = page.bytes() < FACT_BYTES_PER_PAGE ? FactKey.NONE : FactKey.after(page.lastKey());
+        var next = page.bytes() < size.factBytes ? FactKey.NONE : FactKey.after(page.lastKey());
         return new FactPage(page.build(shard, ask.table), next, cutoffs.erasedSince());
     }
 }

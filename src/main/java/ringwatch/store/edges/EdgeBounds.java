@@ -36,6 +36,10 @@ record EdgeBounds(long maxAmount, long minTime, long maxTime, long minRef, long 
         return minTime <= band.maxTime() && maxTime >= band.minTime() && minRef <= lastRef;
     }
 
+    boolean contains(EdgeBounds other) {
+        return union(other).equals(this);
+    }
+
     EdgeBounds union(EdgeBounds other) {
         return new EdgeBounds(
                 Math.max(maxAmount, other.maxAmount),

@@ -7,7 +7,7 @@ import java.util.List;
 import ringwatch.base.wire.Codec;
 import ringwatch.store.EdgeStore.Page;
 
-/** A page is a small run in memory. Each has room for its whole shard, so the first tells a loader the layout. */
+/** A page is a small run in memory. Each has room for all of the shard that its copy holds, which tells a loader the layout. */
 final class Pages {
     private static final Codec<Merge.Place> PLACE = Codec.of(Merge.Place.class);
 

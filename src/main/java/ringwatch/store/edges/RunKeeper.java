@@ -178,11 +178,7 @@ final class RunKeeper {
         var needed = new HashSet<>(promised);
         statesInUse().stream().flatMap(state -> Stream.of(state.runs())).forEach(run -> needed.add(run.name()));
         loads.removeIf(load -> load.epoch != shards.get(load.shard).epoch());
-        for (var load : loads) {
-            if (load.draft != null) {
-                needed.add(load.draft.name());
-            }
-        }
+        loads.stream().flatMap(Load::fileNames).forEach(needed::add);
         files.keepOnly(needed);
     }
 
@@ -195,10 +191,15 @@ final class RunKeeper {
         return Stream.concat(first.stream(), second.stream()).toList();
     }
 
-    /** Streams a shard's pages into one run. Once it is no longer among the loads, it does nothing. */
+    /**
+     * Streams a shard's pages into one run. They may come from copies that have erased differently, so a page that does
+     * not fit the run's layout begins another, and the end merges them. Once it is no longer among the loads, it does nothing.
+     */
     private final class Load implements EdgeStore.Loader {
         private final int shard;
         private final int epoch;
+        private final List<Run> finished = new ArrayList<>();
+        private EdgeBounds room = EdgeBounds.EMPTY;
         private RunFiles.@Nullable Draft draft;
 
         Load(int shard, int epoch) {
@@ -210,20 +211,20 @@ final class RunKeeper {
         public void append(EdgeStore.Page page) {
             var edges = Pages.read(page);
             if (edges.size() > 0 && loads.contains(this)) {
-                draft = draft == null ? files.draft(shard, edges.room()) : draft;
-                draft.append(new Merge(List.of(edges), Merge.Place.FIRST, 0, Shard.MAX_REF));
+                draftFor(edges).append(new Merge(List.of(edges), Merge.Place.FIRST, 0, Shard.MAX_REF));
             }
         }
 
         @Override
         public void finish() {
             if (loads.remove(this) && draft != null) {
-                var loaded = draft.finish();
+                finished.add(draft.finish());
                 var held = List.of(shards.get(shard).runs());
-                var runs = concat(List.of(loaded), held);
+                var runs = concat(finished, held);
                 // A load that is repeated after a crash may meet its own earlier result. A merge keeps each edge once.
-                boolean overlaps =
-                        Source.boundsOf(held).minRef() <= loaded.bounds().maxRef();
+                boolean overlaps = finished.size() > 1
+                        || Source.boundsOf(held).minRef()
+                                <= Source.boundsOf(finished).maxRef();
                 setRuns(shard, epoch, overlaps ? files.write(shard, runs, minRef, Shard.MAX_REF) : runs);
             }
         }
@@ -232,6 +233,24 @@ final class RunKeeper {
         public void abandon() {
             loads.remove(this);
             deleteUnneeded();
+        }
+
+        Stream<String> fileNames() {
+            return Stream.concat(
+                    finished.stream().map(Run::name), Stream.ofNullable(draft).map(RunFiles.Draft::name));
+        }
+
+        /** The room only widens, so each state of a source begins one run at most. */
+        private RunFiles.Draft draftFor(Run page) {
+            if (draft != null && room.contains(page.bounds())) {
+                return draft;
+            }
+            if (draft != null) {
+                finished.add(draft.finish());
+            }
+            room = room.union(page.room());
+            draft = files.draft(shard, room);
+            return draft;
         }
     }
 }

@@ -234,6 +234,37 @@ class RunEdgeStoreTest {
         model.checkList(copy, HUB, IN, 900);
     }
 
+    /** The erased edges are the oldest and also the largest, so they break each of the bounds in turn. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void pagesMayComeFromCopiesThatHaveErasedDifferently(int seed) {
+        var random = new SplittableRandom(seed);
+        for (int i = 1; i <= 900; i++) {
+            add(Direction.values()[random.nextInt(2)], random.nextLong(1, i <= 300 ? 1L << 40 : 200), i * 1_000L);
+        }
+        var copies = List.of(erasedThrough(600), erasedThrough(300), erasedThrough(0));
+        var copyDisk = new MemoryDisk();
+        var copy = RunEdgeStore.open(copyDisk, KEYS, new byte[0]);
+
+        var loader = copy.load(0);
+        var from = new byte[0];
+        do {
+            var page = copies.get(from.length == 0 ? 0 : random.nextInt(3)).page(0, position, from, 7);
+            loader.append(page);
+            copy.onCheckpointed();
+            from = page.next();
+        } while (from.length > 0);
+        loader.finish();
+
+        assertThat(copyDisk.list()).hasSize(1);
+        copy.announce(position, new long[0]);
+        copy.eraseThrough(600);
+        assertThat(copy.compact()).isTrue();
+        model.edges().subList(0, 600).clear();
+        model.checkList(copy, HUB, OUT, position);
+        model.checkList(copy, HUB, IN, position);
+    }
+
     @Test
     void whatAMergeReplacesCountsUntilACheckpointDeletesIt() {
         for (int time = 1; time <= 2; time++) {
@@ -251,6 +282,16 @@ class RunEdgeStoreTest {
         store.onCheckpointed();
         assertThat(store.replacedBytes()).isZero();
         assertThat(disk.list()).hasSize(1);
+    }
+
+    private EdgeStore erasedThrough(long forgotten) {
+        var copy = RunEdgeStore.open(new MemoryDisk(), KEYS, new byte[0]);
+        model.edges().forEach(edge -> edge.addTo(copy));
+        copy.announce(position, new long[0]);
+        var _ = copy.freeze().get();
+        copy.eraseThrough(forgotten);
+        copy.compact();
+        return copy;
     }
 
     private void add(Direction direction, long amount, long time) {
