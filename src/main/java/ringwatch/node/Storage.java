@@ -27,7 +27,7 @@ final class Storage {
     Storage(ClusterConfig config, int id, Machine machine) {
 
         var disk = machine.disk();
-        restoredFrom = Checkpoint.readOrFirst(disk, config, id);
+        restoredFrom = Checkpoint.open(disk, machine.facts(), config, id);
         var keys = new Keys(config.keySeed(), config.shards());
         stores = new GraphWriter.Stores(
                 keys, RunEdgeStore.open(disk, keys, restoredFrom.manifest()), machine.facts(), new Cutoffs());

@@ -1,6 +1,8 @@
 package ringwatch.store;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -16,6 +18,20 @@ public interface FactStore extends Facts {
 
     /** Forces all that was written before the call to disk. Slow. */
     void flush();
+
+    /** What the last {@link #label} said, if there was any. */
+    Optional<byte[]> readLabel();
+
+    /** Replaces a short note about the whole store. If a crash keeps any later change, it keeps this too. */
+    void label(byte[] note);
+
+    default boolean isEmpty(int shard) {
+        var found = new ArrayList<byte[]>();
+        for (var table : Table.values()) {
+            scan(shard, table, FactKey.NONE, FactKey.NONE, (key, _) -> !found.add(key));
+        }
+        return found.isEmpty();
+    }
 
     /** Forgets all of a shard. */
     void drop(int shard);

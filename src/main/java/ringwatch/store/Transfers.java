@@ -1,6 +1,7 @@
 package ringwatch.store;
 
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.OptionalLong;
 import ringwatch.base.model.Cutoff;
@@ -38,14 +39,18 @@ public final class Transfers {
         return Ids.positionBelow(facts, shard, facts.cutoff(), id, Ids.digest(id), Long.MAX_VALUE);
     }
 
-    /** The transfer at a position that an edge or an id leads to. */
+    /**
+     * The transfer at a position that an edge or an id leads to. If there is none, that is no sign of {@link Damaged}
+     * files: the position may be wrong, and then it is wrong at every copy.
+     */
     public static Event.Payment at(Facts facts, int shard, long position) {
         return paymentIn(valueAt(facts, shard, position));
     }
 
     static byte[] valueAt(Facts facts, int shard, long position) {
         return Optional.ofNullable(facts.get(shard, Table.TRANSFERS, FactKey.of(position)))
-                .orElseThrow(() -> new Damaged("Shard " + shard + " lacks the transfer at position " + position));
+                .orElseThrow(() ->
+                        new NoSuchElementException("Shard " + shard + " lacks the transfer at position " + position));
     }
 
     /** Empty if the position has another kind of event, a void transfer, or a transfer of another shard. */

@@ -5,12 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Keys;
 import ringwatch.base.model.Row;
 import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.cluster.reads.FailureLog;
+import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.write.Checkpoint;
+import ringwatch.store.FactKey;
+import ringwatch.store.FactStore;
+import ringwatch.store.Table;
 
 /** Disks come back empty, old or corrupt, and are slow or full. Besides what each story asserts, every checker watches it. */
 class BadDisksTest {
@@ -105,6 +117,63 @@ class BadDisksTest {
     }
 
     @Test
+    void factsThatAreOlderThanTheCheckpointGiveNoResendASecondRow() {
+        var backup = faults.backUp(first);
+        var ring = cluster.openRing(8);
+        cluster.awaitTrim();
+
+        faults.rollBackFacts(first, backup).run();
+        cluster.runUntil("it is ready", first::isReady);
+        cluster.hosts.stream().skip(1).forEach(host -> faults.stall(host, "write", Nanos.millis(200)));
+        ring.openingLegs().forEach(leg -> cluster.submit(first, leg));
+
+        assertTheRingCloses(ring);
+        assertThat(first.wipes).isOne();
+    }
+
+    static Stream<Arguments> everyHarmToEveryFile() {
+        return Stream.of(Checkpoint.FILE, "edges-", FilterFiles.HEAD)
+                .flatMap(name -> Stream.of("older", "empty", "missing", "bit").map(harm -> Arguments.of(name, harm)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("everyHarmToEveryFile")
+    void aNodeHealsFromAnyHarmToOneKindOfFileAndCanDoWithoutItsFilter(String name, String harm) {
+        cluster.openRing(8);
+        cluster.awaitTrim();
+        var backup = faults.backUp(first);
+        var ring = cluster.openRing(8);
+        cluster.awaitTrim();
+
+        faults.changeFiles(first, file -> file.startsWith(name), file -> switch (harm) {
+            case "older" -> backup.disk().read(file);
+            case "empty" -> Optional.of(new byte[0]);
+            case "bit" -> first.drive.disk.read(file).map(BadDisksTest::withABitChanged);
+            default -> Optional.empty();
+        });
+
+        assertTheRingCloses(ring);
+        assertThat(first.wipes).isEqualTo(name.equals(FilterFiles.HEAD) ? 0 : 1);
+    }
+
+    @Test
+    void aTransferThatNoCopyHasFailsOnlyTheReadThatNeedsIt() {
+        var ring = cluster.openRing(3);
+        cluster.awaitTrim();
+        var lost = ring.legs().getFirst();
+        var keys = new Keys(first.config.keySeed(), first.config.shards());
+        long position = cluster.witness.first(lost.id()).orElseThrow().position();
+        faults.loseEverywhere(
+                new FactStore.Fact(keys.shard(lost.id()), Table.TRANSFERS, FactKey.of(position), FactKey.NONE));
+
+        cluster.clients.submitOnce(first, List.of(ring.closingLeg()), _ -> {});
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(cluster.hosts).anyMatch(host -> host.failures(FailureLog.Work.QUESTION) > 0);
+        assertThat(cluster.hosts).allMatch(host -> host.wipes == 0 && host.isReady());
+    }
+
+    @Test
     void aSlowDiskOnAFollowerCausesNoTimeout() {
         faults.slowDisk(cluster.followers().getFirst(), Nanos.millis(500), Nanos.millis(50));
 
@@ -148,6 +217,11 @@ class BadDisksTest {
         assertThat(cluster.submit(first, ring.closingLeg())).isInstanceOf(Outcome.Refused.class);
         first.heapIsFull = false;
         assertTheRingCloses(ring);
+    }
+
+    private static byte[] withABitChanged(byte[] bytes) {
+        bytes[bytes.length / 2] ^= 1;
+        return bytes;
     }
 
     private void assertTheRingCloses(World.Ring ring) {

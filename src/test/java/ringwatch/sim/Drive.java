@@ -27,6 +27,8 @@ final class Drive {
     /** Each read or flush of the facts fails a checksum, until they are wiped. */
     boolean factsAreRotten;
 
+    boolean lacksAFact;
+
     /** A fault has emptied, rolled back or corrupted it at some time. */
     boolean wasSpoilt;
 
@@ -69,7 +71,10 @@ final class Drive {
     }
 
     boolean isImpaired() {
-        return syncNanos != USUAL_SYNC_NANOS || factNanos != USUAL_FACT_NANOS || freeBytes != USUAL_FREE_BYTES;
+        return lacksAFact
+                || syncNanos != USUAL_SYNC_NANOS
+                || factNanos != USUAL_FACT_NANOS
+                || freeBytes != USUAL_FREE_BYTES;
     }
 
     void mend() {

@@ -3,10 +3,14 @@ package ringwatch.sim;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
+import ringwatch.store.FactStore;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.MemoryFacts;
 
@@ -178,6 +182,33 @@ final class Faults {
             drive.replaceWith(backup.disk.copy(), backup.facts.copy());
             host.logMember.restore(backup.log);
         });
+    }
+
+    /** Each of the two stores may be on a volume of its own. */
+    Runnable rollBackFacts(Host host, Backup backup) {
+        return spoil(host, "old facts on a", drive -> drive.replaceWith(drive.disk, backup.facts.copy()));
+    }
+
+    /** Replaces each file that is chosen, or deletes it if the change gives nothing. */
+    Runnable changeFiles(Host host, Predicate<String> chosen, Function<String, Optional<byte[]>> change) {
+        return spoil(
+                host,
+                "changed",
+                drive -> drive.disk.list().stream()
+                        .filter(chosen)
+                        .forEach(name -> change.apply(name)
+                                .ifPresentOrElse(
+                                        bytes -> drive.disk.replace(name, bytes), () -> drive.disk.delete(name))));
+    }
+
+    /** As a bug would. It is never set right again. */
+    void loseEverywhere(FactStore.Fact fact) {
+        for (var host : hosts) {
+            host.mayFail = true;
+            host.drive.lacksAFact = true;
+            host.drive.facts.erase(List.of(fact));
+        }
+        health.look();
     }
 
     Runnable corruptFile(Host host) {

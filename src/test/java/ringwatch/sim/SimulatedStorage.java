@@ -77,6 +77,16 @@ record SimulatedStorage(SimulatedMachine machine, Drive drive) implements Disk, 
     }
 
     @Override
+    public Optional<byte[]> readLabel() {
+        return drive.facts.readLabel();
+    }
+
+    @Override
+    public void label(byte[] note) {
+        drive.facts.label(note);
+    }
+
+    @Override
     public void drop(int shard) {
         drive.facts.drop(shard);
         machine.pass(CrashPoint.AFTER_A_SHARD_IS_DROPPED);

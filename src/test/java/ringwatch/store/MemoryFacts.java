@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ public final class MemoryFacts implements FactStore {
 
     /** The facts since the last flush that a crash may lose though their batch stays. */
     private final List<Fact> staged = new ArrayList<>();
+
+    private Optional<byte[]> label = Optional.empty();
 
     @Override
     public synchronized byte @Nullable [] get(int shard, Table table, byte[] key) {
@@ -52,6 +55,18 @@ public final class MemoryFacts implements FactStore {
     public synchronized void flush() {
         undo.clear();
         staged.clear();
+    }
+
+    @Override
+    public synchronized Optional<byte[]> readLabel() {
+        return label;
+    }
+
+    @Override
+    public synchronized void label(byte[] note) {
+        var before = label;
+        label = Optional.of(note);
+        undo.add(() -> label = before);
     }
 
     @Override
@@ -96,6 +111,7 @@ public final class MemoryFacts implements FactStore {
     public synchronized MemoryFacts copy() {
         var copy = new MemoryFacts();
         tables.forEach((number, facts) -> copy.tables.put(number, new TreeMap<>(facts)));
+        copy.label = label;
         return copy;
     }
 

@@ -39,6 +39,11 @@ public final class Sealed<T> {
         return Optional.of(codec.decode(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length)));
     }
 
+    /** Whether the bytes claim to be in this format. */
+    public boolean isOf(byte[] bytes) {
+        return bytes.length >= HEADER_BYTES && ByteBuffer.wrap(bytes).getInt(Integer.BYTES) == format;
+    }
+
     private static int checksum(byte[] bytes) {
         var crc = new CRC32C();
         crc.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);

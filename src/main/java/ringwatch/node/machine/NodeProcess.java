@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -15,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.config.ClusterConfig;
@@ -31,15 +29,13 @@ import ringwatch.cluster.log.ratis.RatisLog;
 import ringwatch.node.Node;
 import ringwatch.node.upgrade.Respelling;
 import ringwatch.node.upgrade.Upgrade;
-import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.serve.api.ApiServer;
 import ringwatch.store.Damaged;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.GraphFolder;
-import ringwatch.store.disk.RocksFactStore;
 
 /**
- * Runs one node until the process ends. If its copies turn out damaged or too old, it throws them away and starts again
+ * Runs one node until the process ends. If its copies turn out damaged or too old, it sets them aside and starts again
  * from the other nodes. Any other failure ends the process at once, and the next start recovers.
  */
 public final class NodeProcess {
@@ -92,28 +88,24 @@ public final class NodeProcess {
                     Founding.marker(folder.foundingMarker(self.id())),
                     NodeProcess::halt);
             ReplicatedLog log = config.restoredFrom() == null ? ratis : new RestoredLog(ratis);
-            var graph = data.resolve(GraphFolder.NAME);
+            var graph = new GraphFiles(data.resolve(GraphFolder.NAME));
             while (true) {
-                var end = serve(onFailure -> {
+                var end = serve(new AsideWatch(graph.aside, config.shards(), System.nanoTime()), onFailure -> {
                     if (folder.mayHaveOldNames()) {
-                        respell(new GraphFolder(graph));
+                        respell(graph.folder);
                     }
-                    return new RealMachine(graph, transport, log, () -> !warming.isAlive(), onFailure);
+                    return new RealMachine(graph.folder.root(), transport, log, () -> !warming.isAlive(), onFailure);
                 });
-                if (!(end instanceof Damaged damage)) {
-                    System.gc(); // Gives back the memory of the last start's edges.
-                    continue;
+                if (end instanceof Damaged damage) {
+                    graph.onDamaged(damage);
                 }
-                LOG.warn("Dropping this node's copies, to fetch them from the other nodes: {}", damage.getMessage());
-                // Without its checkpoint the rest is never read, so a crash in between is safe.
-                Files.deleteIfExists(new GraphFolder(graph).edges().resolve(Checkpoint.FILE));
-                FileUtils.deleteFully(graph);
+                System.gc(); // Gives back the memory of the last start's edges.
             }
         }
     }
 
     /** Returns why this start has ended: damage, or an upgrade's wish to start again. */
-    private Throwable serve(Function<Consumer<Throwable>, RealMachine> newMachine) {
+    private Throwable serve(AsideWatch aside, Function<Consumer<Throwable>, RealMachine> newMachine) {
         var end = new CompletableFuture<Throwable>();
         Consumer<Throwable> onFailure = failure -> {
             if (failure instanceof Damaged || failure instanceof Upgrade.RestartWanted) {
@@ -135,7 +127,7 @@ public final class NodeProcess {
                 settings.execute(TimeSlices::shorten);
                 settings.every(TimeSlices.REPEAT_NANOS, TimeSlices::shorten);
                 windDown = () -> stop(node, api);
-                keepChronicle(node, end);
+                watch(node, aside, end);
                 return end.join();
             }
         } catch (Damaged damaged) {
@@ -149,8 +141,7 @@ public final class NodeProcess {
     private void respell(GraphFolder graph) {
         var disk = new FolderDisk(graph.edges());
         if (Respelling.prepare(disk)) {
-            try (var facts =
-                    RocksFactStore.open(graph.facts(), Runtime.getRuntime().maxMemory() / 4)) {
+            try (var facts = GraphFiles.openFacts(graph, Runtime.getRuntime().maxMemory() / 4)) {
                 Respelling.run(config, self.id(), disk, facts);
             }
         }
@@ -182,11 +173,12 @@ public final class NodeProcess {
                 .join();
     }
 
-    private void keepChronicle(Node node, CompletableFuture<?> until) {
+    private void watch(Node node, AsideWatch aside, CompletableFuture<?> until) {
         var statusLog = new StatusLog(
                 config.rebuildAfter(), (level, text) -> LOG.atLevel(level).log(text));
         while (!until.isDone()) {
             statusLog.note(node.status(), node.peers(), node.placement().staying());
+            aside.look(node.status(), node.peers(), System.nanoTime());
             LockSupport.parkNanos(WATCH_NANOS);
         }
     }

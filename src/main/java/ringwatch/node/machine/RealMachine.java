@@ -3,7 +3,6 @@ package ringwatch.node.machine;
 import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -17,8 +16,6 @@ import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Machine;
 import ringwatch.node.Pace;
-import ringwatch.pipeline.write.Checkpoint;
-import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
 import ringwatch.store.disk.FolderDisk;
@@ -63,12 +60,8 @@ public final class RealMachine implements Machine, AutoCloseable {
         this.isWarm = isWarm;
         this.onFailure = onFailure;
         this.log = log;
-        var factsFolder = new GraphFolder(graph).facts();
         disk = new FolderDisk(new GraphFolder(graph).edges(), EDGE_BYTES);
-        if (disk.read(Checkpoint.FILE).isPresent() && !Files.exists(factsFolder.resolve("CURRENT"))) {
-            throw new Damaged("There is a checkpoint, but its facts are missing from " + factsFolder);
-        }
-        facts = RocksFactStore.open(factsFolder, FACT_BYTES);
+        facts = GraphFiles.openFacts(new GraphFolder(graph), FACT_BYTES);
     }
 
     @Override

@@ -50,7 +50,7 @@ public final class Respelling {
         this.disk = disk;
         this.facts = facts;
         this.findings = new Findings(disk);
-        this.checkpoint = Checkpoint.readOrFirst(disk, config, node);
+        this.checkpoint = Checkpoint.open(disk, facts, config, node);
         this.ledger = checkpoint.ledger();
         this.whole = checkpoint.whole();
     }
@@ -89,7 +89,8 @@ public final class Respelling {
         var edges = RunEdgeStore.open(disk, keys, checkpoint.manifest());
         whole.stream().forEach(shard -> rewriteEdges(new ShardEdit(edges, shard, ledger.announcedThrough()), shard));
         var respelt = ledger.withEvents(OldNames::respell);
-        new Checkpoint(checkpoint.cluster(), respelt, edges.freeze().get(), checkpoint.wholeShards()).writeTo(disk);
+        new Checkpoint(checkpoint.cluster(), respelt, edges.freeze().get(), checkpoint.wholeShards())
+                .writeTo(disk, facts);
         edges.onCheckpointed();
         findings.reach(Stage.DONE);
         LOG.info("Respelt the names in {} events that release 0.1.0 stored", events[0]);

@@ -3,10 +3,9 @@ package ringwatch.pipeline.write;
 import java.util.Arrays;
 import java.util.BitSet;
 import ringwatch.base.config.ClusterConfig;
-import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.ledger.LedgerState;
-import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
+import ringwatch.store.FactStore;
 
 /**
  * Where a node restarts from. The edge files that the manifest names hold the whole shards through the ledger's
@@ -15,16 +14,21 @@ import ringwatch.store.Disk;
 public record Checkpoint(String cluster, LedgerState ledger, byte[] manifest, int[] wholeShards) {
     public static final String FILE = "checkpoint";
 
-    /** Rises with any change to the bytes of the ledger or the stores. Backups hold the same bytes, and share it. */
+    /** Rises with any change to the bytes of the ledger or the stores. Backups hold the same bytes, and share it. {@link CheckpointFile} has taken 6. */
     public static final int FORMAT = 5;
 
-    private static final Sealed<Checkpoint> SEALED = new Sealed<>(Checkpoint.class, FORMAT);
+    /** For a node that starts: as {@link #readOrFirst}, once the facts have proved to be the ones that it was written with. */
+    public static Checkpoint open(Disk disk, FactStore facts, ClusterConfig config, int node) {
+        var checkpoint = readOrFirst(disk, config, node);
+        new CheckpointFile(disk).claim(facts, config.shards());
+        return checkpoint;
+    }
 
     /** The last one on the disk, or else the state of a node before the log's first entry. */
     public static Checkpoint readOrFirst(Disk disk, ClusterConfig config, int node) {
         var first = LedgerState.first(config);
-        var checkpoint = disk.read(FILE)
-                .map(Checkpoint::decode)
+        var checkpoint = new CheckpointFile(disk)
+                .read()
                 .orElseGet(() -> new Checkpoint(
                         config.id().toString(),
                         first,
@@ -42,11 +46,8 @@ public record Checkpoint(String cluster, LedgerState ledger, byte[] manifest, in
         return whole;
     }
 
-    public void writeTo(Disk disk) {
-        disk.replace(FILE, SEALED.seal(this));
-    }
-
-    private static Checkpoint decode(byte[] bytes) {
-        return SEALED.open(bytes).orElseThrow(() -> new Damaged("The checkpoint fails its checksum"));
+    /** Flushes the facts, and then replaces the last checkpoint. */
+    public void writeTo(Disk disk, FactStore facts) {
+        new CheckpointFile(disk).write(this, facts);
     }
 }

@@ -185,9 +185,8 @@ public final class Checkpointer {
     }
 
     private void store(Checkpoint checkpoint) {
-        stores.facts().flush();
         alsoSave.run();
-        checkpoint.writeTo(disk);
+        checkpoint.writeTo(disk, stores.facts());
         stores.edges().onCheckpointed();
         eraser.onCheckpointed(checkpoint.ledger().erasable());
         loops.write().execute(() -> onDurable(checkpoint.ledger().index()));

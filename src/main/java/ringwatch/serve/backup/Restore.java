@@ -67,10 +67,9 @@ public final class Restore {
         for (int shard : shards) {
             load(shard, edges.load(shard), facts);
         }
-        facts.flush();
         var checkpoint =
                 new Checkpoint(config.id().toString(), ledger, edges.freeze().get(), shards);
-        checkpoint.writeTo(disk);
+        checkpoint.writeTo(disk, facts);
         return checkpoint;
     }
 

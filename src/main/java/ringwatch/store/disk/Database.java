@@ -47,7 +47,7 @@ final class Database implements AutoCloseable {
                     settings.database(mark.sequence() == 0), folder.toString(), settings.families(), families);
         } catch (RocksDBException e) {
             settings.close();
-            throw failure(e);
+            throw failure(folder, e);
         }
         unlogged = settings.own(new WriteOptions()).setDisableWAL(true);
         if (db.getLatestSequenceNumber() < mark.sequence()) {
@@ -85,7 +85,7 @@ final class Database implements AutoCloseable {
             Invariant.check(db.isOwningHandle(), "the facts are open");
             return call.run();
         } catch (RocksDBException e) {
-            throw failure(e);
+            throw failure(folder, e);
         } finally {
             open.readLock().unlock();
         }
@@ -115,11 +115,14 @@ final class Database implements AutoCloseable {
         }
     }
 
-    private RuntimeException failure(RocksDBException e) {
+    static RuntimeException failure(Path folder, RocksDBException e) {
         var cause = String.valueOf(e.getMessage());
-        boolean corrupt = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
-        // The Java binding has no code for a missing file.
-        if (corrupt || cause.contains("No such file") || cause.contains("does not exist")) {
+        // The Java binding has no code for a missing file, and RocksDB calls a table that it may not open corrupt.
+        boolean missing = cause.contains("No such file") || cause.contains("does not exist");
+        boolean corrupt = e.getStatus() != null
+                && e.getStatus().getCode() == Status.Code.Corruption
+                && !cause.contains("IO error");
+        if (corrupt || missing) {
             return new Damaged("The facts in " + folder + " are damaged: " + cause, e);
         }
         return new UncheckedIOException(new IOException("Cannot use the facts in " + folder + ": " + cause, e));

@@ -1,16 +1,20 @@
 package ringwatch.store.disk;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import ringwatch.store.Damaged;
 import ringwatch.store.FactStore;
 import ringwatch.store.Scrub;
@@ -18,6 +22,9 @@ import ringwatch.store.Table;
 
 /** Facts in RocksDB, with no write-ahead log. Closing does not flush. Any call may throw {@link Damaged}. */
 public final class RocksFactStore implements FactStore, AutoCloseable {
+    /** The only key of RocksDB's default family, which is flushed as one with the others. */
+    private static final byte[] LABEL = "label".getBytes(StandardCharsets.UTF_8);
+
     private final Database database;
     private final StoredTables tables;
     private final Deletions deletions;
@@ -42,6 +49,17 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
      */
     public static RocksFactStore open(Path folder, long memoryBytes) {
         return new RocksFactStore(new Database(folder, memoryBytes), memoryBytes);
+    }
+
+    /** Changes no file, whereas {@link #open} deletes every table that an old or torn manifest does not name. */
+    public static Optional<byte[]> labelIn(Path folder) {
+        RocksLibrary.load();
+        try (var options = new Options();
+                var db = RocksDB.openReadOnly(options, folder.toString())) {
+            return Optional.ofNullable(db.get(LABEL));
+        } catch (RocksDBException e) {
+            throw Database.failure(folder, e);
+        }
     }
 
     @Override
@@ -74,7 +92,18 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     }
 
     @Override
+    public Optional<byte[]> readLabel() {
+        return database.call(() -> Optional.ofNullable(database.db.get(LABEL)));
+    }
+
+    @Override
+    public void label(byte[] note) {
+        database.step(() -> database.db.put(database.unlogged, LABEL, note));
+    }
+
+    @Override
     public void drop(int shard) {
+        // A range deletion slows every read until it is compacted away, so none is written in vain.
         // Looking also drains the write buffers, so nothing of the shard is written after the deletion.
         if (!isEmpty(shard)) {
             erase(() -> deletions.drop(shard));
@@ -118,14 +147,5 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     public void close() {
         database.close();
         sorter.shutdown();
-    }
-
-    /** A range deletion slows every read until it is compacted away, so none is written in vain. */
-    private boolean isEmpty(int shard) {
-        var found = new ArrayList<byte[]>();
-        for (var table : Table.values()) {
-            scan(shard, table, new byte[0], new byte[0], (key, _) -> !found.add(key));
-        }
-        return found.isEmpty();
     }
 }

@@ -30,7 +30,9 @@ final class StoredTables {
     private final Map<Table, StoredTable> tables = new EnumMap<>(Table.class);
 
     StoredTables(Database database, Deletions deletions, long memoryBytes, Executor background) {
-        var seen = database.db.getLatestSequenceNumber() == 0 ? new SeenIds(memoryBytes / SEEN_IDS_DIVISOR) : null;
+        boolean hasNoIds =
+                database.db.getColumnFamilyMetaData(database.handle(Family.IDS)).fileCount() == 0;
+        var seen = hasNoIds ? new SeenIds(memoryBytes / SEEN_IDS_DIVISOR) : null;
         int references = (int) (memoryBytes / MEMORY_PER_REFERENCE);
         int packedBytes = (int) Math.min(memoryBytes / MEMORY_PER_PACKED_BYTE, MOST_PACKED_BYTES);
         for (var table : Table.values()) {

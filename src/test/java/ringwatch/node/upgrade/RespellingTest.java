@@ -76,7 +76,7 @@ class RespellingTest {
                             ledger(events),
                             edges.freeze().get(),
                             shards)
-                    .writeTo(stored.disk);
+                    .writeTo(stored.disk, stored.facts);
             var findings = new Findings(stored.disk);
             IntStream.of(shards).forEach(shard -> findings.add(findings.search(stored.facts, shard, announced)));
             findings.reach(Findings.Stage.LISTED);

@@ -42,7 +42,7 @@ class StoredClusterIT {
             assertIsWhole(cluster);
             for (int node = 0; node < 5; node++) {
                 assertThat(Files.readString(cluster.folder().dir().resolve("logs/node-" + node + ".log")))
-                        .doesNotContain("Dropping", "damaged");
+                        .doesNotContain("set aside", "damaged");
             }
         }
     }

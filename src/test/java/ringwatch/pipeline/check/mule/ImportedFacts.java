@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.mule;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import ringwatch.base.model.Event;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
@@ -64,6 +65,16 @@ final class ImportedFacts implements FactStore {
     public void flush() {
         writeOut();
         store.flush();
+    }
+
+    @Override
+    public Optional<byte[]> readLabel() {
+        return store.readLabel();
+    }
+
+    @Override
+    public void label(byte[] note) {
+        store.label(note);
     }
 
     @Override

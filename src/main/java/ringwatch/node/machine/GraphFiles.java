@@ -1,0 +1,74 @@
+package ringwatch.node.machine;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import ringwatch.pipeline.write.Checkpoint;
+import ringwatch.pipeline.write.CheckpointFile;
+import ringwatch.store.Damaged;
+import ringwatch.store.disk.FolderDisk;
+import ringwatch.store.disk.GraphFolder;
+import ringwatch.store.disk.RocksFactStore;
+import ringwatch.store.disk.SetAside;
+
+/** What becomes of a node's stores between its starts. The same cause may have struck every copy, so nothing is deleted here. */
+final class GraphFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(GraphFiles.class);
+
+    final GraphFolder folder;
+    final SetAside aside;
+
+    GraphFiles(Path graph) throws IOException {
+        folder = new GraphFolder(graph);
+        aside = new SetAside(folder);
+        aside.resume();
+    }
+
+    /** A look that fails is no damage, and stops the node with its cause. */
+    static RocksFactStore openFacts(GraphFolder graph, long memoryBytes) {
+        var edges = new FolderDisk(graph.edges());
+        if (hasFacts(graph.facts())) {
+            new CheckpointFile(edges).verify(RocksFactStore.labelIn(graph.facts()));
+        } else if (edges.read(Checkpoint.FILE).isPresent()) {
+            throw new Damaged("There is a checkpoint, but its facts are missing from " + graph.facts());
+        }
+        return RocksFactStore.open(graph.facts(), memoryBytes);
+    }
+
+    /** If one store was away at an earlier start, as on a volume that was not mounted, it now finds the other again. */
+    void onDamaged(Damaged damage) throws IOException {
+        int latest = aside.add();
+        LOG.warn(
+                "{}. This node's copies are set aside in {} and {}, until it has fetched them from the other nodes",
+                damage.getMessage(),
+                aside.edges(latest),
+                aside.facts(latest));
+        for (int earlier : aside.numbers().headSet(latest).reversed()) {
+            if (reunite(earlier, latest) || reunite(latest, earlier)) {
+                return;
+            }
+        }
+    }
+
+    private boolean reunite(int edges, int facts) throws IOException {
+        if (!belongTogether(aside.edges(edges), aside.facts(facts))) {
+            return false;
+        }
+        LOG.warn("{} and {} belong together, and are put back", aside.edges(edges), aside.facts(facts));
+        aside.putBack(edges, facts);
+        return true;
+    }
+
+    private static boolean belongTogether(Path edges, Path facts) {
+        try {
+            return hasFacts(facts) && new CheckpointFile(new FolderDisk(edges)).goesWith(RocksFactStore.labelIn(facts));
+        } catch (Damaged _) {
+            return false;
+        }
+    }
+
+    private static boolean hasFacts(Path folder) {
+        return new FolderDisk(folder).read("CURRENT").isPresent();
+    }
+}
