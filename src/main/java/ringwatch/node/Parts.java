@@ -244,7 +244,17 @@ final class Parts {
         var holds = new Holds(front, mesh, ledger, checkpointer.eraser());
         controls = new NodeControls(
                 config, keyring, inquiries, machine.log(), presence, placementController, new Resizer(uplink), holds);
-        readiness = new Readiness(id, machine, ledger, presence, front::nowNanos, outbox, writer, checkpointer, checks);
+        readiness = new Readiness(
+                id,
+                machine,
+                ledger,
+                presence,
+                front::nowNanos,
+                outbox,
+                writer,
+                checkpointer,
+                placementController,
+                checks);
 
         updateStatus();
     }

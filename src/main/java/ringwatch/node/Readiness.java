@@ -7,6 +7,7 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.placement.PlacementController;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.write.Checkpointer;
@@ -27,6 +28,7 @@ final class Readiness {
     private final Outbox outbox;
     private final GraphWriter writer;
     private final Checkpointer checkpointer;
+    private final PlacementController placement;
     private final List<Check> checks;
     private int barriersLeft;
     private boolean hasBeenReady;
@@ -42,7 +44,9 @@ final class Readiness {
             Outbox outbox,
             GraphWriter writer,
             Checkpointer checkpointer,
+            PlacementController placement,
             List<Check> checks) {
+        this.placement = placement;
         this.checkpointer = checkpointer;
         this.barriersLeft = BARRIERS_PER_CHECK_LOOP * machine.checkLoops();
         this.id = id;
@@ -78,6 +82,8 @@ final class Readiness {
         var seat = machine.log().state();
         if (stopping) {
             return "This node is stopping";
+        } else if (placement.standsStill(id)) {
+            return "This node has taken no checkpoint for minutes, though the others have. Its disk may hang";
         } else if (!hasBeenReady && ledger.placement().seats().contains(id) && !seat.counts()) {
             return seat.waitingFor().isEmpty()
                     ? "This node's seat in the log is catching up"

@@ -115,6 +115,7 @@ final class Relay implements Follower.Listener {
         parts.presence.tick();
         parts.follower.tick();
         parts.sequencer.wake();
+        parts.handOver.setStandsStill(parts.placementController.standsStill(parts.id));
         parts.handOver.tick();
         parts.ingest.tick();
         if (begun) {

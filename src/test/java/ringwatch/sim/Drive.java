@@ -24,6 +24,8 @@ final class Drive {
 
     long freeBytes = USUAL_FREE_BYTES;
 
+    boolean hangs;
+
     /** Each read or flush of the facts fails a checksum, until they are wiped. */
     boolean factsAreRotten;
 
@@ -71,7 +73,8 @@ final class Drive {
     }
 
     boolean isImpaired() {
-        return lacksAFact
+        return hangs
+                || lacksAFact
                 || syncNanos != USUAL_SYNC_NANOS
                 || factNanos != USUAL_FACT_NANOS
                 || freeBytes != USUAL_FREE_BYTES;

@@ -146,6 +146,20 @@ final class Faults {
         return curable("slow disk " + host.id, host.drive::mend);
     }
 
+    /** The loop that writes checkpoints stands still, as it does in a write that never returns. */
+    Runnable hangUpkeep(Host host) {
+        var upkeep = host.machine().loops().stream()
+                .filter(loop -> loop.name.equals("upkeep"))
+                .findFirst()
+                .orElseThrow();
+        upkeep.setHung(true);
+        host.drive.hangs = true;
+        return curable("hang disk " + host.id, () -> {
+            host.drive.hangs = false;
+            upkeep.setHung(false);
+        });
+    }
+
     Runnable fillDisk(Host host) {
         host.drive.freeBytes = 1 << 20;
         return curable("fill disk " + host.id, host.drive::mend);

@@ -20,6 +20,7 @@ final class SimulatedLoop implements Loop {
     private long busyUntilNanos;
     private boolean hasTurn;
     private boolean isInTask;
+    private boolean isHung;
 
     SimulatedLoop(String name, Scheduler scheduler, SimulatedMachine machine) {
         this.name = name;
@@ -69,8 +70,13 @@ final class SimulatedLoop implements Loop {
         busyUntilNanos = machine.processor().endOf(Math.max(busyUntilNanos, scheduler.now()), nanos);
     }
 
+    void setHung(boolean isHung) {
+        this.isHung = isHung;
+        wake();
+    }
+
     void wake() {
-        if (!hasTurn && !tasks.isEmpty()) {
+        if (!hasTurn && !isHung && !tasks.isEmpty()) {
             hasTurn = true;
             long most = scheduler.chance(HICCUP_CHANCE) ? HICCUP_NANOS : MOST_WAIT_NANOS;
             long freeNanos = Math.max(busyUntilNanos, scheduler.now());
@@ -80,6 +86,7 @@ final class SimulatedLoop implements Loop {
 
     private void takeTurn() {
         if (machine.isRunning()
+                && !isHung
                 && busyUntilNanos <= scheduler.now()
                 && machine.processor().endOf(scheduler.now(), 0) == scheduler.now()) {
             hasTurn = true;

@@ -48,6 +48,7 @@ public final class HandOver {
     private final RecentPast timeouts = new RecentPast();
     private boolean caughtUp;
     private boolean stopping;
+    private boolean standsStill;
     private long triedNanos;
 
     /** For the term that this member has asked for or taken. */
@@ -92,6 +93,11 @@ public final class HandOver {
         tick();
     }
 
+    /** A node that has stopped taking checkpoints may lose its seat, so it should not lead. */
+    public void setStandsStill(boolean standsStill) {
+        this.standsStill = standsStill;
+    }
+
     /** Whether this node has a lead that it should pass on, and could. When all stop at once, there is nobody to take it. */
     public boolean isOwed() {
         return log.state().leader() == self && !isFit() && successor() != ReplicatedLog.NOBODY;
@@ -118,7 +124,7 @@ public final class HandOver {
         if (isOwed()) {
             LOG.info(
                     "Passing the lead on, since this node {}",
-                    stopping ? "is stopping" : isLeaving() ? "gives up its seat" : "has a stuck writer");
+                    stopping ? "is stopping" : isLeaving() ? "gives up its seat" : "has a stuck writer or disk");
             triedNanos = now;
             log.handOver(successor());
         } else if (isWanted && state.leader() != self && couldLead()) {
@@ -157,6 +163,7 @@ public final class HandOver {
     private boolean isFit() {
         long writerLagNanos = presence.lastStatus(self).orElseThrow().writerLagNanos();
         return !stopping
+                && !standsStill
                 && !isLeaving()
                 && writerLagNanos <= (isBackedUp.getAsBoolean() ? BACKED_UP_NANOS : STUCK_WRITER_NANOS);
     }

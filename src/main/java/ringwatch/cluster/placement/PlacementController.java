@@ -42,6 +42,7 @@ public final class PlacementController {
     private final long rebuildAfterNanos;
     private final Map<Integer, Long> logBytesWhenHeard = new HashMap<>();
     private final Set<Integer> declaredLost = ConcurrentHashMap.newKeySet();
+    private final Standstills standstills = new Standstills(ROUND_NANOS);
     private long logBytes;
     private int roundsLed;
 
@@ -75,7 +76,14 @@ public final class PlacementController {
         declaredLost.add(node);
     }
 
+    /** Whether the node has answered for minutes without taking a checkpoint, while most others took theirs. */
+    public boolean standsStill(int node) {
+        return standstills.standsStill(node);
+    }
+
     private void round() {
+        standstills.note(
+                presence.statuses().toList(), ledger.placement().holders()::contains, logBytes, loop.nowNanos());
         presence.statuses().forEach(status -> declaredLost.remove(status.id()));
         presence.statuses().forEach(status -> logBytesWhenHeard.put(status.id(), logBytes));
         roundsLed = leads.getAsBoolean() ? roundsLed + 1 : 0;
@@ -87,7 +95,7 @@ public final class PlacementController {
         if (trimPoint > ledger.trimmedThrough()) {
             propose.accept(new Proposal.Trim(trimPoint));
         }
-        new Rebalance(ledger.placement(), this::isGone, presence::isUp, this::hasSeat, this::hasOnDisk)
+        new Rebalance(ledger.placement(), this::isGone, this::isUp, this::hasSeat, this::hasOnDisk)
                 .next()
                 .ifPresent(next -> {
                     LOG.info(
@@ -99,10 +107,13 @@ public final class PlacementController {
                 });
     }
 
-    /** Three disks hold every shard through it, and no node that is in touch would have to start afresh. */
+    /** Three disks hold every shard through it, and no node that is still waited for would have to start afresh. */
     private long trimPoint() {
-        long point =
-                presence.statuses().mapToLong(NodeStatus::checkpointIndex).min().orElse(0);
+        long point = presence.statuses()
+                .filter(status -> !isGone(status.id()))
+                .mapToLong(NodeStatus::checkpointIndex)
+                .min()
+                .orElse(0);
         var copies = ledger.placement().copies();
         for (int shard = 0; shard < copies.size(); shard++) {
             point = Math.min(point, onThreeDisksThrough(shard, copies.get(shard)));
@@ -132,9 +143,21 @@ public final class PlacementController {
         return presence.lastStatus(node).filter(NodeStatus::seated).isPresent();
     }
 
+    private boolean isUp(int node) {
+        return presence.isUp(node) && !standsStill(node);
+    }
+
+    /** A node that stands still has been away since its last checkpoint. */
     private boolean isGone(int node) {
         return declaredLost.contains(node)
-                || presence.awayNanos(node) > rebuildAfterNanos
-                || logBytes - logBytesWhenHeard.computeIfAbsent(node, _ -> logBytes) > MAX_PINNED_BYTES;
+                || isOverdue(presence.awayNanos(node), logBytesWhenHeard.computeIfAbsent(node, _ -> logBytes))
+                || (standsStill(node)
+                        && isOverdue(
+                                standstills.nanosSinceCheckpoint(node, loop.nowNanos()),
+                                standstills.logBytesAtCheckpoint(node)));
+    }
+
+    private boolean isOverdue(long awayNanos, long logBytesThen) {
+        return awayNanos > rebuildAfterNanos || logBytes - logBytesThen > MAX_PINNED_BYTES;
     }
 }
