@@ -72,6 +72,11 @@
 
     <!-- Data files, and a new cluster's certificates -->
     <dependency><groupId>de.siegmar</groupId><artifactId>fastcsv</artifactId><version>4.4.0</version></dependency>
+    <dependency>
+      <!-- Only for its copy of the IBAN registry, which needs none of its own dependencies -->
+      <groupId>commons-validator</groupId><artifactId>commons-validator</artifactId><version>1.11.0</version>
+      <exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions>
+    </dependency>
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version></dependency>
 
     <!-- Exports -->

@@ -19,6 +19,7 @@ import ringwatch.base.model.Member;
  * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
  * @param restoredFrom the id of the backup that the cluster was made from, if any
  * @param groupsOfThree how its shards were first placed, from which the log replays. Release 0.1.0 did not store it
+ * @param exactIbans no release that took other numbers for IBANs can have stored an account here. Those did not store it
  */
 public record ClusterConfig(
         UUID id,
@@ -30,7 +31,8 @@ public record ClusterConfig(
         String adminTokenHash,
         Duration rebuildAfter,
         @Nullable UUID restoredFrom,
-        @Nullable Boolean groupsOfThree) {
+        @Nullable Boolean groupsOfThree,
+        @Nullable Boolean exactIbans) {
     public static final int LOG_SEATS = 5;
 
     /** A new cluster. */
@@ -44,7 +46,18 @@ public record ClusterConfig(
             String adminTokenHash,
             Duration rebuildAfter,
             @Nullable UUID restoredFrom) {
-        this(id, keySeed, shards, currency, zone, members, adminTokenHash, rebuildAfter, restoredFrom, true);
+        this(
+                id,
+                keySeed,
+                shards,
+                currency,
+                zone,
+                members,
+                adminTokenHash,
+                rebuildAfter,
+                restoredFrom,
+                true,
+                restoredFrom == null);
     }
 
     /** A cluster with no past. */
@@ -68,11 +81,31 @@ public record ClusterConfig(
     public ClusterConfig knowing(List<Member> added) {
         var all = Stream.concat(members.stream(), added.stream()).toList();
         return new ClusterConfig(
-                id, keySeed, shards, currency, zone, all, adminTokenHash, rebuildAfter, restoredFrom, groupsOfThree);
+                id,
+                keySeed,
+                shards,
+                currency,
+                zone,
+                all,
+                adminTokenHash,
+                rebuildAfter,
+                restoredFrom,
+                groupsOfThree,
+                exactIbans);
     }
 
     public ClusterConfig withAdminTokenHash(String hash) {
         return new ClusterConfig(
-                id, keySeed, shards, currency, zone, members, hash, rebuildAfter, restoredFrom, groupsOfThree);
+                id,
+                keySeed,
+                shards,
+                currency,
+                zone,
+                members,
+                hash,
+                rebuildAfter,
+                restoredFrom,
+                groupsOfThree,
+                exactIbans);
     }
 }

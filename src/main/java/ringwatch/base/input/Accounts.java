@@ -1,6 +1,8 @@
 package ringwatch.base.input;
 
+import java.util.Optional;
 import ringwatch.base.model.Iban;
+import ringwatch.base.model.Name;
 
 /** The one spelling of an account that banks write in several ways. Ids come here in upper case and without spaces. */
 public final class Accounts {
@@ -24,13 +26,21 @@ public final class Accounts {
                 : id;
     }
 
+    /**
+     * The name that the second release gave this account, if that was another. It took a number for an IBAN whatever its
+     * country and length, and dropped its bank, dashes and dots.
+     */
+    public static Optional<Name> formerName(Name account) {
+        var id = account.toString();
+        var bare = Names.isPlainUpperCase(id) ? id : bareFrom(id, id.lastIndexOf(':') + 1);
+        return !bare.equals(id) && bare.length() >= SHORTEST_IBAN && Iban.hasCheckDigits(bare)
+                ? Optional.of(Name.of(bare))
+                : Optional.empty();
+    }
+
     /** Whether an id is no mark for "none" and no rounded number, and, as {@code bank:number}, has neither on either side. */
     static boolean isNamed(String id) {
-        int colon = id.indexOf(':');
-        if (colon < 0) {
-            return !NonValues.isNone(id) && !NonValues.isRounded(id, 0, id.length());
-        }
-        return isNamed(id.substring(0, colon)) && isNamed(id.substring(colon + 1));
+        return !NonValues.hasNone(id) && !NonValues.hasRounded(id);
     }
 
     /** Takes the text in any letter case, and with any spaces, dashes and dots. */
@@ -45,11 +55,14 @@ public final class Accounts {
         return isBic && CountryCodes.startsAt(bic, BIC_COUNTRY) ? bic.substring(BIC_COUNTRY, BIC_COUNTRY + 2) : "";
     }
 
-    /**
-     * Empty unless the rest of the id is an IBAN that is spelt in another way. One id in 97 passes the check digits by
-     * chance, so the country and the length must fit too, and a UUID is left alone.
-     */
+    /** Empty unless the rest of the id is an IBAN, in any spelling. */
     private static String ibanFrom(String id, int start) {
+        var bare = bareFrom(id, start);
+        return Iban.isValid(bare) ? bare : "";
+    }
+
+    /** The rest of the id without dashes and dots, if it starts like an IBAN. A UUID is left alone. */
+    private static String bareFrom(String id, int start) {
         if (id.length() - start < SHORTEST_IBAN || !CountryCodes.startsAt(id, start) || isUuid(id, start)) {
             return "";
         }
@@ -59,8 +72,7 @@ public final class Accounts {
                 bare.append(id.charAt(i));
             }
         }
-        var iban = bare.toString();
-        return iban.length() >= SHORTEST_IBAN && Iban.isValid(iban) ? iban : "";
+        return bare.toString();
     }
 
     /** Whether {@link #spelling} could change an id that has this character. */

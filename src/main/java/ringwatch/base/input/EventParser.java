@@ -1,5 +1,7 @@
 package ringwatch.base.input;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.ZoneId;
 import java.util.Currency;
 import java.util.Optional;
@@ -114,7 +116,9 @@ public final class EventParser {
 
     public Event.Account account(Fields row) {
         var account = accountName(row, "account");
-        var customer = detail(row, "customer", Names::customer);
+        var customer = Names.isNoCustomer(requireNonNullElse(row.get("customer"), ""))
+                ? null
+                : detail(row, "customer", Names::customer);
         if (remove(row)) {
             throw new BadInput("remove", "true", "none: an account's row can be replaced, but not taken away");
         }
@@ -126,10 +130,13 @@ public final class EventParser {
     }
 
     public Event.Identifier identifier(Fields row) {
-        var customer = Names.customer("customer", required(row, "customer", Names.AN_ID));
-        var identifier =
-                Names.identifier("value", required(row, "kind", Names.A_KIND), required(row, "value", Names.A_VALUE));
-        return new Event.Identifier(Name.of(customer), Name.of(identifier), remove(row));
+        boolean remove = remove(row);
+        var given = required(row, "customer", Names.AN_ID);
+        var customer = remove ? Names.anyId("customer", given) : Names.customer("customer", given);
+        var kind = required(row, "kind", Names.A_KIND);
+        var value = required(row, "value", Names.A_VALUE);
+        var identifier = remove ? Names.anyIdentifier("value", kind, value) : Names.identifier("value", kind, value);
+        return new Event.Identifier(Name.of(customer), Name.of(identifier), remove);
     }
 
     /** A subject is an identifier if it starts with a kind and a colon. Any other is an account, colon or not. */
@@ -148,7 +155,8 @@ public final class EventParser {
         if (mule) {
             throw new BadInput("subject", subject, "an account: an identifier can be exempt, but not a mule");
         }
-        return new Event.Flagged(Name.of(Names.identifier("subject", subject)), Flag.EXEMPT_IDENTIFIER, remove(row));
+        var identifier = remove(row) ? Names.anyIdentifier("subject", subject) : Names.identifier("subject", subject);
+        return new Event.Flagged(Name.of(identifier), Flag.EXEMPT_IDENTIFIER, remove(row));
     }
 
     public Event.HighRisk highRisk(Fields row) {

@@ -50,9 +50,11 @@ public record ImportChunk(List<Event> events) {
                         && isNormal(row.bank(), Names::text)
                         && isNormal(row.country(), Names::country);
             case Event.Identifier row ->
-                isNormal(row.customer(), Names::customer) && isNormal(row.identifier(), Names::identifier);
+                isNormal(row.customer(), row.remove() ? Names::anyId : Names::customer)
+                        && isNormal(row.identifier(), row.remove() ? Names::anyIdentifier : Names::identifier);
             case Event.Flagged row
-            when row.flag() == Flag.EXEMPT_IDENTIFIER -> isNormal(row.subject(), Names::identifier);
+            when row.flag() == Flag.EXEMPT_IDENTIFIER ->
+                isNormal(row.subject(), row.remove() ? Names::anyIdentifier : Names::identifier);
             case Event.Flagged row -> isNormal(row.subject(), row.remove() ? Names::anyAccount : Names::account);
             case Event.HighRisk row ->
                 isNormal(row.country(), row.remove() ? CountryCodes::twoLetters : Names::country);

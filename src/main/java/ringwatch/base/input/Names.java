@@ -21,6 +21,9 @@ public final class Names {
 
     private static final Pattern ROUNDED_PHONE = Pattern.compile("\\+?\\d[\\d,]*e\\+?\\d+");
 
+    /** What a form is filled with, and what a device reports in place of its id. */
+    private static final Pattern ZEROS = Pattern.compile("phone:\\+?0*|\\w+:(?:0[ .:-]?){4}[0 .:-]*");
+
     private Names() {}
 
     /** The id of a transfer or customer, which is kept exactly. */
@@ -39,10 +42,14 @@ public final class Names {
     }
 
     static String customer(String field, String text) {
-        if (NonValues.isNoDetail(text)) {
+        if (isNoCustomer(text) || NonValues.hasRounded(text)) {
             throw unnamed(field, text);
         }
         return id(field, text);
+    }
+
+    static boolean isNoCustomer(String text) {
+        return NonValues.isNoDetail(text) || NonValues.hasNone(text);
     }
 
     /** In upper case, without spaces, and in the {@linkplain Accounts one spelling} of an IBAN or a BIC. */
@@ -67,7 +74,7 @@ public final class Names {
         return CountryCodes.parse(field, text);
     }
 
-    private static BadInput unnamed(String field, String text) {
+    public static BadInput unnamed(String field, String text) {
         return new BadInput(
                 field,
                 text,
@@ -78,6 +85,16 @@ public final class Names {
 
     /** As {@code kind:value}, in lower case and without surplus spaces; a phone without its punctuation too. */
     static String identifier(String field, String kind, String value) {
+        var identifier = anyIdentifier(field, kind, value);
+        // A phone may have lost the brackets or dots of a mark.
+        if (!links(identifier) || NonValues.isNoDetail(value)) {
+            throw unnamed(field, value);
+        }
+        return identifier;
+    }
+
+    /** Also takes one that links nobody, since an earlier release may have stored that. */
+    static String anyIdentifier(String field, String kind, String value) {
         if (!isKind(kind)) {
             throw new BadInput("kind", kind, A_KIND);
         }
@@ -92,11 +109,7 @@ public final class Names {
         var name = new StringBuilder(normalKind).append(':');
         // By way of upper case, so that letters with two small forms, such as sigma, end up as one.
         normal.codePoints().forEach(c -> name.appendCodePoint(Character.toLowerCase(Character.toUpperCase(c))));
-        var identifier = withPlus(composed(name.toString()));
-        if (!links(identifier)) {
-            throw unnamed(field, value);
-        }
-        return identifier;
+        return withPlus(composed(name.toString()));
     }
 
     /** Writes a phone's international prefix one way, and leaves any other identifier as it is. */
@@ -109,6 +122,7 @@ public final class Names {
         var value = identifier.substring(identifier.indexOf(':') + 1);
         return !NonValues.isNoDetail(value)
                 && !NonValues.isRounded(value)
+                && !ZEROS.matcher(identifier).matches()
                 && !(identifier.startsWith("phone:")
                         && ROUNDED_PHONE.matcher(value).matches());
     }
@@ -120,11 +134,21 @@ public final class Names {
 
     /** Takes the identifier as one text, {@code kind:value}. */
     public static String identifier(String field, String text) {
+        int colon = endOfKind(field, text);
+        return identifier(field, text.substring(0, colon), text.substring(colon + 1));
+    }
+
+    /** For looking up and taking away. */
+    public static String anyIdentifier(String field, String text) {
+        int colon = endOfKind(field, text);
+        return anyIdentifier(field, text.substring(0, colon), text.substring(colon + 1));
+    }
+
+    private static int endOfKind(String field, String text) {
         if (!isIdentifier(text)) {
             throw new BadInput(field, text, "kind:value, where the kind is " + A_KIND);
         }
-        int colon = text.indexOf(':');
-        return identifier(field, text.substring(0, colon), text.substring(colon + 1));
+        return text.indexOf(':');
     }
 
     static boolean isIdentifier(String text) {

@@ -1,15 +1,30 @@
 package ringwatch.base.input;
 
-import java.util.List;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Recognises text that stands where a name should, and names nothing. Whoever shared it would be linked by mistake. */
 public final class NonValues {
-    private static final List<String> MARKS = words("""
-            \\N N/A #N/A N.A. N.A <NA> NULL (NULL) <NULL> [NULL] <NIL> (NONE) (BLANK) (EMPTY) NOTPROVIDED NOT_PROVIDED
-            NOTAVAILABLE NOT_AVAILABLE NOTAPPLICABLE NOT_APPLICABLE #VALUE! #REF! #NAME? #NULL! #NUM! #DIV/0! - -- --- ?
-            \u2013 \u2014""");
-    private static final List<String> PLAIN_WORDS = words("NONE NIL NAN UNKNOWN UNDEFINED");
-    private static final int MAX_MARK_CHARS = 20;
+    private static final Set<String> MARKS = words("""
+            \\N N/A N.A. N.A <NA> NULL (NULL) <NULL> [NULL] <NIL> <NONE> (NONE) (N/A) <MISSING> NOTPROVIDED NOT_PROVIDED
+            NOTAVAILABLE NOT_AVAILABLE NOTAPPLICABLE NOT_APPLICABLE NOTAVAIL NOTAVAILXXX NOTPROVI
+            (BLANK) (EMPTY) (LEER) (VIDE) (VUOTO) (LEEG) (VAZIO) (ENBLANCO) (PUSTE) (TOM) (ПУСТО) (空白)
+            #NV #NA #ND #YOK #HIÁNYZIK - -- --- ? \u2013 \u2014""");
+    private static final Set<String> PLAIN_WORDS = words("NONE NIL NAN UNKNOWN UNDEFINED .");
+
+    /** These may be an account's id, but nobody shares them with a stranger on purpose. */
+    private static final Set<String> NO_DETAILS = words("""
+            NA NAT BLANK EMPTY MISSING NODATA NOTKNOWN NOTSET NOTGIVEN UNAVAILABLE UNSPECIFIED N/D N.D. N/V K.A. KEINE
+            KEINEANGABE UNBEKANNT N.V.T. ONBEKEND INCONNU NÉANT NONRENSEIGNÉ DESCONOCIDO DESCONHECIDO SCONOSCIUTO""");
+
+    /** In any language, as {@code #N/A}, {@code #DIV/0!}, {@code #WERT!} or {@code #¿NOMBRE?}; or a cell too narrow. */
+    private static final Pattern SPREADSHEET_ERROR =
+            Pattern.compile("#(?:\\p{L}/\\p{L}|[¡¿]?[\\p{L}._]+(?:/0)?[!?]|#{2,})");
+
+    private static final Pattern FILLER = Pattern.compile("[\\p{Pd}._*?/#\\u2026\\u2212\\h]+");
+    private static final int MAX_MARK_CHARS = 24;
 
     private NonValues() {}
 
@@ -19,21 +34,36 @@ public final class NonValues {
     }
 
     /** Leaves out plain words, which someone may choose as the id of a transfer. Such an id links nothing. */
-    static boolean isMark(String text) {
-        return isAmong(MARKS, text);
+    public static boolean isMark(String text) {
+        var word = unpadded(text);
+        return word.isEmpty()
+                ? !text.isEmpty()
+                : isAmong(MARKS, word)
+                        || (word.charAt(0) == '#'
+                                && SPREADSHEET_ERROR.matcher(word).matches());
     }
 
-    private static boolean isAmong(List<String> words, String text) {
-        if (text.isEmpty() || text.length() > MAX_MARK_CHARS || isDigit(text.charAt(text.length() - 1))) {
-            return false;
-        }
-        var word = text.replace(" ", "");
-        for (int i = 0; i < words.size(); i++) {
-            if (words.get(i).equalsIgnoreCase(word)) {
-                return true;
-            }
-        }
-        return false;
+    /** Whether the text, or a part of it between colons, is none. So is an empty end, which SQL's concat makes of a null. */
+    static boolean hasNone(String text) {
+        return text.indexOf(':') < 0
+                ? isNone(text)
+                : text.startsWith(":") || text.endsWith(":") || parts(text).anyMatch(NonValues::isNone);
+    }
+
+    static boolean hasRounded(String text) {
+        return text.indexOf(':') < 0 ? isRounded(text) : parts(text).anyMatch(NonValues::isRounded);
+    }
+
+    private static Stream<String> parts(String text) {
+        return Arrays.stream(text.split(":", -1));
+    }
+
+    private static boolean isAmong(Set<String> words, String text) {
+        var word = unpadded(text);
+        return !word.isEmpty()
+                && word.length() <= MAX_MARK_CHARS
+                && !isDigit(word.charAt(word.length() - 1))
+                && words.contains(Names.upperCaseWithoutSpaces(word));
     }
 
     /** Without spaces of any kind at its ends, also those that do not break or have no width. */
@@ -55,17 +85,17 @@ public final class NonValues {
                 : c > '~' && (Character.isSpaceChar(c) || c == '\u200b' || c == '\ufeff');
     }
 
-    private static List<String> words(String text) {
-        return List.of(text.split("\\s+", -1));
+    private static Set<String> words(String text) {
+        return Set.of(text.split("\\s+", -1));
     }
 
-    /** Where a value is often missing, R's bare {@code NA} means that too. Elsewhere it is Namibia, or a short id. */
-    static boolean isNoDetail(String text) {
-        return isNone(text) || text.strip().equalsIgnoreCase("NA");
+    /** Where a value is often missing, more words mean that, such as R's bare {@code NA}. Elsewhere it is Namibia. */
+    public static boolean isNoDetail(String text) {
+        return isNone(text) || isAmong(NO_DETAILS, text) || FILLER.matcher(text).matches();
     }
 
     /** Such as {@code 1.23457E+17}. A hexadecimal id such as {@code 8000E12} has neither the point nor the sign. */
-    static boolean isRounded(String text, int from, int to) {
+    private static boolean isRounded(String text, int from, int to) {
         int i = from < to && text.charAt(from) == '+' ? from + 1 : from;
         int start = i;
         i = afterDigits(text, start, to);
@@ -82,8 +112,8 @@ public final class NonValues {
         return (marked || signed) && i < to && afterDigits(text, i, to) == to;
     }
 
-    static boolean isRounded(String text) {
-        var number = text.strip();
+    public static boolean isRounded(String text) {
+        var number = unpadded(text);
         return isRounded(number, 0, number.length());
     }
 

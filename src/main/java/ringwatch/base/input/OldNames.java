@@ -33,14 +33,7 @@ public final class OldNames {
     }
 
     public static Transfer respell(Transfer old) {
-        return new Transfer(
-                old.id(),
-                account(old.payer()),
-                account(old.payee()),
-                old.amountMinor(),
-                old.timeMicros(),
-                old.stamped(),
-                old.payeeCountry());
+        return old.between(account(old.payer()), account(old.payee()));
     }
 
     public static Name account(Name old) {
@@ -67,6 +60,6 @@ public final class OldNames {
 
     private static boolean isCustomer(Name customer) {
         var text = customer.toString();
-        return !NonValues.isNoDetail(text) && !NonValues.isRounded(text);
+        return !Names.isNoCustomer(text) && !NonValues.hasRounded(text);
     }
 }

@@ -1,6 +1,9 @@
 package ringwatch.base.model;
 
+import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.commons.validator.routines.IBANValidator;
 
 /** Reads International Bank Account Numbers (ISO 13616). */
 public final class Iban {
@@ -9,9 +12,40 @@ public final class Iban {
     private static final int HEAD_CHARS = 4;
     private static final int MODULUS = 97;
 
+    /** Countries whose banks issue IBANs that the registry does not list yet, with their lengths. */
+    private static final String UNREGISTERED =
+            "AO25 BF28 BJ28 CF27 CG27 CI28 CM27 CV25 DZ26 GA27 GQ27 GW25 IR26 KM27 MA28 MG27 ML28 MZ25 NE28 SN28 TD27 TG28";
+
+    private static final int LETTERS = 26;
+    private static final int[] LENGTHS = lengths();
+
     private Iban() {}
 
-    /** The country of an account whose name is an IBAN that passes the mod-97 test. */
+    private static int[] lengths() {
+        var lengths = new int[LETTERS * LETTERS];
+        for (var entry : UNREGISTERED.split(" ", -1)) {
+            lengths[index(entry)] = Integer.parseInt(entry.substring(2));
+        }
+        for (var country : Stream.concat(Stream.of(Locale.getISOCountries()), Stream.of("XK"))
+                .toList()) {
+            var registered = IBANValidator.getInstance().getValidator(country);
+            if (registered != null) {
+                lengths[index(country)] = registered.getIbanLength();
+            }
+        }
+        return lengths;
+    }
+
+    private static int index(String text) {
+        return (text.charAt(0) - 'A') * LETTERS + text.charAt(1) - 'A';
+    }
+
+    /** Whether the text starts with a country that has IBANs, and is as long as they are. */
+    public static boolean hasItsCountrysLength(String text) {
+        return hasIbanHead(text) && text.length() == LENGTHS[index(text)];
+    }
+
+    /** The country of an account whose name is an IBAN. */
     public static Optional<String> country(Name account) {
         var text = account.toString();
         return isValid(text) ? Optional.of(text.substring(0, 2)) : Optional.empty();
@@ -19,6 +53,11 @@ public final class Iban {
 
     /** Takes it in upper case, with nothing between its letters and digits. */
     public static boolean isValid(String text) {
+        return hasItsCountrysLength(text) && passesMod97(text);
+    }
+
+    /** One local number in 97 has these by chance, if it starts with two letters. */
+    public static boolean hasCheckDigits(String text) {
         return hasIbanHead(text) && passesMod97(text);
     }
 

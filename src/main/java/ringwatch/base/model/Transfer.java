@@ -48,6 +48,10 @@ public record Transfer(
         return new Transfer(id, payer, payee, amountMinor, micros, true, payeeCountry);
     }
 
+    public Transfer between(Name otherPayer, Name otherPayee) {
+        return new Transfer(id, otherPayer, otherPayee, amountMinor, timeMicros, stamped, payeeCountry, resend);
+    }
+
     /** Whether this is the transfer {@code first} sent again, rather than another one under its id. */
     public boolean repeats(Transfer first) {
         return id.equals(first.id)

@@ -97,18 +97,19 @@ public final class ApiServer implements AutoCloseable {
     /** A new group of calls is one more line here, and its entries in {@code openapi.json}. */
     static Routes routes(ClusterConfig config, Service service, PrometheusRegistry metrics) {
         var parser = new EventParser(config.currency(), config.zone());
+        var names = new FormerNames(config, service);
         var routes = new Routes();
-        new TransferRoutes(service, parser, config.currency()).addTo(routes);
+        new TransferRoutes(service, parser, names, config.currency()).addTo(routes);
         new ReferenceRoutes(service, parser).addTo(routes);
         new ResultRoutes(service).addTo(routes);
         new RuleRoutes(service).addTo(routes);
         new RetentionRoutes(service).addTo(routes);
         new BacktestRoutes(service).addTo(routes);
         new TokenRoutes(service).addTo(routes);
-        new ImportRoutes(service).addTo(routes);
+        new ImportRoutes(service, names).addTo(routes);
         new CaseRoutes(service, config.currency()).addTo(routes);
         new ActionRoutes(service).addTo(routes);
-        new LookRoutes(service, config.currency()).addTo(routes);
+        new LookRoutes(service, names, config.currency()).addTo(routes);
         new ConsoleRoutes(service, config.currency()).addTo(routes);
         new BackupRoutes(service).addTo(routes);
         new MemberRoutes(service).addTo(routes);

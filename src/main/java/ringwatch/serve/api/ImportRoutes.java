@@ -5,6 +5,7 @@ import java.util.concurrent.CompletionStage;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
@@ -12,9 +13,11 @@ import ringwatch.serve.Service;
 /** What the {@code import} command speaks: files in numbered chunks, each of which is saved only once. */
 final class ImportRoutes {
     private final Service service;
+    private final FormerNames names;
 
-    ImportRoutes(Service service) {
+    ImportRoutes(Service service, FormerNames names) {
         this.service = service;
+        this.names = names;
     }
 
     void addTo(Routes routes) {
@@ -38,6 +41,10 @@ final class ImportRoutes {
         if (events.size() > Intake.MAX_EVENTS) {
             throw new Problem(413, "body: got over " + Intake.MAX_EVENTS + " rows. Send them in several chunks");
         }
+        return names.ofEvents(call, events, stored -> save(call, chunk, stored));
+    }
+
+    private CompletionStage<Reply> save(Call call, Chunk chunk, List<Event> events) {
         return call.after(service.intake().load(chunk, events), receipt -> {
             if (receipt instanceof Receipt.Loaded(List<Integer> conflicts)) {
                 return numbers("conflicts", conflicts);

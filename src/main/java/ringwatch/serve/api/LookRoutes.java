@@ -2,8 +2,10 @@ package ringwatch.serve.api;
 
 import java.util.Currency;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Grant;
@@ -19,10 +21,12 @@ final class LookRoutes {
     private static final List<String> IDENTIFIER_PREFIXES = List.of("", "phone:", "email:", "address:", "device:");
 
     private final Service service;
+    private final FormerNames names;
     private final CaseViews views;
 
-    LookRoutes(Service service, Currency currency) {
+    LookRoutes(Service service, FormerNames names, Currency currency) {
         this.service = service;
+        this.names = names;
         this.views = new CaseViews(currency);
     }
 
@@ -34,6 +38,7 @@ final class LookRoutes {
     private CompletionStage<Reply> search(Call call) {
         var text = required(call, "q").strip();
         return call.read(service.results().grants(), grants -> candidates(text, grants))
+                .thenCompose(candidates -> asStored(call, candidates))
                 .thenCompose(candidates -> call.read(
                         service.casework().existing(candidates),
                         found -> Reply.ok(json -> Json.objects(json, "items", found, LookRoutes::thing))));
@@ -43,9 +48,30 @@ final class LookRoutes {
         var kind = Choices.one("kind", call.query("kind"), List.of(Kind.ACCOUNT, Kind.CUSTOMER, Kind.IDENTIFIER));
         var id = required(call, "id");
         var via = call.query("via") == null ? null : required(call, "via");
+        return asStored(call, List.of(named(kind, id))).thenCompose(things -> around(call, things.getFirst(), id, via));
+    }
+
+    /** At most one of the things is an account. */
+    private CompletionStage<List<Thing>> asStored(Call call, List<Thing> things) {
+        var account = things.stream()
+                .filter(thing -> thing.kind() == Kind.ACCOUNT)
+                .findAny()
+                .orElse(null);
+        if (account == null) {
+            return CompletableFuture.completedFuture(things);
+        }
+        return names.ofAccount(
+                call,
+                account.name(),
+                stored -> CompletableFuture.completedFuture(things.stream()
+                        .map(thing -> thing.equals(account) ? new Thing(Kind.ACCOUNT, stored) : thing)
+                        .toList()));
+    }
+
+    private CompletionStage<Reply> around(Call call, Thing centre, String id, @Nullable String via) {
         return call.read(
-                service.casework().around(named(kind, id), via == null ? null : Name.of(via)),
-                () -> CaseRoutes.missing(Choices.label(kind), id),
+                service.casework().around(centre, via == null ? null : Name.of(via)),
+                () -> CaseRoutes.missing(Choices.label(centre.kind()), id),
                 around -> Reply.ok(json -> {
                     thing(around.centre()).write(json);
                     var account = around.account();
@@ -86,7 +112,7 @@ final class LookRoutes {
                 Name.of(
                         switch (kind) {
                             case ACCOUNT -> Names.anyAccount("id", text);
-                            case IDENTIFIER -> Names.identifier("id", text);
+                            case IDENTIFIER -> Names.anyIdentifier("id", text);
                             case TRANSFER, CASE, CUSTOMER -> text;
                         }));
     }

@@ -42,12 +42,14 @@ final class TransferRoutes {
 
     private final Service service;
     private final EventParser parser;
+    private final FormerNames names;
     private final Currency currency;
     private volatile @Nullable Refusal lastRefusal;
 
-    TransferRoutes(Service service, EventParser parser, Currency currency) {
+    TransferRoutes(Service service, EventParser parser, FormerNames names, Currency currency) {
         this.service = service;
         this.parser = parser;
+        this.names = names;
         this.currency = currency;
     }
 
@@ -96,7 +98,11 @@ final class TransferRoutes {
         if (batch.values().isEmpty()) {
             return reply.apply(List.of()).now();
         }
-        var decided = service.intake().submit(call.caller().name(), batch.values(), call.arrivedNanos());
+        return names.ofTransfers(call, batch.values(), transfers -> save(call, transfers, reply));
+    }
+
+    private CompletionStage<Reply> save(Call call, List<Transfer> transfers, Function<List<Outcome>, Reply> reply) {
+        var decided = service.intake().submit(call.caller().name(), transfers, call.arrivedNanos());
         return call.after(decided, outcomes -> {
             if (outcomes.getFirst() instanceof Outcome.Refused(String cause)
                     && outcomes.stream().allMatch(Outcome.Refused.class::isInstance)) {

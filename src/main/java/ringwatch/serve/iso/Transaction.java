@@ -28,6 +28,10 @@ public final class Transaction implements Fields {
             List.of(Part.PAYEE_BIC, Part.PAYEE_MEMBER, Part.PAYEE_AGENT_OTHER));
     private static final String END_OF_DAY = "T24:00:00";
     private static final int DATE_CHARS = 10;
+
+    /** Of a code that starts with its country's. Those of three letters, such as {@code TGT}, name no country. */
+    private static final int SYSTEM_CHARS = 5;
+
     private static final Pattern ZONE_ALONE = Pattern.compile("(\\.0+)?([Z+-].*)?");
 
     private final Parts header;
@@ -117,7 +121,7 @@ public final class Transaction implements Fields {
             return ofBic;
         }
         var system = parts.get(Part.PAYEE_CLEARING_SYSTEM);
-        var ofSystem = system != null && system.length() > 2 && CountryCodes.startsAt(system, 0)
+        var ofSystem = system != null && system.length() == SYSTEM_CHARS && CountryCodes.startsAt(system, 0)
                 ? system.substring(0, 2)
                 : null;
         return either(parts.get(Part.PAYEE_AGENT_COUNTRY), ofSystem);

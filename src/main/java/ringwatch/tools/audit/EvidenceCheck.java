@@ -6,7 +6,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import ringwatch.base.input.Accounts;
 import ringwatch.base.input.OldNames;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -53,7 +55,13 @@ public final class EvidenceCheck {
     }
 
     public Optional<String> fault(ShownAlert alert) {
-        var respelt = respelt(alert);
+        return fault(alert, OldNames::account)
+                .flatMap(_ -> fault(
+                        alert, old -> OldNames.account(Accounts.formerName(old).orElse(old))));
+    }
+
+    private Optional<String> fault(ShownAlert alert, UnaryOperator<Name> stored) {
+        var respelt = respelt(alert, stored);
         if (Set.copyOf(respelt.accounts()).size() < Set.copyOf(alert.accounts()).size()) {
             unchecked.incrementAndGet();
             return Optional.empty();
@@ -69,14 +77,14 @@ public final class EvidenceCheck {
         return unchecked.get();
     }
 
-    /** An alert of release 0.1.0 keeps its accounts' names, while its transfers have today's. */
-    private static ShownAlert respelt(ShownAlert alert) {
+    /** An alert of release 0.1.0 keeps its accounts' names, while its transfers have those of the release that upgraded it. */
+    private static ShownAlert respelt(ShownAlert alert, UnaryOperator<Name> stored) {
         return new ShownAlert(
                 alert.id(),
                 alert.kind(),
                 alert.transfer(),
                 alert.transfers(),
-                alert.accounts().stream().map(OldNames::account).toList(),
+                alert.accounts().stream().map(stored).toList(),
                 alert.links(),
                 alert.caseId(),
                 alert.announcedThrough());

@@ -4,6 +4,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -152,6 +154,10 @@ final class Table {
         private final String[] cells = new String[header.sources().size()];
         private final @Nullable String problem;
         private final boolean isRecounted;
+
+        /** The cells of each column that is joined from several pieces. */
+        private Map<String, List<String>> joined = Map.of();
+
         private int chars;
 
         private Row(CsvLines.Line record, boolean isRecounted) {
@@ -163,6 +169,13 @@ final class Table {
                         .get(i)
                         .read(record, kind.columns().get(i).equals("time") ? " " : ":");
                 chars += cells[i].length();
+                var source = header.sources().get(i);
+                if (source.pieces().size() > 1) {
+                    joined = joined.isEmpty() ? new HashMap<>() : joined;
+                    joined.put(
+                            kind.columns().get(i),
+                            source.cells().stream().map(cell -> cell.in(record)).toList());
+                }
             }
         }
 
@@ -185,6 +198,9 @@ final class Table {
 
         /** Whether every release that read the file took this row, given that this one does. */
         boolean wasAlwaysTaken() {
+            if (joined.values().stream().flatMap(List::stream).anyMatch(NonValues::isNone)) {
+                return false;
+            }
             for (int i = 0; i < cells.length; i++) {
                 var cell = cells[i];
                 boolean taken = switch (kind.columns().get(i)) {
@@ -222,6 +238,15 @@ final class Table {
             // Two ids that differ only in such bytes would be taken for one.
             if (text.indexOf(UNDECODABLE) >= 0) {
                 throw new BadInput(name, text, "UTF-8 text. Save the file as UTF-8");
+            }
+            var parts = joined.get(name);
+            if (parts != null && !NameCells.isPresent(name, parts)) {
+                return "";
+            } else if (NameCells.isName(name) && !cell("remove").strip().equalsIgnoreCase("true")) {
+                NameCells.requireUnchanged(name, text);
+                if (text.startsWith("\"") && quotes.equals(Optional.of(Quotes.NONE))) {
+                    throw new BadInput(name, text, "no quote before it, since quotes are read as text");
+                }
             }
             return switch (name) {
                 case "amount" -> amounts.plain(text);

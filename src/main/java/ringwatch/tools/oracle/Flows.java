@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import ringwatch.base.model.Iban;
 import ringwatch.base.model.Rules;
 
 /** The chains that end in one transfer. */
@@ -39,7 +40,7 @@ record Flows(Leg last, Rules rules) {
 
     /** The country of an account id that is an IBAN and passes the mod-97 test of ISO 13616. */
     static Optional<String> ibanCountry(String account) {
-        if (!IBAN.matcher(account).matches()) {
+        if (!IBAN.matcher(account).matches() || !Iban.hasItsCountrysLength(account)) {
             return Optional.empty();
         }
         var digits = (account.substring(4) + account.substring(0, 4))

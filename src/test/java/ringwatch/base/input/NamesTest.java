@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 
@@ -48,6 +49,11 @@ class NamesTest {
                 "12345678XXX:72",
                 "LLLLDEFFXXX",
                 "BANK:DE36",
+                "AAAAINBB:SB4709748453205",
+                "SB47-0974-8453-205",
+                "BANK:DE5137040044053201300",
+                "#ABC",
+                "MISSING",
                 "12-34.56",
                 "8A00E20",
                 "8000E12",
@@ -59,7 +65,27 @@ class NamesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"\\N", "N/A", "n/a", "#N/A", "NOTPROVIDED", "Not Provided", "NULL", "None", "nan", "-"})
+    @ValueSource(
+            strings = {
+                "\\N",
+                "N/A",
+                "n/a",
+                "#N/A",
+                "NOTPROVIDED",
+                "Not Provided",
+                "NULL",
+                "None",
+                "nan",
+                "-",
+                "N/A                                ",
+                "\u00a0UNKNOWN\u00a0",
+                "#NV",
+                "#WERT!",
+                "#N/D",
+                "(Leer)",
+                ".",
+                "NOTAVAIL"
+            })
     void aMarkForNoneIsAbsentOrRefused(String none) {
         assertThat(parser.account(row("customer", none, "bank", none, "country", none, "remove", none)))
                 .isEqualTo(new Event.Account(Name.of("A"), null, null, null));
@@ -124,5 +150,63 @@ class NamesTest {
                 .isEqualTo(Names.identifier("id", "phone:+258 84 000 0001"))
                 .isNotEqualTo(Names.identifier("id", "phone:258840000001"));
         assertThat(Names.identifier("id", "device:00258")).isEqualTo("device:00258");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\u00a0", "BANK:\\N", "BANK:", ":7", "N/A :7", "unbekannt", "k.A.", "***", "...."})
+    void whatStandsForNoCustomerIsNone(String none) {
+        assertThat(parser.account(row("customer", none)).customer()).isNull();
+        assertThatThrownBy(() -> parser.identifier(row("customer", none))).hasMessageContaining("a mark for none");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "phone:(blank)",
+                "phone:(vide)",
+                "phone:n.d.",
+                "phone:000-000-0000",
+                "phone:0",
+                "phone:+00 000",
+                "device:00000000-0000-0000-0000-000000000000",
+                "address:keine Angabe"
+            })
+    void anIdentifierThatIsOnlyAFillerIsRefusedButCanBeTakenAway(String filler) {
+        var parts = filler.split(":", 2);
+
+        assertThatThrownBy(() -> Names.identifier("id", filler)).hasMessageContaining("a mark for none");
+        assertThat(parser.identifier(row("kind", parts[0], "value", parts[1], "remove", "true"))
+                        .remove())
+                .isTrue();
+    }
+
+    @Test
+    void anAccountWithAnEmptySideIsRefused() {
+        assertThatThrownBy(() -> Names.account("payee", "COBADEFF:")).hasMessageContaining("a mark for none");
+        assertThatThrownBy(() -> Names.account("payee", ":4711")).hasMessageContaining("a mark for none");
+    }
+
+    @Test
+    void theUpgradeFromTheFirstReleaseJoinsNoLocalNumbers() {
+        assertThat(OldNames.account(Name.of("AAAAINBB:SB4709748453205"))).hasToString("AAAAINBB:SB4709748453205");
+    }
+
+    @Test
+    @KnownBug("one id in two Unicode forms names two accounts")
+    void anAccountIsOneInBothUnicodeForms() {
+        assertThat(Names.account("payee", "ZO\u00cb")).isEqualTo(Names.account("payee", "ZOE\u0308"));
+    }
+
+    @Test
+    @KnownBug("a customer's id that is padded in one file and not in another names two customers")
+    void aPaddedCustomerIsTheSame() {
+        assertThat(parser.account(row("customer", "C7   "))).isEqualTo(parser.account(row("customer", "C7")));
+    }
+
+    @Test
+    @KnownBug("+44 (0)20 and +44 20 are two phones")
+    void aTrunkPrefixInBracketsIsNoPartOfAPhone() {
+        assertThat(Names.identifier("id", "phone:+44 (0)20 7946 0018"))
+                .isEqualTo(Names.identifier("id", "phone:+44 20 7946 0018"));
     }
 }

@@ -19,4 +19,13 @@ class IbanTest {
             assertThat(Iban.country(Name.of(text))).as(text).isEmpty();
         }
     }
+
+    @Test
+    void rightCheckDigitsAreNotEnoughWithoutTheCountrysLength() {
+        assertThat(List.of("IR713096", "SB4709748453205", "DE5137040044053201300"))
+                .allMatch(Iban::hasCheckDigits)
+                .noneMatch(Iban::isValid);
+        assertThat(List.of("IR062960000000100324200001", "XK051212012345678906", "YE15CBYE0001018861234567891234"))
+                .allMatch(Iban::isValid);
+    }
 }

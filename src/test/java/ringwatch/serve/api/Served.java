@@ -42,9 +42,13 @@ final class Served implements AutoCloseable {
     }
 
     Served(FakeService node, Optional<Credentials> tls, Limits limits) {
+        this(CONFIG, node, tls, limits);
+    }
+
+    Served(ClusterConfig config, FakeService node, Optional<Credentials> tls, Limits limits) {
         var self = new Member(0, "127.0.0.1", freePort(), true);
         this.node = node;
-        server = ApiServer.start(CONFIG, self, tls, node, new PrometheusRegistry(), limits);
+        server = ApiServer.start(config, self, tls, node, new PrometheusRegistry(), limits);
         var url = URI.create((tls.isPresent() ? "https" : "http") + "://127.0.0.1:" + self.port());
         admin = new Caller(url, node.know("admin", Grant.Role.ADMIN));
     }

@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Times;
@@ -207,5 +210,37 @@ class Pacs008ReaderTest {
         assertRefused(
                 IntStream.range(0, 3000).mapToObj(i -> "<n" + i + "/>").collect(Collectors.joining("", "<a>", "</a>")),
                 "different names");
+    }
+
+    @Test
+    void neitherAMarkForNoBicNorAClearingSystemWithoutACountryGivesOne() {
+        var member = "<ClrSysMmbId><ClrSysId><Cd>TGT</Cd></ClrSysId><MmbId>7</MmbId></ClrSysMmbId>";
+        var inIran =
+                MESSAGE.replace("BNPAFRPP</BICFI>", "NOTAVAIL</BICFI>" + member + "<PstlAdr><Ctry>IR</Ctry></PstlAdr>");
+
+        assertThat(read(inIran).getFirst().payee()).hasToString("7:4711");
+        assertThat(read(inIran).getFirst().payeeCountry()).isEqualTo("IR");
+        assertThat(read(MESSAGE.replace("<BICFI>BNPAFRPP</BICFI>", member))
+                        .getFirst()
+                        .payeeCountry())
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<MmbId>7</MmbId>|<ClrSysId><Cd>GBDSC</Cd></ClrSysId>|<ClrSysId><Cd>AUBSB</Cd></ClrSysId>",
+                "<Id>4711</Id>|<Issr>North</Issr>|<Issr>South</Issr>",
+                "<Id>4711</Id>|<SchmeNm><Cd>BBAN</Cd></SchmeNm>|<SchmeNm><Cd>CUID</Cd></SchmeNm>"
+            })
+    @KnownBug("in a pacs.008, accounts that differ only in clearing system, Issr or SchmeNm are one")
+    void accountsThatDifferOnlyInWhoNumberedThemAreTwo(String placeAndBoth) {
+        var words = placeAndBoth.split("\\|", -1);
+        var xml = MESSAGE.replace("<BICFI>BNPAFRPP</BICFI>", "<ClrSysMmbId><MmbId>7</MmbId></ClrSysMmbId>");
+
+        assertThat(read(xml.replace(words[0], words[0] + words[1])).getFirst().payee())
+                .isNotEqualTo(read(xml.replace(words[0], words[0] + words[2]))
+                        .getFirst()
+                        .payee());
     }
 }

@@ -1,0 +1,69 @@
+package ringwatch.tools.dataset;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.Names;
+import ringwatch.base.input.NonValues;
+
+/** Refuses the names that a file's writer has visibly changed. Each would be saved as somebody else. */
+final class NameCells {
+    private static final List<String> COLUMNS =
+            List.of("id", "payer", "payee", "account", "customer", "subject", "value");
+
+    private record Change(Pattern form, String cure) {}
+
+    private static final List<Change> CHANGES = List.of(
+            new Change(
+                    Pattern.compile("=\".*\"|'\\+?\\d[\\w .()/-]*'?|'\\p{Alpha}{2}\\d\\d[\\w ]{11,}'?"),
+                    "the name alone: a spreadsheet's marks for text stand around it"),
+            new Change(
+                    Pattern.compile("\\+?\\d+[.,]0+|\\d{1,3}(?:,\\d{3}){1,20}(?:\\.0+)?"),
+                    "its digits alone: a spreadsheet or a data frame has written it as a number, and may have changed them."
+                            + " Export the column as text"),
+            new Change(Pattern.compile("b'.*'"), "the name alone: Python has written it as bytes"));
+
+    private NameCells() {}
+
+    static boolean isName(String column) {
+        return COLUMNS.contains(column);
+    }
+
+    /** Looks at each part between colons, as of {@code bank:number} or {@code kind:value}. */
+    static void requireUnchanged(String column, String cell) {
+        if (!mayBeChanged(cell)) {
+            return;
+        }
+        for (var change : CHANGES) {
+            var form = change.form.asMatchPredicate();
+            if (form.test(NonValues.unpadded(cell))
+                    || Arrays.stream(cell.split(":", -1))
+                            .map(NonValues::unpadded)
+                            .anyMatch(form)) {
+                throw new BadInput(column, cell, change.cure);
+            }
+        }
+    }
+
+    /** Whether a value that is joined from these cells is there. Once joined, a mark for none would pass for a name. */
+    static boolean isPresent(String column, List<String> cells) {
+        Predicate<String> isNone = switch (column) {
+            case "id" -> NonValues::isMark;
+            case "customer", "bank", "value" -> NonValues::isNoDetail;
+            default -> NonValues::isNone;
+        };
+        for (var cell : cells) {
+            if (isName(column) && NonValues.isRounded(cell)) {
+                throw Names.unnamed(column, cell);
+            }
+        }
+        return cells.stream().noneMatch(isNone);
+    }
+
+    /** Spares nearly every row the patterns. */
+    private static boolean mayBeChanged(String cell) {
+        return cell.indexOf('\'') >= 0 || cell.indexOf('"') >= 0 || cell.indexOf(',') >= 0 || cell.contains(".0");
+    }
+}

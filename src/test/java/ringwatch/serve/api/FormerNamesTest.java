@@ -1,0 +1,99 @@
+package ringwatch.serve.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.serve.api.Caller.transfer;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.serve.query.Read;
+import ringwatch.store.AccountView;
+
+class FormerNamesTest {
+    private static final String NUMBER = "SB4709748453205";
+    private static final String AT_ONE_BANK = "AAAAINBB:" + NUMBER;
+    private static final String AT_ANOTHER = "BBBBINBB:" + NUMBER;
+
+    private final Set<String> known = ConcurrentHashMap.newKeySet();
+    private volatile boolean isCutOff;
+    private final FakeService node = new FakeService() {
+        @Override
+        public CompletableFuture<Read<AccountView>> account(Name account) {
+            var view = Optional.of(new AccountView(account, null, List.of(), List.of()));
+            return CompletableFuture.completedFuture(
+                    isCutOff
+                            ? new Read.Unavailable<>("cut off")
+                            : Read.of(view.filter(_ -> known.contains(account.toString()))));
+        }
+    };
+
+    @AutoClose
+    private final Served restored = new Served(restoredConfig(), node, Optional.empty(), Limits.DEFAULT);
+
+    @Test
+    void anAccountThatWasStoredWithoutItsBankKeepsThatName() {
+        known.add(NUMBER);
+
+        assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(NUMBER);
+        restored.admin
+                .post("/v1/flags", "{\"subject\":\"" + AT_ONE_BANK + "\",\"flag\":\"mule\"}")
+                .ok();
+        assertThat(node.saved).last().isEqualTo(new Event.Flagged(Name.of(NUMBER), Flag.MULE, false));
+        assertThat(restored.admin
+                        .get("/v1/accounts/" + AT_ONE_BANK)
+                        .ok()
+                        .path("account")
+                        .asString())
+                .isEqualTo(NUMBER);
+    }
+
+    @Test
+    void anyOtherKeepsItsBank() {
+        assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(AT_ONE_BANK);
+
+        known.addAll(List.of(AT_ONE_BANK, NUMBER));
+        assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(AT_ONE_BANK);
+        try (var fresh = new Served(node, Optional.empty(), Limits.DEFAULT)) {
+            assertThat(payeeOfTransferTo(fresh, AT_ANOTHER)).isEqualTo(AT_ANOTHER);
+        }
+    }
+
+    @Test
+    void nothingIsSavedWhileTheNameCannotBeLookedUp() {
+        isCutOff = true;
+
+        restored.admin.submit(transfer("T", "A", AT_ONE_BANK, "5")).isProblem(429, "cut off");
+
+        assertThat(node.saved).isEmpty();
+    }
+
+    @Test
+    @KnownBug(
+            "a local number that an earlier release took for an IBAN and stored without its bank stays one account for all banks")
+    void anotherBanksAccountIsNotTheOneThatWasStoredWithoutItsBank() {
+        known.add(NUMBER);
+
+        assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isNotEqualTo(payeeOfTransferTo(restored, AT_ANOTHER));
+    }
+
+    private String payeeOfTransferTo(Served served, String payee) {
+        served.admin.submit(transfer("T", "A", payee, "5")).ok();
+        return node.transfers().getLast().payee().toString();
+    }
+
+    private static ClusterConfig restoredConfig() {
+        var fresh = Served.CONFIG;
+        return new ClusterConfig(
+                fresh.id(), 0, 1, fresh.currency(), fresh.zone(), List.of(), "", fresh.rebuildAfter(), new UUID(1, 1));
+    }
+}

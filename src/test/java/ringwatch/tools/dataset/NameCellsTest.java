@@ -1,0 +1,83 @@
+package ringwatch.tools.dataset;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.Currency;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.input.EventParser;
+
+class NameCellsTest {
+    private final EventParser parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
+
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "=\"0012345\"",
+                "'0012345",
+                "92397884.0",
+                "92397884,00",
+                "92,397,884",
+                "BANK:4711.0",
+                "b'A7'",
+                "'DE89370400440532013000",
+                "phone:4917012345.0"
+            })
+    void aNameThatItsWriterChangedIsRefusedButCanBeTakenAway(String name) throws IOException {
+        var text = "subject;flag;remove\n" + name + ";exempt;";
+
+        assertThatThrownBy(() -> parser.flag(row(FileKind.FLAGS, text, Map.of())))
+                .hasMessageContainingAll("subject", "alone");
+        assertThat(parser.flag(row(FileKind.FLAGS, text + "true", Map.of())).remove())
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"O'BRIEN", "'T-HOOFT", "12.34.56.700", "4711.01", "=1+1", "A.0"})
+    void otherNamesStayAsTheyAre(String name) throws IOException {
+        assertThat(parser.flag(row(FileKind.FLAGS, "subject;flag\n" + name + ";mule", Map.of()))
+                        .subject())
+                .hasToString(name);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\\N", "N/A", "#NV", "NA", "\u00a0", "null"})
+    void aJoinWithAMarkForNoneInAnyPartIsAbsent(String none) throws IOException {
+        var account = row(FileKind.ACCOUNTS, "account;a;b\nA;BANK;" + none, Map.of("customer", "a+b"));
+        var address =
+                row(FileKind.IDENTIFIERS, "customer;kind;a;b\nc;address;" + none + ";Leeds", Map.of("value", "a+b"));
+
+        assertThat(parser.account(account).customer()).isNull();
+        assertThatThrownBy(() -> parser.identifier(address)).hasMessageContaining("value: missing");
+    }
+
+    @Test
+    void aJoinedIdHasNoMarkAndNoRoundedNumber() throws IOException {
+        var mapping = Map.of("id", "'june'+ref");
+
+        assertThatThrownBy(() -> parser.transfer(row(FileKind.LIVE, "ref;payer;payee;amount\nN/A;A;B;5", mapping)))
+                .hasMessageContaining("id: missing");
+        assertThatThrownBy(() -> parser.transfer(row(FileKind.LIVE, "ref;payer;payee;amount\n1.2E+17;A;B;5", mapping)))
+                .hasMessageContaining("rounded");
+    }
+
+    private Table.Row row(FileKind kind, String text, Map<String, String> mapping) throws IOException {
+        var file = new DataFile(Files.writeString(dir.resolve("file.csv"), text));
+        try (var rows = new Table(file, kind, new ReadOptions(mapping, Optional.empty(), Optional.empty())).rows()) {
+            return Objects.requireNonNull(rows.next());
+        }
+    }
+}
