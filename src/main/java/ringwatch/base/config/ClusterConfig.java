@@ -19,7 +19,7 @@ import ringwatch.base.model.Member;
  * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
  * @param restoredFrom the id of the backup that the cluster was made from, if any
  * @param groupsOfThree how its shards were first placed, from which the log replays. Release 0.1.0 did not store it
- * @param exactIbans no release that took other numbers for IBANs can have stored an account here. Those did not store it
+ * @param currentNamesOnly no earlier release, with its other rules for names, can have stored anything here. Those left it out
  */
 public record ClusterConfig(
         UUID id,
@@ -32,7 +32,7 @@ public record ClusterConfig(
         Duration rebuildAfter,
         @Nullable UUID restoredFrom,
         @Nullable Boolean groupsOfThree,
-        @Nullable Boolean exactIbans) {
+        @Nullable Boolean currentNamesOnly) {
     public static final int LOG_SEATS = 5;
 
     /** A new cluster. */
@@ -91,7 +91,7 @@ public record ClusterConfig(
                 rebuildAfter,
                 restoredFrom,
                 groupsOfThree,
-                exactIbans);
+                currentNamesOnly);
     }
 
     public ClusterConfig withAdminTokenHash(String hash) {
@@ -106,6 +106,6 @@ public record ClusterConfig(
                 rebuildAfter,
                 restoredFrom,
                 groupsOfThree,
-                exactIbans);
+                currentNamesOnly);
     }
 }

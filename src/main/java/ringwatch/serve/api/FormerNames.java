@@ -32,7 +32,12 @@ final class FormerNames {
 
     FormerNames(ClusterConfig config, Service service) {
         this.service = service;
-        this.mayHaveAny = !Boolean.TRUE.equals(config.exactIbans());
+        this.mayHaveAny = !Boolean.TRUE.equals(config.currentNamesOnly());
+    }
+
+    /** Whether an earlier release may have stored anything in this cluster. */
+    boolean mayHaveAny() {
+        return mayHaveAny;
     }
 
     /** Goes on with the account's stored name, or fails with 503. */

@@ -1,21 +1,25 @@
 package ringwatch.serve.api;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Read;
 
 /**
- * Reads one request's transfers. One with a value that release 0.1.0 took and that is now refused, such as the country
+ * Reads one request's transfers. One with a value that an earlier release took and that is now refused, such as the country
  * {@code UK}, may be the resend of a transfer that stands. Then it must get its row, and not a 400, which says "not saved".
  */
 final class OldResends {
@@ -24,9 +28,11 @@ final class OldResends {
 
     private final EventParser parser;
     private final String idPrefix;
+    private final int maxLookups;
     private Map<Transfer, Problem> faults = Map.of();
 
-    OldResends(EventParser parser, String idPrefix) {
+    OldResends(EventParser parser, String idPrefix, boolean mayHaveAny) {
+        this.maxLookups = mayHaveAny ? MAX_LOOKUPS : 0;
         this.parser = parser;
         this.idPrefix = idPrefix;
     }
@@ -35,7 +41,7 @@ final class OldResends {
         try {
             return parser.transfer(row, idPrefix);
         } catch (BadInput refusal) {
-            if (faults.size() == MAX_LOOKUPS) {
+            if (faults.size() == maxLookups) {
                 throw refusal;
             }
             var transfer = parser.transferWithAnyNames(row, idPrefix).orElseThrow(() -> refusal);
@@ -45,30 +51,48 @@ final class OldResends {
         }
     }
 
-    /** Goes on once the batch has no such transfer left that is not known to be a resend. */
-    CompletionStage<Reply> sift(
-            Call call, Service service, RequestRows<Transfer> batch, Supplier<CompletionStage<Reply>> next) {
+    /**
+     * Gives an outcome for each value that the batch keeps. The valid ones are submitted at once, so that no look-up spends
+     * their deadline. The others are never saved: each gets its first row, or becomes a fault.
+     */
+    CompletionStage<List<Outcome>> decide(
+            Call call,
+            Service service,
+            RequestRows<Transfer> batch,
+            Function<List<Transfer>, CompletionStage<List<Outcome>>> submit) {
         if (faults.isEmpty()) {
-            return next.get();
+            return submit.apply(batch.values());
         }
+        var submitted = submit.apply(batch.values().stream()
+                .filter(value -> !faults.containsKey(value))
+                .toList());
         var reads = new IdentityHashMap<Transfer, CompletableFuture<Read<StoredTransfer>>>();
         faults.keySet()
                 .forEach(transfer -> reads.put(transfer, service.results().transfer(transfer.id())));
         var all = CompletableFuture.allOf(reads.values().toArray(CompletableFuture[]::new));
-        return call.after(all, _ -> {
-                    reads.forEach((transfer, read) -> {
-                        if (read.join() instanceof Read.Found<StoredTransfer>(var first)
-                                && first.payment() instanceof Event.Live(var saved)
-                                && transfer.repeats(saved)) {
-                            faults.remove(transfer);
-                        } else if (read.join() instanceof Read.Unavailable<StoredTransfer>(String cause)) {
-                            faults.put(
-                                    transfer, Problem.refused("whether this is a resend cannot be told now. " + cause));
-                        }
-                    });
+        return submitted.thenCombineAsync(
+                all,
+                (outcomes, _) -> {
+                    var resends = new IdentityHashMap<Transfer, Outcome>();
+                    reads.forEach((transfer, read) -> judge(transfer, read.join(), resends));
                     batch.refuse(faults);
-                    return next.get();
-                })
-                .thenCompose(reply -> reply);
+                    var next = outcomes.iterator();
+                    return batch.values().stream()
+                            .map(value -> requireNonNullElseGet(resends.get(value), next::next))
+                            .toList();
+                },
+                call.executor());
+    }
+
+    private void judge(Transfer transfer, Read<StoredTransfer> read, Map<Transfer, Outcome> resends) {
+        if (read instanceof Read.Found<StoredTransfer>(var first)
+                && first.payment() instanceof Event.Live(var saved)
+                && transfer.repeats(saved)) {
+            var row = first.row();
+            faults.remove(transfer);
+            resends.put(transfer, row == null ? new Outcome.Undecided(first.position()) : new Outcome.Decided(row));
+        } else if (read instanceof Read.Unavailable<StoredTransfer>(String cause)) {
+            faults.put(transfer, Problem.refused("whether this is a resend cannot be told now. " + cause));
+        }
     }
 }

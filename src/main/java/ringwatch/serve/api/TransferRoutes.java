@@ -12,6 +12,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -77,39 +78,36 @@ final class TransferRoutes {
         if (cause != null) {
             return refusal(cause).now();
         }
-        var resends = new OldResends(parser, call.idPrefix());
+        var resends = new OldResends(parser, call.idPrefix(), names.mayHaveAny());
         Function<Fields, Transfer> parse = resends::parse;
         if (call.body().type() == BodyType.XML) {
             var batch = RequestRows.of(parse);
             var inXml = readXml(call.body().take(), batch);
-            return resends.sift(
-                    call,
-                    service,
-                    batch,
-                    () -> decide(call, batch, wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes)));
+            return decide(call, resends, batch, wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes));
         }
         var batch = RequestRows.read(call.body().type(), call.body().take(), parse);
-        return resends.sift(call, service, batch, () -> decide(call, batch, outcomes -> inJson(batch, outcomes)));
+        return decide(call, resends, batch, outcomes -> inJson(batch, outcomes));
     }
 
     private CompletionStage<Reply> decide(
-            Call call, RequestRows<Transfer> batch, Function<List<Outcome>, Reply> reply) {
-        call.workers().onBadRows(batch.faults());
-        if (batch.values().isEmpty()) {
-            return reply.apply(List.of()).now();
-        }
-        return names.ofTransfers(call, batch.values(), transfers -> save(call, transfers, reply));
-    }
-
-    private CompletionStage<Reply> save(Call call, List<Transfer> transfers, Function<List<Outcome>, Reply> reply) {
-        var decided = service.intake().submit(call.caller().name(), transfers, call.arrivedNanos());
-        return call.after(decided, outcomes -> {
-            if (outcomes.getFirst() instanceof Outcome.Refused(String cause)
+            Call call, OldResends resends, RequestRows<Transfer> batch, Function<List<Outcome>, Reply> reply) {
+        var decided = resends.decide(call, service, batch, valid -> save(call, valid));
+        return call.after(decided.toCompletableFuture(), outcomes -> {
+            if (!outcomes.isEmpty()
+                    && outcomes.getFirst() instanceof Outcome.Refused(String cause)
                     && outcomes.stream().allMatch(Outcome.Refused.class::isInstance)) {
                 return refusal(cause);
             }
             return reply.apply(outcomes);
         });
+    }
+
+    private CompletionStage<List<Outcome>> save(Call call, List<Transfer> transfers) {
+        if (transfers.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return names.ofTransfers(
+                call, transfers, stored -> service.intake().submit(call.caller().name(), stored, call.arrivedNanos()));
     }
 
     /** A flood gets the same answer again and again, so the last is kept. */

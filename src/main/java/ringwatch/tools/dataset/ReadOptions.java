@@ -3,6 +3,7 @@ package ringwatch.tools.dataset;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /**
  * What a user can say about their files where the files do not.
@@ -28,6 +29,14 @@ public record ReadOptions(
     /** For files whose times are dates, and whose amounts are exact. */
     public ReadOptions(Map<String, String> columns, Optional<DecimalMark> decimalMark, Optional<DateOrder> dateOrder) {
         this(columns, decimalMark, dateOrder, Optional.empty(), OptionalInt.empty(), false, Optional.empty(), false);
+    }
+
+    /** Whether the user has said anything. */
+    boolean anyGiven() {
+        return !columns.isEmpty()
+                || Stream.of(decimalMark, dateOrder, timeUnit, quotes).anyMatch(Optional::isPresent)
+                || roundTo.isPresent()
+                || exactExponents;
     }
 
     /** Whether a quote opens a cell, which may then hold separators and line breaks, or is text like any other. */

@@ -44,7 +44,13 @@ final class TransferReader {
     /** Throws {@link BadInput} where the file cannot be read on. */
     void read(ReadOptions options) {
         try {
-            switch (file.path().toString().matches(JSON_LINES_NAME) ? '{' : firstCharacter()) {
+            int first = file.path().toString().matches(JSON_LINES_NAME) ? '{' : firstCharacter();
+            if ((first == '<' || first == '{') && options.anyGiven()) {
+                throw new BadInput(
+                        file.path() + " is " + (first == '<' ? "XML" : "NDJSON")
+                                + ", and the options for columns, amounts, times and quotes apply only to CSV. Nothing is sent");
+            }
+            switch (first) {
                 case '<' -> readMessage();
                 case '{' -> readJsonLines();
                 default -> readTable(options);

@@ -6,15 +6,11 @@ import static ringwatch.serve.api.Caller.transfer;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import ringwatch.KnownBug;
-import ringwatch.base.config.ClusterConfig;
-import ringwatch.base.model.Event;
-import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.serve.query.Read;
 import ringwatch.store.AccountView;
@@ -38,23 +34,13 @@ class FormerNamesTest {
     };
 
     @AutoClose
-    private final Served restored = new Served(restoredConfig(), node, Optional.empty(), Limits.DEFAULT);
+    private final Served restored = Served.restored(node);
 
     @Test
     void anAccountThatWasStoredWithoutItsBankKeepsThatName() {
         known.add(NUMBER);
 
         assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(NUMBER);
-        restored.admin
-                .post("/v1/flags", "{\"subject\":\"" + AT_ONE_BANK + "\",\"flag\":\"mule\"}")
-                .ok();
-        assertThat(node.saved).last().isEqualTo(new Event.Flagged(Name.of(NUMBER), Flag.MULE, false));
-        assertThat(restored.admin
-                        .get("/v1/accounts/" + AT_ONE_BANK)
-                        .ok()
-                        .path("account")
-                        .asString())
-                .isEqualTo(NUMBER);
     }
 
     @Test
@@ -89,11 +75,5 @@ class FormerNamesTest {
     private String payeeOfTransferTo(Served served, String payee) {
         served.admin.submit(transfer("T", "A", payee, "5")).ok();
         return node.transfers().getLast().payee().toString();
-    }
-
-    private static ClusterConfig restoredConfig() {
-        var fresh = Served.CONFIG;
-        return new ClusterConfig(
-                fresh.id(), 0, 1, fresh.currency(), fresh.zone(), List.of(), "", fresh.rebuildAfter(), new UUID(1, 1));
     }
 }

@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Event;
@@ -14,20 +15,28 @@ import ringwatch.serve.query.Read;
 class OldResendsTest {
     private static final String ROUNDED = "1.23457E+17";
 
+    private volatile CompletableFuture<Boolean> readsMayEnd = CompletableFuture.completedFuture(true);
+
     @AutoClose
-    private final Served served = new Served();
+    private final Served served = Served.restored(new FakeService() {
+        @Override
+        public CompletableFuture<Read<StoredTransfer>> transfer(Name id) {
+            return readsMayEnd.thenCompose(_ -> super.transfer(id));
+        }
+    });
 
     @Test
     void aValueThatIsNowRefusedPassesOnlyInTheResendOfATransferThatStands() {
         served.admin.submit(transfer("old", "A", ROUNDED, "5")).isProblem(400, "rounded");
         var old = new Transfer(Name.of("old"), Name.of("A"), Name.of(ROUNDED), 500, 1, true, null);
-        served.node.stored = new Read.Found<>(new StoredTransfer(1, new Event.Live(old), null));
+        served.node.stored =
+                new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));
 
         var got = served.admin.submitLines(
                 transfer("old", "A", ROUNDED, "6"), "torn", transfer("old", "A", ROUNDED, "5"), transfer("new"));
 
         assertThat(got.statuses()).containsExactly(400, 400, 200, 200);
-        assertThat(served.node.transfers()).map(sent -> sent.id().toString()).containsExactly("old", "new");
+        assertThat(served.node.transfers()).map(sent -> sent.id().toString()).containsExactly("new");
     }
 
     @Test
@@ -38,5 +47,17 @@ class OldResendsTest {
 
         assertThat(got.statuses()).containsExactly(429, 400, 200);
         served.admin.submit(transfer("old", "A", ROUNDED, "5")).isProblem(429, "no copy answers");
+    }
+
+    @Test
+    void theValidLinesOfARequestDoNotWaitForTheLookUpOfAnother() {
+        readsMayEnd = new CompletableFuture<>();
+        var got = CompletableFuture.supplyAsync(
+                () -> served.admin.submitLines(transfer("old", "A", ROUNDED, "5"), transfer("new")));
+
+        Served.await(() -> served.node.transfers().size() == 1);
+        readsMayEnd.complete(true);
+
+        assertThat(got.join().statuses()).containsExactly(400, 200);
     }
 }

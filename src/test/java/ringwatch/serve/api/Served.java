@@ -45,12 +45,27 @@ final class Served implements AutoCloseable {
         this(CONFIG, node, tls, limits);
     }
 
-    Served(ClusterConfig config, FakeService node, Optional<Credentials> tls, Limits limits) {
+    private Served(ClusterConfig config, FakeService node, Optional<Credentials> tls, Limits limits) {
         var self = new Member(0, "127.0.0.1", freePort(), true);
         this.node = node;
         server = ApiServer.start(config, self, tls, node, new PrometheusRegistry(), limits);
         var url = URI.create((tls.isPresent() ? "https" : "http") + "://127.0.0.1:" + self.port());
         admin = new Caller(url, node.know("admin", Grant.Role.ADMIN));
+    }
+
+    /** Of a cluster that may hold what an earlier release stored. */
+    static Served restored(FakeService node) {
+        var config = new ClusterConfig(
+                CONFIG.id(),
+                0,
+                1,
+                CONFIG.currency(),
+                CONFIG.zone(),
+                List.of(),
+                "",
+                CONFIG.rebuildAfter(),
+                new UUID(1, 1));
+        return new Served(config, node, Optional.empty(), Limits.DEFAULT);
     }
 
     /** Opens a connection that takes in little, and sends the start of a request with the admin's token. */

@@ -1,11 +1,14 @@
 package ringwatch.tools.dataset;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,5 +24,17 @@ class TransferReaderTest {
 
         assertThat(entries).hasSize(1);
         assertThat(notes).containsExactly("live.csv: ignoring the columns timestamp, country");
+    }
+
+    @Test
+    void refusesOptionsThatItWouldIgnore(@TempDir Path dir) throws IOException {
+        var file = Files.writeString(
+                dir.resolve("live.ndjson"), "{\"id\":\"T\",\"payer\":\"A\",\"payee\":\"B\",\"amount\":\"3.000\"}");
+        var entries = new ArrayList<TransferReader.Entry>();
+        var reader = new TransferReader(new DataFile(file), entries::add, _ -> {});
+        var comma = new ReadOptions(Map.of(), Optional.of(ReadOptions.DecimalMark.COMMA), Optional.empty());
+
+        assertThatThrownBy(() -> reader.read(comma)).hasMessageContaining("only to CSV");
+        assertThat(entries).isEmpty();
     }
 }
