@@ -21,4 +21,5 @@ case is confirmed between its read and its save. It now has eight tries where it
 
 **What failed.** The tester's script cut a node off at a random moment, and mostly caught no release between its read and its
 save. A copy drops just the packets between nodes that carry the release's reason. Its first form left the node running, and the
-cluster then answered no reads while the rule stood, so it now pauses the node once a packet is lost.
+cluster then answered no reads while the rule stood, so it now pauses the node once a packet is lost. In one run each, it showed the
+bug before the fix and not after.

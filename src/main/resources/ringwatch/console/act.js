@@ -113,7 +113,7 @@ export function closeDialogs() {
  */
 export async function act({ kind, id, name, ...seen }, action, why = "", despite = undefined) {
   /** @type {{ open_alert_count?: number }} */
-  const done = await json(`${pathOf(kind, id)}/actions`, { action, why, despite, ...seen });
+  const done = await json(pathOf(kind, id, "actions"), { action, why, despite, ...seen });
   const rest = done.open_alert_count ? " The case stays open, because new alerts came meanwhile." : "";
   toast(`You ${VERBS[action]?.[1]}.${rest}`);
 }

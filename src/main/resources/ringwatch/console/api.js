@@ -48,7 +48,11 @@ export const json = async (path, body) => (await call(path, body)).json();
 export const messageOf = (error) => (error instanceof Error ? error.message : String(error));
 
 /**
+ * The id goes in the query, since a browser drops `.` and `..` from a path.
  * @param {string} kind
  * @param {string} id
+ * @param {string} rest of the path
+ * @param {Record<string, string | number>} [query]
  */
-export const pathOf = (kind, id) => `${kind}s/${encodeURIComponent(id)}`;
+export const pathOf = (kind, id, rest, query = {}) =>
+  `${kind}s/-/${rest}?${new URLSearchParams(Object.entries({ id, ...query }).map(([name, value]) => [name, `${value}`]))}`;

@@ -40,7 +40,7 @@ export function resolveAllButton(visit, file, action) {
         const sums = {};
         for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
           /** @type {Record<string, number> & { next: string | null }} */
-          const page = await json(`${pathOf("case", file.id)}/transfers?after=${after}`, body);
+          const page = await json(pathOf("case", file.id, "transfers", { after }), body);
           for (const name of Object.keys(SPARED)) sums[name] = (sums[name] ?? 0) + (page[name] ?? 0);
           report(page.resolved ?? 0);
           after = page.next;
@@ -99,7 +99,7 @@ async function waitingIn(file) {
   let readAt = file.read_at;
   for (let after = /** @type {string | null} */ ("0"); after !== null && Number(after) < file.alerts_through; ) {
     /** @type {CaseFile} */
-    const page = await json(`${pathOf("case", file.id)}/file?limit=${ALERTS_PER_CALL}&after=${after}`);
+    const page = await json(pathOf("case", file.id, "file", { limit: ALERTS_PER_CALL, after }));
     for (const { number, subject } of page.alerts) {
       if (number <= file.alerts_through && isWaiting(subject)) byPosition.set(subject.position, subject.amount);
     }

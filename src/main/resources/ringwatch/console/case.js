@@ -11,9 +11,9 @@ const ALERTS_PER_EXPORT_CALL = 500;
 
 /** @param {Visit} visit */
 export async function casePage(visit) {
-  const query = new URLSearchParams({ after: visit.query.get("after") ?? "", limit: `${ALERTS_PER_PAGE}` });
+  const query = { after: visit.query.get("after") ?? "", limit: ALERTS_PER_PAGE };
   /** @type {CaseFile} */
-  const file = await json(`${pathOf("case", visit.id)}/file?${query}`);
+  const file = await json(pathOf("case", visit.id, "file", query));
   const alert = file.alerts.find(({ number }) => `${number}` === visit.query.get("alert")) ?? file.alerts[0];
   if (!alert) throw new Error("The case has no alerts after the one in this address.");
   /** @type {import("./act.js").Subject} */
@@ -47,7 +47,7 @@ export async function casePage(visit) {
       el("div", "row", ...controls, exportButton(file.id, "JSON"), exportButton(file.id, "CSV")),
     ),
     el("div", {}, el("h1", {}, alert.summary), el("div", "soft id", `Case ${file.id}${countries}`)),
-    ...notices(file),
+    ...notices(file, control),
     el(
       "div",
       "columns",
@@ -65,10 +65,18 @@ export async function casePage(visit) {
 /**
  * What a page that begins at a later alert would otherwise hide.
  * @param {CaseFile} file
+ * @param {(action: string, className: string, warning: string) => HTMLElement} control
  */
-function notices(file) {
+function notices(file, control) {
   const isBack = file.status === "open" && file.closed_through > 0;
-  const hasEarlierFraud = file.confirmed_through > 0 && file.status !== "confirmed";
+  const hasEarlierFraud =
+    file.confirmed_through > 0 && (file.status === "open" || file.closed_through > file.confirmed_through);
+  const undo = control(
+    "reopen",
+    "",
+    "Undoes the last closing of this case that still stands. If that was a false alarm, do it again to undo the confirmation before it.",
+  );
+  undo.textContent = "Undo closing";
   return [
     isBack &&
       el(
@@ -81,8 +89,10 @@ function notices(file) {
       el(
         "p",
         "notice",
-        "Earlier alerts of this case are confirmed fraud. Release all spares their transfers. ",
+        `Earlier alerts of this case are confirmed fraud${file.status === "open" ? "" : ", and the later ones were closed as a false alarm"}. Release all spares the transfers of the fraud. `,
         el("a", { href: hrefOf("case", file.id) }, "Show them"),
+        " ",
+        file.status === "open" && undo,
       ),
   ];
 }
@@ -90,7 +100,7 @@ function notices(file) {
 /** @param {Visit} visit */
 export async function transferPage(visit) {
   /** @type {Standing} */
-  const transfer = await json(`${pathOf("transfer", visit.id)}/file`);
+  const transfer = await json(pathOf("transfer", visit.id, "file"));
   const note = actionButton(
     { kind: "transfer", id: transfer.id, seen: lastPosition(transfer.actions) },
     "note",
@@ -131,7 +141,7 @@ function alertList(visit, file, shown) {
   rows.tBodies[0]?.rows[file.alerts.indexOf(shown)]?.classList.add("chosen");
   const start = hrefOf("case", file.id);
   return card(
-    `${alertCount(file.alert_count)} alerts in this case`,
+    `${alertCount(file.alert_count)} alerts in this case${file.alerts.length < file.alert_count ? `, ${count(file.alerts.length)} on this page` : ""}`,
     el("p", "row", resolveAllButton(visit, file, "release"), resolveAllButton(visit, file, "reject")),
     rows,
     el(
@@ -172,7 +182,7 @@ function exportButton(id, format) {
 async function allAsCsv(id) {
   const parts = ["\ufeff"];
   for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
-    const response = await call(`${pathOf("case", id)}/file.csv?limit=${ALERTS_PER_EXPORT_CALL}&after=${after}`);
+    const response = await call(pathOf("case", id, "file.csv", { limit: ALERTS_PER_EXPORT_CALL, after }));
     parts.push(await response.text());
     after = response.headers.get("ringwatch-next");
   }
@@ -181,7 +191,7 @@ async function allAsCsv(id) {
 
 /** @param {string} id */
 async function allAsJson(id) {
-  const path = `${pathOf("case", id)}/file?limit=${ALERTS_PER_EXPORT_CALL}`;
+  const path = pathOf("case", id, "file", { limit: ALERTS_PER_EXPORT_CALL });
   /** @type {CaseFile} */
   const file = await json(path);
   while (file.next !== null) {

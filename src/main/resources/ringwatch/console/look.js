@@ -137,7 +137,11 @@ function groupCard(group) {
   const title = TIES[group.tie]?.[0] ?? "";
   const hub =
     group.count > group.items.length &&
-    el("p", "soft", `A hub, with ${counted(group)}. ${count(group.items.length)} of them are listed.`);
+    el(
+      "p",
+      "soft",
+      `A hub, with ${counted(group)}. ${count(group.items.length)} of them are listed${group.tie.startsWith("paid") ? ": the latest, and any that led here" : ""}.`,
+    );
   /** @param {Neighbour} neighbour */
   const name = ({ kind, id, transfer, mule }) => {
     const anchor = link(kind, id);

@@ -21,8 +21,10 @@ const PAGES = new Map([
   ["identifier", lookPage("identifier")],
 ]);
 
-/** @type {{ me: Me, end: AbortController } | undefined} */
+/** @type {Me | undefined} */
 let session;
+/** @type {AbortController | undefined} */
+let watching;
 let shown = new AbortController();
 let latest = shown;
 let shownAddress = "";
@@ -55,7 +57,14 @@ async function draw() {
 /** @param {AbortSignal} signal */
 async function pageOf(signal) {
   const [, name = "", id = "", query] = /^#?\/?([^/?]*)\/?([^?]*)\??(.*)/.exec(location.hash) ?? [];
-  const me = session?.me ?? (await signIn());
+  watching ??= watch();
+  const me =
+    session ??
+    (await signIn().catch((failure) => {
+      // A node that is out of touch cannot say whose the token is, but it can name the nodes that are down.
+      if (name !== "" || !(failure instanceof Problem && failure.status === 503)) throw failure;
+    }));
+  if (!me) return overviewPage({ signal });
   for (const link of byId("menu").querySelectorAll("a")) {
     link.ariaCurrent = link.hash === `#/${name === "case" ? "queue" : name}` ? "page" : null;
   }
@@ -93,9 +102,7 @@ async function signIn() {
   const me = await json("me");
   if (me.role === "bank")
     throw new Problem(403, "This is a bank's token. The console needs an analyst's or an admin's.");
-  endSession();
-  session = { me, end: new AbortController() };
-  watchCluster(session.end.signal);
+  session = me;
   const text = el("input", {
     type: "search",
     required: true,
@@ -123,8 +130,16 @@ async function signIn() {
   return me;
 }
 
+function watch() {
+  const end = new AbortController();
+  watchCluster(end.signal, signOut);
+  return end;
+}
+
 function endSession() {
-  session?.end.abort();
+  watching?.abort();
+  watching = undefined;
+  byId("banner").replaceChildren();
   session = undefined;
   byId("menu").replaceChildren();
 }

@@ -1,10 +1,12 @@
 // The whole cluster at a glance, live.
-import { call, json, messageOf } from "./api.js";
+import { call, json, messageOf, Problem } from "./api.js";
 import { byId, card, el, heading, table } from "./dom.js";
 import { chip, count, time } from "./show.js";
 import uPlot from "./uplot.js";
 
 const RECENT_SECONDS = 10;
+const CHART_SECONDS = 300;
+const MAX_WARNINGS = 5;
 const CHART_HEIGHT = 170;
 const MAX_TIMEOUT_SHARE = 0.001;
 const POLL_PATIENCE_MILLIS = 4000;
@@ -28,32 +30,36 @@ const watchers = new Set();
 /**
  * Keeps the banner, and the overview if it is open, up to date.
  * @param {AbortSignal} signal
+ * @param {(cause: string) => void} onRefused called if the token is no longer good
  */
-export async function watchCluster(signal) {
+export async function watchCluster(signal, onRefused) {
   while (!signal.aborted) {
     try {
-      if (!document.hidden) onOverview(await (await call("overview", undefined, POLL_PATIENCE_MILLIS)).json());
+      const overview = !document.hidden && (await (await call("overview", undefined, POLL_PATIENCE_MILLIS)).json());
+      if (overview && !signal.aborted) onOverview(overview);
     } catch (failure) {
+      if (!signal.aborted && failure instanceof Problem && failure.status === 401) onRefused(failure.message);
+      if (signal.aborted) break;
       byId("banner").textContent = messageOf(failure);
       for (const watcher of watchers) watcher(null);
     }
     await new Promise((resume) => setTimeout(resume, watchers.size ? 1000 : 3000));
   }
-  byId("banner").replaceChildren();
 }
 
 /** @param {Overview} overview */
 function onOverview(overview) {
-  const now = overview.seconds.at(-1)?.epoch_second ?? 0;
-  lags.set(now, worstLag(overview));
-  for (const second of lags.keys()) if (second < now - overview.seconds.length) lags.delete(second);
+  const now = overview.end_second - 1;
+  if (overview.owed_checks !== undefined) lags.set(now, worstLag(overview));
+  for (const second of lags.keys()) if (second < now - CHART_SECONDS) lags.delete(second);
   const warnings = overview.nodes.filter((node) => node.problem).map((node) => `Node ${node.id}: ${node.problem}.`);
   if (worstLag(overview) > WORRYING_LAG_MILLIS) warnings.push("A writer is lagging, so checks may be late.");
-  byId("banner").textContent = warnings.slice(0, 3).join(" ");
+  byId("banner").textContent =
+    warnings.slice(0, MAX_WARNINGS).join(" ") + (warnings.length > MAX_WARNINGS ? " The overview has more." : "");
   for (const watcher of watchers) watcher(overview);
 }
 
-/** @param {Visit} visit */
+/** @param {Pick<Visit, "signal">} visit */
 export async function overviewPage(visit) {
   /** @type {Overview} */
   const first = await json("overview");
@@ -94,7 +100,7 @@ export async function overviewPage(visit) {
     if (!overview) return;
     tiles.replaceChildren(...tilesOf(overview));
     nodes.replaceChildren(nodeTable(overview.nodes));
-    for (const each of charts) each.update(overview.seconds);
+    for (const each of charts) each.update(overview);
   };
   update(first);
   if (!visit.signal.aborted) watchers.add(update);
@@ -123,7 +129,8 @@ const lagNear = (second) =>
 
 /** @param {Overview} overview */
 function tilesOf(overview) {
-  const recent = overview.seconds.slice(-RECENT_SECONDS);
+  const recent = overview.seconds.filter((second) => second.epoch_second >= overview.end_second - RECENT_SECONDS);
+  const owed = overview.owed_checks;
   /** @param {(second: Second) => number} value */
   const sum = (value) => recent.reduce((all, second) => all + value(second), 0);
   const decisions = sum(total);
@@ -143,7 +150,11 @@ function tilesOf(overview) {
   const tile = (title, figure, note, isBad = false) =>
     card(title, el("div", isBad ? "figure error" : "figure", figure), el("small", "soft", note));
   return [
-    tile("Transfers a second", count(decisions / RECENT_SECONDS), `${count(overview.owed_checks)} being checked now`),
+    tile(
+      "Transfers a second",
+      recent.length ? count(decisions / recent.length) : "–",
+      owed === undefined ? "not known here" : `${count(owed)} being checked now`,
+    ),
     tile("Latency, p99", decisions ? `${count(p99)} ms` : "–", "saved to decided, worst second"),
     tile(
       "Held",
@@ -159,7 +170,7 @@ function tilesOf(overview) {
     tile("Timeouts", share(timeouts, 2), "the aim is at most 0.1%", timeouts > MAX_TIMEOUT_SHARE * decisions),
     tile(
       "Writer lag",
-      `${count(worstLag(overview))} ms`,
+      owed === undefined ? "–" : `${count(worstLag(overview))} ms`,
       "on the slowest node",
       worstLag(overview) > WORRYING_LAG_MILLIS,
     ),
@@ -176,7 +187,7 @@ function nodeTable(nodes) {
   const figure = (value, unit, suffix = "") => (value === undefined ? "–" : count(value / unit) + suffix);
   return table(nodes, {
     Node: (node) => `${node.id}${node.leader ? " (leader)" : ""}`,
-    Address: (node) => node.address,
+    Address: (node) => node.address ?? "–",
     Health: (node) => (node.problem ? el("span", "chip red", node.problem) : chip("ready")),
     "Writer lag#": (node) => figure(node.writer_lag_nanos, 1e6, " ms"),
     "Edges#": (node) => figure(node.edges, 1),
@@ -206,6 +217,7 @@ function chart(title, signal, lines) {
           label,
           stroke,
           width: 1.6,
+          points: { show: false, size: 5, fill: stroke, filter: lonePoints },
           fill: `${stroke}14`,
           value: orLatest(rounded),
         })),
@@ -222,10 +234,24 @@ function chart(title, signal, lines) {
   });
   return {
     element: card(title, holder),
-    /** @param {Second[]} seconds */
-    update: (seconds) =>
-      plot.setData([seconds.map((second) => second.epoch_second), ...lines.map((line) => seconds.map(line.value))]),
+    /** @param {Overview} overview */
+    update({ seconds, end_second }) {
+      const known = new Map(seconds.map((second) => [second.epoch_second, second]));
+      const times = Array.from({ length: CHART_SECONDS }, (_, index) => end_second - CHART_SECONDS + index);
+      const slots = times.map((at) => known.get(at));
+      plot.setData([times, ...lines.map((line) => slots.map((second) => (second ? line.value(second) : null)))]);
+    },
   };
+}
+
+/**
+ * A value between two gaps makes no line, so it gets a dot.
+ * @param {uPlot} plot
+ * @param {number} series
+ */
+function lonePoints(plot, series) {
+  const values = Array.from(plot.data[series] ?? [], (value) => typeof value === "number");
+  return values.flatMap((isKnown, index) => (isKnown && !values[index - 1] && !values[index + 1] ? [index] : []));
 }
 
 /** @param {number} value */

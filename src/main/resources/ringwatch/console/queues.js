@@ -3,7 +3,7 @@ import { act, caseLinks, caseNews, explain, resolveButtons } from "./act.js";
 import { json, Problem } from "./api.js";
 import { releaseCleanButton } from "./bulk.js";
 import { button, el, heading, hrefWith, listed, table, tabs, toast } from "./dom.js";
-import { age, alertCount, alertHref, chip, chips, endLink, label, link, money, short } from "./show.js";
+import { age, alertCount, alertHref, chip, chips, counting, endLink, label, link, money, short } from "./show.js";
 
 /** @typedef {CaseState & { alert: Alert }} Queued */
 
@@ -129,10 +129,10 @@ async function take(row, visit) {
 /** @param {Alert} alert */
 const describe = ({ kind, accounts }) =>
   ({
-    ring: `Money went round ${accounts.length} accounts, back to ${accounts[0]}`,
+    ring: `Money went round ${counting(accounts.length, "account")}, back to ${accounts[0]}`,
     mule: `Payment to the mule ${accounts.at(-1)}`,
     near_mule: `Payment near the mule ${accounts.at(-1)}`,
-    high_risk_flow: `Trail of ${accounts.length - 1} legs to ${accounts.at(-1)}`,
+    high_risk_flow: `Trail of ${counting(accounts.length - 1, "leg")} to ${accounts.at(-1)}`,
   })[kind];
 
 /** @param {Visit} visit */

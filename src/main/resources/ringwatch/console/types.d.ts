@@ -84,15 +84,15 @@ type Second = Record<"epoch_second" | "approve" | "review" | "hold" | "timeouts"
 
 interface NodeHealth {
   id: number;
-  address: string;
   problem: string;
-  leader: boolean;
+  address?: string;
+  leader?: boolean;
   writer_lag_nanos?: number;
   edges?: number;
   free_disk_bytes?: number;
 }
 
-type Overview = { owed_checks: number; nodes: NodeHealth[]; seconds: Second[] };
+type Overview = { owed_checks?: number; nodes: NodeHealth[]; end_second: number; seconds: Second[] };
 
 /** One visit to a page. Its signal fires when the page is left or drawn again. */
 interface Visit {

@@ -1,8 +1,9 @@
 // The graph that grows as someone looks around: payers to the left, payees to the right, and other ties above.
 import { fit } from "./graph.js";
-import { count, money, short } from "./show.js";
+import { count, counting, money, short } from "./show.js";
 
 /** @typedef {{ x: number, y: number }} Place */
+/** @typedef {{ label: string, listed: number, isWhole: boolean }} Arrow */
 
 const COLUMN = 340;
 const ROW = 44;
@@ -15,18 +16,18 @@ const MAX_LISTED = 40;
 /** Of a hub's neighbours the picture has only a few. The table has all that were listed. */
 const DRAWN_OF_HUB = 8;
 
-/** @type {Record<string, [title: string, counted: string]>} */
+/** @type {Record<string, [title: string, noun: string, way?: string]>} */
 export const TIES = {
-  customer: ["Customer", "customers"],
-  paid_by: ["Money in", "transfers in"],
-  paid: ["Money out", "transfers out"],
-  accounts: ["Accounts", "accounts"],
-  identifiers: ["Identifiers", "identifiers"],
-  holders: ["Customers who share it", "customers"],
+  customer: ["Customer", "customer"],
+  paid_by: ["Money in", "transfer", " in"],
+  paid: ["Money out", "transfer", " out"],
+  accounts: ["Accounts", "account"],
+  identifiers: ["Identifiers", "identifier"],
+  holders: ["Customers who share it", "customer"],
 };
 
 /** @param {Group} group */
-export const counted = (group) => `${count(group.count)} ${TIES[group.tie]?.[1]}`;
+export const counted = (group) => counting(group.count, TIES[group.tie]?.[1] ?? "") + (TIES[group.tie]?.[2] ?? "");
 
 /**
  * Chooses a node, and adds those of its neighbours that are new.
@@ -38,9 +39,10 @@ export function expand(graph, around, via) {
   if (graph.nodes().empty()) graph.add({ data: nodeData(around, ""), classes: "start small" });
   const centre = graph.getElementById(keyOf(around));
   graph.nodes().removeClass("chosen");
-  centre.addClass("chosen").toggleClass("danger", around.account?.flags.includes("mule") ?? false);
+  centre.addClass("chosen");
+  markMule(centre, around.account?.flags.includes("mule") ?? false);
   for (const group of around.groups) {
-    for (const { data, classes, label } of spokesOf(centre.id(), group, via)) {
+    for (const { data, classes, arrow, mule } of spokesOf(centre.id(), group, via)) {
       if (graph.getElementById(data.id).empty()) {
         graph.add({
           data,
@@ -48,7 +50,8 @@ export function expand(graph, around, via) {
           position: freePlace(graph, centre.position(), columnOf(around, group)),
         });
       }
-      join(graph, centre.id(), data.id, group.tie, label);
+      markMule(graph.getElementById(data.id), mule);
+      join(graph, centre.id(), data.id, group.tie, arrow);
     }
   }
   graph.edges().addClass("faint");
@@ -57,6 +60,16 @@ export function expand(graph, around, via) {
   graph.container()?.style.setProperty("height", `${height}px`);
   fit(graph.resize());
   graph.userZoomingEnabled(graph.zoom() < 0.7);
+}
+
+/**
+ * A flag may have changed since the node was drawn.
+ * @param {import("cytoscape").CollectionReturnValue} node
+ * @param {boolean} isMule
+ */
+function markMule(node, isMule) {
+  const [name, note] = [node.data("name"), isMule ? "mule" : node.data("note")];
+  if (name !== undefined) node.toggleClass("danger", isMule).data("label", `${name}\n${note}`.trim());
 }
 
 /** @param {Thing} thing */
@@ -69,7 +82,9 @@ const keyOf = (thing) => `${thing.kind} ${thing.id}`;
 const nodeData = ({ kind, id, transfer }, note) => ({
   id: keyOf({ kind, id }),
   thing: { kind, id, via: transfer?.id },
-  label: `${short(id, 19)}\n${note}`.trim(),
+  name: short(id, 19),
+  note,
+  label: "",
 });
 
 /**
@@ -84,14 +99,15 @@ const columnOf = (around, { tie }) =>
  * @param {string} centre
  * @param {Group} group
  * @param {string} via
- * @returns {{ data: { id: string, label: string }, classes: string, label: string }[]}
+ * @returns {{ data: { id: string, label: string }, classes: string, mule: boolean, arrow: Arrow }[]}
  */
 function spokesOf(centre, group, via) {
   const isPart = group.count > group.items.length;
   const all = {
     data: { id: `count ${group.tie} ${centre}`, label: counted(group).replace(" ", "\n") },
     classes: "count",
-    label: "",
+    mule: false,
+    arrow: { label: "", listed: 0, isWhole: true },
   };
   const drawn = isPart
     ? group.items.filter((item, index) => item.transfer?.id === via || index >= group.items.length - DRAWN_OF_HUB)
@@ -99,35 +115,48 @@ function spokesOf(centre, group, via) {
   const spokes = drawn.map((neighbour) => {
     const { transfer, mule, transfers, kind } = neighbour;
     const isHub = transfers > 2 * MAX_LISTED;
-    const note = mule ? "mule" : isHub ? `${count(transfers)} transfers` : kind === "customer" ? kind : "";
+    const note = isHub ? `${count(transfers)} transfers` : kind === "customer" ? kind : "";
     const times = group.items.filter((other) => other.id === neighbour.id).length;
     return {
       data: nodeData(neighbour, note),
-      classes: mule ? "danger" : isHub ? "hub" : kind,
-      label: !transfer ? "" : times > 1 ? `${times} transfers` : money(transfer.amount),
+      classes: isHub ? "hub" : kind,
+      mule,
+      arrow: { label: transfer ? arrowLabel(transfer, times, isPart) : "", listed: times, isWhole: !isPart },
     };
   });
   return isPart ? [...spokes, all] : spokes;
 }
 
 /**
+ * A hub's list is only a part, so there may be more transfers between the two.
+ * @param {Transfer} transfer
+ * @param {number} times
+ * @param {boolean} isPart
+ */
+const arrowLabel = (transfer, times, isPart) =>
+  isPart ? `at least ${counting(times, "transfer")}` : times > 1 ? counting(times, "transfer") : money(transfer.amount);
+
+/**
  * @param {import("cytoscape").Core} graph
  * @param {string} centre
  * @param {string} other
  * @param {string} tie
- * @param {string} label
+ * @param {Arrow} arrow
  */
-function join(graph, centre, other, tie, label) {
+function join(graph, centre, other, tie, arrow) {
   const isPayment = tie.startsWith("paid");
   const [source, target] = !isPayment ? [centre, other].sort() : tie === "paid" ? [centre, other] : [other, centre];
   const id = JSON.stringify([source, target]);
   const back = graph.getElementById(JSON.stringify([target, source]));
+  const drawn = graph.getElementById(id);
   if (back.nonempty()) {
     back.addClass("both").data("label", "both ways");
-  } else if (graph.getElementById(id).empty()) {
+  } else if (drawn.nonempty()) {
+    if (!drawn.hasClass("both") && (arrow.isWhole || arrow.listed > drawn.data("listed"))) drawn.data(arrow);
+  } else {
     const [from = 0, to = 0] = [source, target].map((end = "") => graph.getElementById(end).position("x"));
     const heading = from < to ? "rightward" : from > to ? "leftward" : "upright";
-    graph.add({ data: { id, source, target, label }, classes: isPayment ? heading : `${heading} tie` });
+    graph.add({ data: { id, source, target, ...arrow }, classes: isPayment ? heading : `${heading} tie` });
   }
 }
 

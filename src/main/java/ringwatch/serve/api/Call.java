@@ -37,8 +37,10 @@ record Call(
         return caller().role() == Grant.Role.BANK ? caller().name() + ":" : "";
     }
 
+    /** Browsers drop {@code .} and {@code ..} from a path however they are encoded, so a dash there defers to the query. */
     String parameter(String name) {
-        return route.parameter(name, String.valueOf(request.path()));
+        var segment = route.parameter(name, String.valueOf(request.path()));
+        return segment.equals("-") ? Objects.requireNonNullElse(query(name), segment) : segment;
     }
 
     /** Null if it is absent or empty. */

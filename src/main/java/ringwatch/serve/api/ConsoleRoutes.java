@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Currency;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
@@ -61,7 +62,7 @@ final class ConsoleRoutes {
             return file(name).now();
         });
         routes.add("GET", "/v1/me", Access.ANY_TOKEN, this::me);
-        routes.add("GET", "/v1/overview", Access.ANALYST, this::overview);
+        routes.add("GET", "/v1/overview", Access.ANALYST_OR_UNKNOWN, this::overview);
     }
 
     private Reply file(String name) {
@@ -88,26 +89,36 @@ final class ConsoleRoutes {
                 .now();
     }
 
+    /** A node that is out of touch cannot rule out that a token is revoked. It then tells only which nodes are not ready. */
     private CompletionStage<Reply> overview(Call call) {
         var statuses = new HashMap<Integer, NodeStatus>();
         service.peers().forEach(peer -> statuses.put(peer.id(), peer));
         var own = service.status();
         statuses.put(own.id(), own);
+        long nowMicros = CaseRoutes.nowMicros();
+        boolean isKnown = call.token() != null;
         return call.after(
-                service.casework().overview(CaseRoutes.nowMicros()),
+                service.casework().overview(nowMicros),
                 overview -> Reply.ok(json -> {
-                    json.writeNumberProperty("owed_checks", overview.owedChecks());
-                    Json.objects(
-                            json, "nodes", overview.members(), member -> node(member, statuses.get(member.id()), own));
-                    Json.objects(json, "seconds", overview.seconds(), ConsoleRoutes::second);
+                    Json.objects(json, "nodes", overview.members(), member -> _ -> {
+                        var status = statuses.get(member.id());
+                        json.writeNumberProperty("id", member.id());
+                        json.writeStringProperty("problem", status == null ? "not heard from" : status.problem());
+                        if (isKnown) {
+                            details(member, status, own).write(json);
+                        }
+                    });
+                    json.writeNumberProperty("end_second", Pulse.endSecond(nowMicros));
+                    Json.objects(json, "seconds", isKnown ? overview.seconds() : List.of(), ConsoleRoutes::second);
+                    if (isKnown) {
+                        json.writeNumberProperty("owed_checks", overview.owedChecks());
+                    }
                 }));
     }
 
-    private static Json.Members node(Member member, @Nullable NodeStatus status, NodeStatus own) {
+    private static Json.Members details(Member member, @Nullable NodeStatus status, NodeStatus own) {
         return json -> {
-            json.writeNumberProperty("id", member.id());
             json.writeStringProperty("address", member.host() + ":" + member.port());
-            json.writeStringProperty("problem", status == null ? "not heard from" : status.problem());
             json.writeBooleanProperty("leader", own.leader() == member.id());
             if (status != null) {
                 json.writeNumberProperty("writer_lag_nanos", status.writerLagNanos());

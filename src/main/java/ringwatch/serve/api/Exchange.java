@@ -105,7 +105,11 @@ final class Exchange {
     }
 
     private void identify(Routes.Route route, String tokenHash) {
-        if (shared.authenticator().known(tokenHash) instanceof Read.Found<Grant>(Grant grant)) {
+        var known = shared.authenticator().known(tokenHash);
+        if (known instanceof Read.Unavailable<Grant> && route.access() == Access.ANALYST_OR_UNKNOWN) {
+            handleForAnyone(route);
+            return;
+        } else if (known instanceof Read.Found<Grant>(Grant grant)) {
             trustedTokenHash = tokenHash;
             admit(route, grant);
             return;

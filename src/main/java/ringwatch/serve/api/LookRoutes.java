@@ -36,8 +36,13 @@ final class LookRoutes {
     }
 
     private CompletionStage<Reply> search(Call call) {
-        var text = required(call, "q").strip();
-        return call.read(service.results().grants(), grants -> candidates(text, grants))
+        var text = required(call, "q");
+        return call.read(
+                        service.results().grants(),
+                        grants -> Stream.of(text, text.strip())
+                                .flatMap(form -> candidates(form, grants))
+                                .distinct()
+                                .toList())
                 .thenCompose(candidates -> asStored(call, candidates))
                 .thenCompose(candidates -> call.read(
                         service.casework().existing(candidates),
@@ -85,17 +90,14 @@ final class LookRoutes {
     }
 
     /** Every way to read the text. A transfer's id may be the one that its bank knows it by. */
-    private static List<Thing> candidates(String text, List<Grant> grants) {
+    private static Stream<Thing> candidates(String text, List<Grant> grants) {
         var bankIds = grants.stream()
                 .filter(grant -> grant.role() == Grant.Role.BANK)
                 .flatMap(bank -> reading(Kind.TRANSFER, bank.name() + ":" + text));
         var plain =
                 Stream.of(Kind.TRANSFER, Kind.CASE, Kind.ACCOUNT, Kind.CUSTOMER).flatMap(kind -> reading(kind, text));
         var identifiers = IDENTIFIER_PREFIXES.stream().flatMap(prefix -> reading(Kind.IDENTIFIER, prefix + text));
-        return Stream.of(plain, bankIds, identifiers)
-                .flatMap(things -> things)
-                .distinct()
-                .toList();
+        return Stream.of(plain, bankIds, identifiers).flatMap(things -> things);
     }
 
     private static Stream<Thing> reading(Kind kind, String text) {

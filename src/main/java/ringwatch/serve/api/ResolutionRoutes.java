@@ -242,7 +242,9 @@ final class ResolutionRoutes {
         Actions.refuse(state.history()
                 .confirmation()
                 .filter(entry -> through <= entry.action().alertsThrough()
-                        || state.outcome().filter(Action.Verb.CONFIRM::equals).isPresent()));
+                        || state.lastClosing()
+                                .filter(Action.Verb.CONFIRM::equals)
+                                .isPresent()));
     }
 
     /** One call's resolutions of many transfers, and their counts. It overrules no objection. */

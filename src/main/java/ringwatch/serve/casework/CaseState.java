@@ -22,8 +22,13 @@ public record CaseState(String id, History history, int alerts, int openAlerts) 
         return new CaseState(id, history, alerts, open);
     }
 
-    /** How it was closed, or nothing if it is open. */
+    /** Nothing if it is open. Confirmed fraud stays so, whatever is said of later alerts. */
     public Optional<Action.Verb> outcome() {
+        return lastClosing().map(verb -> history.confirmation().isPresent() ? Action.Verb.CONFIRM : verb);
+    }
+
+    /** What was said of its last alerts, or nothing if it is open. */
+    public Optional<Action.Verb> lastClosing() {
         return history.closing().filter(_ -> openAlerts == 0).map(Action::verb);
     }
 }

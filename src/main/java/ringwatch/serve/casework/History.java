@@ -45,7 +45,8 @@ public record History(List<Entry> entries) {
 
     /**
      * The action of which this is a resend. A flag is never one, since other events change flags too. The same note is one
-     * only for a minute, and only if its author had not seen the first.
+     * only for a minute, and only if its author had not seen the first. Whoever has seen a reopening, and reopens
+     * again, means the closing before.
      */
     public Optional<Entry> originalOf(Action next) {
         Predicate<Action> isSame = action -> action.verb() == next.verb()
@@ -58,7 +59,8 @@ public record History(List<Entry> entries) {
                             entry.position > next.seen() && next.atMicros() - entry.action.atMicros() < RESEND_MICROS);
         }
         return last(action -> action.verb() != Action.Verb.NOTE)
-                .filter(entry -> next.target() != Action.Target.ACCOUNT && isSame.test(entry.action));
+                .filter(entry -> next.target() != Action.Target.ACCOUNT && isSame.test(entry.action))
+                .filter(entry -> next.verb() != Action.Verb.REOPEN || entry.position > next.seen());
     }
 
     /** What the author of the next action has seen, having seen this. */

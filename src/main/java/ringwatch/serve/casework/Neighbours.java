@@ -43,7 +43,12 @@ final class Neighbours {
     @WireId(707)
     record RefsOf(Name account, Direction direction, long position) implements Question.Query<Refs> {}
 
-    /** The latest of the refs that were read. */
+    private record Timed(long timeMicros, long ref) {
+        static final Comparator<Timed> OLDEST_FIRST =
+                Comparator.comparingLong(Timed::timeMicros).thenComparingLong(Timed::ref);
+    }
+
+    /** The latest of the refs that were read, by their transfers' times, and the oldest of them first. */
     record Refs(long count, List<Long> refs) {}
 
     @WireId(708)
@@ -95,10 +100,10 @@ final class Neighbours {
 
     private Refs refs(RefsOf ask) {
         long key = keys.key(ask.account);
-        var latest = new PriorityQueue<Long>(Comparator.comparingLong(Ref::position));
+        var latest = new PriorityQueue<>(Timed.OLDEST_FIRST);
         int[] count = {0};
-        boolean whole = edges.scan(key, ask.direction, ask.position, (_, _, _, ref) -> {
-            latest.add(ref);
+        boolean whole = edges.scan(key, ask.direction, ask.position, (_, _, timeMicros, ref) -> {
+            latest.add(new Timed(timeMicros, ref));
             if (latest.size() > Surroundings.MAX_LISTED) {
                 latest.remove();
             }
@@ -106,7 +111,7 @@ final class Neighbours {
         });
         return new Refs(
                 whole ? count[0] : edges.degree(key, ask.direction),
-                latest.stream().sorted().toList());
+                latest.stream().sorted(Timed.OLDEST_FIRST).map(Timed::ref).toList());
     }
 
     private Glance glance(GlanceAt ask) {

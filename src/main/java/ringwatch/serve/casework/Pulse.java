@@ -32,6 +32,7 @@ public final class Pulse {
     private final long[] savedAtMicros = new long[POSITIONS_KEPT];
     private final long[] decisions = new long[Decision.values().length];
     private final Histogram latencies = new Histogram(MAX_LATENCY_MICROS, 2);
+    private long firstSecond = Long.MAX_VALUE;
     private long second;
     private long timeouts;
     private long lastPosition;
@@ -44,6 +45,7 @@ public final class Pulse {
             Arrays.fill(decisions, 0);
             latencies.reset();
         }
+        firstSecond = Math.min(firstSecond, second);
         for (var change : changes) {
             if (change instanceof Rows rows) {
                 for (int i = 0; i < rows.size(); i++) {
@@ -55,16 +57,24 @@ public final class Pulse {
         }
     }
 
-    /** The last minutes, oldest first, up to the last second whose entries have surely come. */
+    /**
+     * Those seconds of the last minutes that lie wholly between the first and the last entry that this node has applied since
+     * its start, oldest first. Of the others it knows nothing, which is not the same as no traffic.
+     */
     List<Second> before(long nowMicros) {
-        keepCurrent();
-        long end = nowMicros / MICROS_PER_SECOND - 1;
+        long end = endSecond(nowMicros);
         return LongStream.range(end - SECONDS_KEPT, end)
+                .filter(at -> firstSecond < at && at < second)
                 .mapToObj(at -> {
                     var kept = seconds[Math.floorMod(at, SECONDS_KEPT)];
                     return kept != null && kept.epochSecond == at ? kept : new Second(at, 0, 0, 0, 0, 0, 0);
                 })
                 .toList();
+    }
+
+    /** The second after the last whose entries have usually come. */
+    public static long endSecond(long nowMicros) {
+        return nowMicros / MICROS_PER_SECOND - 1;
     }
 
     private void note(SavedEvents events, long wallMicros) {

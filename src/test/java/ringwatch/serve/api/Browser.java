@@ -81,6 +81,23 @@ final class Browser implements AutoCloseable {
         press(words);
     }
 
+    /** Whether the chart with this title has anything drawn in this colour. */
+    boolean chartHas(String title, int red, int green, int blue) {
+        return Boolean.TRUE.equals(driver.executeScript("""
+                const [title, ...colour] = arguments;
+                const card = [...document.querySelectorAll('.card')].find(card => card.querySelector('h2')?.textContent === title);
+                const canvas = card?.querySelector('canvas');
+                const pixels = canvas?.getContext('2d').getImageData(0, 0, canvas.width, canvas.height).data ?? [];
+                return pixels.some((_, at) => at % 4 === 0 && pixels[at + 3] > 200 && colour.every((part, i) => pixels[at + i] === part));""", title, red, green, blue));
+    }
+
+    /** From now on the page gets this for a call, in place of the node's answer. */
+    void pretend(String path, String json) {
+        driver.executeScript("""
+                const [plain, wanted, json] = [window.fetch, ...arguments];
+                window.fetch = (path, how) => path === wanted ? Promise.resolve(new Response(json)) : plain(path, how);""", path, json);
+    }
+
     void back() {
         driver.navigate().back();
     }
@@ -107,12 +124,12 @@ final class Browser implements AutoCloseable {
         until(List.of(texts).toString(), () -> Stream.of(texts).allMatch(text()::contains));
     }
 
-    /** The labels of the graph's nodes, which are on a canvas. */
+    /** The labels of the graph's nodes and arrows, which are on a canvas. */
     void seesInGraph(String... labels) {
         until(
                 "a graph with " + List.of(labels),
                 () -> driver.executeScript(
-                                        "return document.querySelector('.graph')?._cyreg?.cy.nodes().map(n => n.data('label'))")
+                                        "return document.querySelector('.graph')?._cyreg?.cy.elements().map(n => n.data('label'))")
                                 instanceof List<?> shown
                         && shown.containsAll(List.of(labels)));
     }

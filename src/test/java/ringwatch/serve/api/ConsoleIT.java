@@ -157,7 +157,7 @@ class ConsoleIT {
         browser.sees("ana flagged it as a mule", "Remove mule flag");
         browser.clickInGraph("SHOP\n100 transfers");
         browser.seesInGraph("100\ntransfers in");
-        browser.sees("A hub, with 100 transfers in. 41 of them are listed.", "W7", "W99");
+        browser.sees("A hub, with 100 transfers in. 41 of them are listed", "W7", "W99");
         assertThat(browser.textOf("h1")).isEqualTo("SHOP");
         browser.act("Exempt", "a merchant");
         browser.sees("End exemption");
@@ -270,6 +270,102 @@ class ConsoleIT {
         browser.press("Release all");
 
         browser.sees("Released: 2.");
+    }
+
+    @Test
+    void confirmedFraudStaysSoUntilEveryClosingSinceIsUndone() throws Exception {
+        muleCase("FM", "f1", "1000");
+        var id = muleCase("FM", "f2", "2000");
+        CaseworkIT.confirm(ana, "/v1/cases/" + id);
+        muleCase("FM", "f3", "5");
+        openCase(id);
+        browser.press("Show the new alerts");
+        browser.until("the count", () -> browser.text().contains("3 ALERTS IN THIS CASE, 1 ON THIS PAGE"));
+
+        browser.act("False alarm", "small");
+        browser.sees("Closed: fraud", "the later ones were closed as a false alarm");
+        assertThat(export(id, "CSV")).contains(",case,,confirmed,");
+
+        browser.act("Reopen", "a slip");
+        browser.press("Undo closing");
+        browser.answer("Reopen", "a slip");
+        browser.until("no fraud", () -> !browser.textOf("main").contains("are confirmed fraud"));
+        assertThat(ana.get("/v1/transfers/f1/file").ok().get("objections")).isEmpty();
+    }
+
+    @Test
+    void lookingAroundListsTheLatestAndClaimsNoMoreThanItListed() throws Exception {
+        admin.submitLines(IntStream.range(0, 50)
+                        .mapToObj(i -> CaseworkIT.timed("y" + i, "YA", "YB", "7", "10:%02d".formatted(59 - i)))
+                        .toArray(String[]::new))
+                .lines();
+        admin.submit(transfer("y", "YB", "YC", "3")).ok();
+        admin.post("/v1/flags", "{'subject':'YA','flag':'mule'}").ok();
+        cluster.await(
+                "the notice", () -> ana.get("/v1/neighbours?kind=account&id=YC").status() == 200);
+
+        browser.open(ana.node() + "/#/account/YB");
+
+        browser.sees("10:59:00", "10:20:00", "1 transfer\n");
+        assertThat(browser.text()).doesNotContain("10:19:00");
+        browser.seesInGraph("at least 40 transfers", "3.00", "YA\nmule");
+        browser.clickInGraph("YA\nmule");
+        browser.act("Remove mule flag", "a slip");
+        browser.seesInGraph("YA");
+    }
+
+    @Test
+    void oddIdsAreFoundAndOpened() throws Exception {
+        for (var id : List.of(".", "..", "padded  ")) {
+            muleCase("IM", id, "10");
+            browser.enter("[type=search]", id);
+            browser.until("its page", () -> browser.address().endsWith("#/transfer/" + Caller.encoded(id)));
+            browser.act("Reject", "odd");
+            browser.until(
+                    "its rejection",
+                    () -> resolved().contains(id) && browser.text().contains("ana rejected"));
+        }
+    }
+
+    @Test
+    void aRevokedTokenIsToldSo() {
+        var token = admin.post("/v1/tokens", "{'name':'cleo','role':'analyst'}").ok();
+        browser.open(ana.node() + "/#token=" + token.get("token").asString());
+        browser.sees("cleo", "5 of 5");
+
+        admin.delete("/v1/tokens/" + token.get("id").asString()).ok();
+
+        browser.sees("Sign in", "unknown or revoked");
+    }
+
+    @Test
+    void aBusySecondBetweenIdleOnesIsDrawn() {
+        browser.pretend("v1/overview", Caller.quoted("""
+                {'owed_checks':0,'nodes':[{'id':0,'problem':''}],'end_second':1000,'seconds':[
+                {'epoch_second':900,'approve':0,'review':9,'hold':0,'timeouts':9,'p50_micros':1,'p99_micros':1}]}"""));
+        browser.sees("1 of 1");
+
+        browser.until("a red dot", () -> browser.chartHas("Timeouts, % of decisions", 0xc0, 0x34, 0x2b));
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 2)
+    void withThreeNodesDownTheOverviewNamesThem() throws Exception {
+        try {
+            for (int node = 2; node < 5; node++) {
+                cluster.freeze(node);
+            }
+            browser.until("the outage", () -> ana.get("/v1/me").status() == 503);
+            browser.reload();
+
+            browser.sees("Node 2: not heard from", "Node 4: not heard from", "not known here");
+            assertThat(ana.get("/v1/overview").body()).doesNotContain("address", "approve");
+        } finally {
+            for (int node = 2; node < 5; node++) {
+                cluster.thaw(node);
+            }
+        }
+        browser.sees("5 of 5");
     }
 
     @Test

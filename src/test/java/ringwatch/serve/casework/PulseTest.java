@@ -23,7 +23,7 @@ class PulseTest {
     private final Pulse pulse = new Pulse();
 
     @Test
-    void decisionsAreCountedInTheSecondOfTheirEntryAndQuietSecondsAreZero() {
+    void decisionsAreCountedInTheSecondOfTheirEntryAndOnlySecondsThatTheNodeFollowedAreGiven() {
         var transfer = new Transfer(Name.of("T"), Name.of("A"), Name.of("B"), 1, 1, false, null);
         var ring = new Evidence(Reason.RING, List.of(), List.of(), List.of(), 0);
         var outcomes = new Outcomes.Writer(_ -> 0)
@@ -33,10 +33,11 @@ class PulseTest {
 
         apply(1_000_999_900L, new Proposal.Transfers(new BatchId(1, 1), Collections.nCopies(3, transfer)));
         apply(1_001_000_000L, new Proposal.Notice(0, 3, new long[0]), outcomes.take());
+        apply(1_003_500_000L);
 
-        assertThat(pulse.before(1_004_000_000L))
-                .hasSize(300)
-                .endsWith(new Pulse.Second(1001, 1, 1, 1, 1, 100, 100), new Pulse.Second(1002, 0, 0, 0, 0, 0, 0));
+        assertThat(pulse.before(1_009_000_000L))
+                .containsExactly(
+                        new Pulse.Second(1001, 1, 1, 1, 1, 100, 100), new Pulse.Second(1002, 0, 0, 0, 0, 0, 0));
     }
 
     private void apply(long wallMicros, Proposal... proposals) {

@@ -317,7 +317,8 @@ class ExportIT {
                 item -> item.required("id").asString());
         for (var feed : store.target(place).feeds()) {
             var expected = cluster.feed(feed.path());
-            expected.forEach(item -> ((ObjectNode) item).remove(List.of("alerts", "alerts_next", "counts")));
+            expected.forEach(item ->
+                    ((ObjectNode) item).remove(List.of("alerts", "alerts_next", "counts", "transfer_position")));
             assertThat(store.read(place, feed).stream().sorted(byId).toList())
                     .as("%s in %s", feed, store)
                     .isNotEmpty()
