@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Trails of one heading by the account where they end, without those that others make needless. */
@@ -15,14 +16,25 @@ final class Arrivals {
     private final Dominance dominance;
     private long size;
 
+    /** The accounts with many trails. Each gets its crowd when a join first needs it. */
+    private @Nullable Long2ObjectOpenHashMap<@Nullable Crowd> crowds;
+
     Arrivals(Dominance dominance) {
         this.dominance = dominance;
     }
 
-    /** The first of the trails at an account. {@link Trail#sameAccount} leads to the others. */
-    @Nullable
-    Trail at(long account) {
-        return newest.get(account);
+    /** Tries a trail of the other heading against those that end where it does. */
+    Optional<Join> join(Trail opposite, Scope scope) {
+        var first = newest.get(opposite.account);
+        if (first == null || crowds == null || !crowds.containsKey(opposite.account)) {
+            return Join.find(opposite, first, scope);
+        }
+        var crowd = crowds.get(opposite.account);
+        if (crowd == null) {
+            crowd = new Crowd(trailsAt(opposite.account));
+            crowds.put(opposite.account, crowd);
+        }
+        return crowd.join(opposite, scope);
     }
 
     /** At least the number of trails held. */
@@ -43,7 +55,7 @@ final class Arrivals {
         }
         if (contested != null) {
             contested.forEach(this::settle);
-            trails.removeIf(trail -> trail.covered);
+            trails.removeIf(Trail::isCovered);
         }
         size += trails.size();
     }
@@ -51,6 +63,7 @@ final class Arrivals {
     /** Forgets all accounts but the busy ones, and those too if they hold more than this many trails. */
     void forgetAllBut(long mostTrails) {
         size = 0;
+        crowds = null;
         newest.values().removeIf(first -> {
             int trails = 0;
             boolean busy = false;
@@ -68,19 +81,30 @@ final class Arrivals {
     }
 
     private void settle(long account) {
-        var oldestFirst = new ArrayList<Trail>();
-        for (var trail = at(account); trail != null; trail = trail.sameAccount) {
-            oldestFirst.add(trail);
-        }
+        var oldestFirst = trailsAt(account);
         Collections.reverse(oldestFirst);
         dominance.sweep(oldestFirst);
         Trail head = null;
         for (var trail : oldestFirst) {
-            if (!trail.covered) {
+            if (!trail.isCovered()) {
                 trail.sameAccount = head;
                 head = trail;
             }
         }
         newest.put(account, head);
+        if (oldestFirst.size() >= Crowd.LEAST_TRAILS) {
+            crowds = crowds == null ? new Long2ObjectOpenHashMap<>() : crowds;
+            crowds.put(account, null);
+        } else if (crowds != null) {
+            crowds.remove(account);
+        }
+    }
+
+    private List<Trail> trailsAt(long account) {
+        var trails = new ArrayList<Trail>();
+        for (var trail = newest.get(account); trail != null; trail = trail.sameAccount) {
+            trails.add(trail);
+        }
+        return trails;
     }
 }

@@ -102,7 +102,7 @@ final class Dominance {
     private static void retireIfUnneeded(Member member, long time) {
         if (member.families == 0) {
             member.trail.until = Math.min(member.trail.until, time);
-            member.trail.covered = time == member.trail.time;
+            member.trail.replacedAt = Math.min(member.trail.replacedAt, time);
         }
     }
 

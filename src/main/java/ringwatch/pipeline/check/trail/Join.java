@@ -12,11 +12,20 @@ record Join(Trail forward, Trail backward) {
     /** Tries a trail against each of the opposite trails that {@code first} leads to. */
     static Optional<Join> find(Trail trail, @Nullable Trail first, Scope scope) {
         for (var other = first; other != null; other = other.sameAccount) {
-            if (fit(trail, other, scope) && shareOnlyTheirEnd(trail, other)) {
-                return Optional.of(trail.heading == Heading.FORWARD ? new Join(trail, other) : new Join(other, trail));
+            var join = of(trail, other, scope);
+            if (join.isPresent()) {
+                return join;
             }
         }
         return Optional.empty();
+    }
+
+    /** For two trails of opposite headings that end at one account. */
+    static Optional<Join> of(Trail trail, Trail other, Scope scope) {
+        if (!fit(trail, other, scope) || !shareOnlyTheirEnd(trail, other)) {
+            return Optional.empty();
+        }
+        return Optional.of(trail.heading == Heading.FORWARD ? new Join(trail, other) : new Join(other, trail));
     }
 
     /** The ring's other legs, from the judged transfer's payee round to its payer. */

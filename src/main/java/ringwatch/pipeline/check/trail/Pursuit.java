@@ -46,13 +46,14 @@ final class Pursuit {
         this.done = done;
     }
 
-    void start(boolean skipExempt) {
+    /** It searches the given graph, whose accounts are keys, unless those collide. */
+    void startIn(Graph keyed) {
         var transfer = subject.transfer();
         boolean endsCollide = keys.key(transfer.payer()) == keys.key(transfer.payee());
         if (endsCollide) {
             startByName();
         } else {
-            start(new KeyedGraph(keys, reader, skipExempt));
+            start(keyed);
         }
     }
 
@@ -171,7 +172,7 @@ final class Pursuit {
             if (kind == Reason.RING ? witness.isRing() : witness.isPath()) {
                 done.accept(Optional.of(witness));
             } else {
-                Invariant.checkWork(graph instanceof KeyedGraph, "legs found by name meet", reader.judged());
+                Invariant.checkWork(!(graph instanceof NamedGraph), "legs found by name meet", reader.judged());
                 startByName();
             }
         });

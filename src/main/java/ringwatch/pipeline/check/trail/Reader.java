@@ -2,6 +2,8 @@ package ringwatch.pipeline.check.trail;
 
 import static ringwatch.store.Edges.Slice.STRIDE;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -178,6 +180,28 @@ final class Reader {
     void transfers(long[] refs, Consumer<List<Transfer>> then) {
         var boxed = LongStream.of(refs).boxed().toList();
         reads.askAll(boxed, Ref::idShard, ref -> new ShardQuestions.TransferAt(Ref.position(ref), lane), then);
+    }
+
+    /** Gives those of the keys that an exempt account has. */
+    void exemptAmong(long[] accounts, Consumer<LongSet> then) {
+        work += (long) Probe.LOOKUP_WORK * accounts.length;
+        var exempt = new LongOpenHashSet();
+        if (accounts.length == 0) {
+            then.accept(exempt);
+            return;
+        }
+        int[] missing = {accounts.length};
+        reads.askGroups(
+                Arrays.stream(accounts).mapToInt(keys::shard).toArray(),
+                slots -> new ShardQuestions.ExemptAmong(
+                        Arrays.stream(slots).mapToLong(slot -> accounts[slot]).toArray(), position, lane),
+                (slots, found) -> {
+                    Arrays.stream(found).forEach(exempt::add);
+                    missing[0] -= slots.length;
+                    if (missing[0] == 0) {
+                        then.accept(exempt);
+                    }
+                });
     }
 
     void describe(List<Name> accounts, Consumer<List<ShardQuestions.Description>> then) {

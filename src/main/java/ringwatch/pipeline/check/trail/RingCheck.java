@@ -92,15 +92,17 @@ public final class RingCheck implements Check {
                 Scope.of(subject, rules.ringWindowMicros(), barred, graph),
                 knownLegs(graph, rules),
                 hard.limits.maxTrails());
-        new Pursuit(keys, subject, Reason.RING, reader, hard, searchIn, onEnd).start(rules.ringSkipsExempt());
+        var stored = new KeyedGraph(keys, reader, rules.ringSkipsExempt());
+        new Pursuit(keys, subject, Reason.RING, reader, hard, searchIn, onEnd)
+                .startIn(barred.isEmpty() ? stored : new ScreenedGraph(stored));
     }
 
-    /** Known legs join keys. */
+    /** Known legs join keys, and may lead to accounts that have become exempt. */
     private KnownLegs knownLegs(Graph graph, Rules rules) {
-        return graph instanceof NamedGraph ? new KnownLegs() : cache.legs(rules.ringSkipsExempt());
+        return graph instanceof KeyedGraph ? cache.legs(rules.ringSkipsExempt()) : new KnownLegs();
     }
 
-    /** Shards lead no trail through an exempt account, but two trails may meet at one. Then the search starts again. */
+    /** Shards lead no trail through an exempt account, but two trails may meet at one. Then the search starts again, where none can. */
     private void screen(
             Witness ring, Subject subject, Reader reader, List<Name> barred, Consumer<Optional<Evidence>> done) {
         var accounts = ring.payers();

@@ -32,6 +32,10 @@ final class ShardQuestions {
     @WireId(406)
     record Describe(Name account, long position) implements Question<Description> {}
 
+    /** Its answer is those of the keys that an exempt account has. */
+    @WireId(407)
+    record ExemptAmong(long[] keys, long position, Question.Lane lane) implements Question<long[]> {}
+
     record Description(boolean exempt, @Nullable String country) {}
 
     private final Edges edges;
@@ -50,6 +54,12 @@ final class ShardQuestions {
         var transfers = new TransferCache(facts, CACHED_TRANSFERS);
         answers.serve(TransferAt.class, Transfer.class, (shard, question) -> transfers.at(shard, question.position));
         answers.serve(Describe.class, Description.class, (_, question) -> describe(question));
+        answers.serve(
+                ExemptAmong.class,
+                long[].class,
+                (_, question) -> Arrays.stream(question.keys)
+                        .filter(key -> isExempt(key, question.position))
+                        .toArray());
     }
 
     void serveOnward(Answers answers, DeadEnds deadEnds) {
@@ -74,13 +84,15 @@ final class ShardQuestions {
                     : edges.slice(bands[i], limit, listing.position());
             boolean skip = listing.skipExempt()
                     && !Listed.isNothing(slice)
-                    && !reference
-                            .exemptAccounts(bands[i].account(), listing.position())
-                            .isEmpty();
+                    && isExempt(bands[i].account(), listing.position());
             slices[i] = skip ? Listed.NOTHING : slice;
             room -= slices[i].edges().length / Edges.Slice.STRIDE;
         }
         return Listed.of(slices);
+    }
+
+    private boolean isExempt(long key, long position) {
+        return !reference.exemptAccounts(key, position).isEmpty();
     }
 
     private Description describe(Describe question) {

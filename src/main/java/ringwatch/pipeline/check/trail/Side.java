@@ -43,7 +43,7 @@ final class Side {
 
     /** Tries a trail of the other side against all of this side's, open or not. */
     Optional<Join> join(Trail opposite) {
-        return Join.find(opposite, arrivals.at(opposite.account), scope);
+        return arrivals.join(opposite, scope);
     }
 
     /** Keeps and opens the new trails that are needed, with their twins, and takes the others from the list. */

@@ -66,8 +66,8 @@ final class Trail {
     @Nullable
     Trail sameAccount;
 
-    /** Others could stand in for it from the start, so it need be neither extended nor joined. */
-    boolean covered;
+    /** For next legs after this trail time, others at its account stand in for it. */
+    long replacedAt = Long.MAX_VALUE;
 
     /** One probe did not give all its next legs. */
     boolean busy;
@@ -167,6 +167,11 @@ final class Trail {
 
     boolean wasBusyAt(long other) {
         return (busy && account == other) || (parent != null && parent.wasBusyAt(other));
+    }
+
+    /** Others could stand in for it from the start, so it need be neither extended nor joined. */
+    boolean isCovered() {
+        return replacedAt == time;
     }
 
     boolean isOpen() {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Subject;
 
@@ -95,6 +98,35 @@ final class HostileShapesTest {
 
         assertThat(bank.ring(judged())).isPresent();
         assertWorkBelow(200);
+    }
+
+    /** No trail at M outdoes an earlier one. Tried in pairs they take minutes, and one step holds its thread for many seconds. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void crowdsOfTrailsThatMeetAtOneAccountAreNotTriedInPairs() {
+        bank = bankWithRoomFor(1_000_000);
+        for (int i = 0; i < 200_000; i++) {
+            bank.pay("V", "M", 18_000_000 + i, 2L * i);
+            bank.pay("M", "U", 11_000_000 + i, 2L * i + 1);
+        }
+
+        assertThat(bank.ring(bank.pay("U", "V", 10_000_000, NOW))).isEmpty();
+    }
+
+    @Test
+    void aThousandExemptAccountsAtWhichTrailsMeetCostOneNewStart() {
+        bank.save(Bank.rules(Rules.NO_WINDOW, Rules.NO_WINDOW, 2, true));
+        for (int i = 0; i < 1000; i++) {
+            bank.save(new Event.Flagged(Name.of("SHOP" + i), Flag.EXEMPT_ACCOUNT, false));
+            bank.pay("V", "SHOP" + i, AMOUNT, i);
+            bank.pay("SHOP" + i, "U", AMOUNT, 5000 + i);
+        }
+        assertNoRingWithin(50_000);
+
+        bank.pay("V", "A", AMOUNT, 2000);
+        bank.pay("A", "B", AMOUNT, 2001);
+        bank.pay("B", "U", AMOUNT, 2002);
+        assertThat(bank.ring(judged())).isPresent();
     }
 
     @Test
