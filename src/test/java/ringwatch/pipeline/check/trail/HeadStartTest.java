@@ -155,6 +155,7 @@ final class HeadStartTest {
                 case Listing.Onward onward -> onward.listing().position();
                 case ShardQuestions.TransferAt at -> at.position();
                 case ShardQuestions.Describe describe -> describe.position();
+                case ShardQuestions.ExemptAmong among -> among.position();
                 default -> throw new AssertionError(question);
             };
             assertThat(asked).isLessThanOrEqualTo(position);
