@@ -88,8 +88,14 @@ final class Pipeline {
     private void onPlaced(Change.Placed placed) {
         machine.transport().meet(placed.placement().members());
         if (!isReplaying) {
-            machine.log().seat(placed.placement().seatedMembers());
+            tellLog();
         }
+    }
+
+    /** Once this node has caught up, and at each placement from then on. */
+    void tellLog() {
+        machine.log().seat(ledger.placement().seatedMembers());
+        machine.log().remember(ledger.term(), ledger.index(), ledger.placement().staying());
     }
 
     /** For the parts that only count entries, or pace themselves by them. */

@@ -96,6 +96,8 @@ final class Readiness {
             // Once it is ready, an operator may count on it as one of the three disks.
             checkpointer.hurry();
             return "This node is forcing its shards to disk";
+        } else if (!hasBeenReady && !machine.log().hasRemembered()) {
+            return "This node is noting on disk how far the log has come";
         } else if (!hasBeenReady && !(machine.isWarm() && checks.stream().allMatch(Check::isWarm))) {
             return "This node is warming up";
         } else if (!hasBeenReady && waitsForOthers()) {

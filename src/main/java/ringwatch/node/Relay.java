@@ -88,7 +88,7 @@ final class Relay implements Follower.Listener {
             // How far earlier starts erased is not stored, but it was no further than any node may now.
             parts.storage.stores.cutoffs().onErased(ledger.state().erasable().since());
             parts.upgrade.openWriter();
-            machine.log().seat(ledger.placement().seatedMembers());
+            pipeline.tellLog();
             parts.readiness.warmTheLog();
         });
     }

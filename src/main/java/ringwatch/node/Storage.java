@@ -28,6 +28,9 @@ final class Storage {
 
         var disk = machine.disk();
         restoredFrom = Checkpoint.open(disk, machine.facts(), config, id);
+        // The log waits for this, and loading the edges may take minutes.
+        var ledger = restoredFrom.ledger();
+        machine.log().remember(ledger.term(), ledger.index(), ledger.placement().staying());
         var keys = new Keys(config.keySeed(), config.shards());
         stores = new GraphWriter.Stores(
                 keys, RunEdgeStore.open(disk, keys, restoredFrom.manifest()), machine.facts(), new Cutoffs());

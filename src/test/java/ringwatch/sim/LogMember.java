@@ -52,6 +52,11 @@ final class LogMember implements ReplicatedLog {
     }
 
     @Override
+    public List<Integer> seats() {
+        return counts() ? log.seats() : List.of();
+    }
+
+    @Override
     public void append(byte[] entry) {
         log.propose(this, entry);
         host.machine().pass(CrashPoint.AFTER_APPENDING_TO_THE_LOG);

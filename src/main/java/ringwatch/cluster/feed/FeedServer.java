@@ -80,7 +80,7 @@ public final class FeedServer {
 
         /** Indexes that hold no entry of ours are news only when there are several. */
         boolean isEmpty() {
-            return span instanceof ReplicatedLog.Entries(var entries, long through)
+            return span instanceof ReplicatedLog.Entries(var entries, long through, long _)
                     && entries.isEmpty()
                     && through <= after + 1;
         }

@@ -1,16 +1,22 @@
 package ringwatch.cluster.feed;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Member;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Envelope;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Leadership;
 import ringwatch.cluster.mesh.Mesh;
@@ -24,6 +30,7 @@ import ringwatch.store.Damaged;
  * other members whenever that is silent. Owned by the front loop.
  */
 public final class Follower {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
     /** The wait doubles, since each request makes another node copy its whole ledger. */
     private static final long COPY_RETRY_NANOS = Nanos.millis(500);
@@ -156,7 +163,7 @@ public final class Follower {
         if (state.counts()
                 && !isBackedUp()
                 && log.read(through, FeedServer.SPAN_BYTES) instanceof ReplicatedLog.Entries span
-                && take(mesh.self(), span)) {
+                && take(mesh.self(), through, span)) {
             reading.request();
         }
     }
@@ -168,7 +175,7 @@ public final class Follower {
         }
         switch (fetched.span()) {
             case ReplicatedLog.Entries span -> {
-                take(from, span);
+                take(from, fetched.after(), span);
                 source.onStreamed(from, FeedServer.bytesOf(span));
             }
             case ReplicatedLog.Trimmed _ -> {
@@ -187,8 +194,39 @@ public final class Follower {
             trimmedPast = through;
             trimmedPastNanos = loop.nowNanos();
         } else if (loop.nowNanos() - trimmedPastNanos >= TRIMMED_PATIENCE_NANOS) {
-            throw new Damaged("This node's data ends at log index " + through + ", and the log is trimmed past that");
+            if (shardsSeenNowhereElse().isEmpty()) {
+                throw outrun();
+            }
+            askForLedger(from);
         }
+    }
+
+    /** This node's copies of these may be the last, however old, and there is nothing to replace them with. */
+    private BitSet shardsSeenNowhereElse() {
+        var own = ledger.placement().shardsOf(mesh.self());
+        presence.statuses()
+                .filter(status -> status.id() != mesh.self() && status.writtenIndex() > through)
+                .forEach(status -> Arrays.stream(status.wholeShards()).forEach(own::clear));
+        return own;
+    }
+
+    /** Shards may have moved to nodes that were added since, which this one cannot hear until it has a newer ledger. */
+    private void giveUpIfMovedAway(Placement newer) {
+        var unseen = shardsSeenNowhereElse();
+        newer.members().stream()
+                .map(Member::id)
+                .filter(node -> node >= ledger.placement().nextId())
+                .forEach(node -> unseen.andNot(newer.shardsOf(node)));
+        if (unseen.isEmpty()) {
+            throw outrun();
+        }
+        LOG.warn(
+                "The log is trimmed past this node's data. It keeps that data and waits, since no node in reach holds shards {}",
+                unseen);
+    }
+
+    private Damaged outrun() {
+        return new Damaged("This node's data ends at log index " + through + ", and the log is trimmed past that");
     }
 
     private void askForLedger(int from) {
@@ -206,10 +244,25 @@ public final class Follower {
             source.onProgress(mesh.self());
             listener.onLedgerCopy(state);
             reading.request();
+        } else if (trimmedPast == through && state.index() > through) {
+            giveUpIfMovedAway(state.placement());
         }
     }
 
-    private boolean take(int from, ReplicatedLog.Entries span) {
+    /** Two logs that have one term at an index agree up to there. The log's own entries may lie between the ledger and the span. */
+    private boolean continuesTheLedger(long after, ReplicatedLog.Entries span) {
+        if (ledger.term() == 0) {
+            return true;
+        } else if (after < ledger.index()) {
+            return span.entries().stream()
+                    .anyMatch(entry -> entry.index() == ledger.index() && entry.term() == ledger.term());
+        }
+        return span.previousTerm() == ReplicatedLog.Entries.UNKNOWN_TERM
+                || span.previousTerm() == ledger.term()
+                || (after > ledger.index() && span.previousTerm() > ledger.term());
+    }
+
+    private boolean take(int from, long after, ReplicatedLog.Entries span) {
         var entries = new ArrayList<Envelope.Opened>(span.entries().size());
         long bytes = 0;
         for (var entry : span.entries()) {
@@ -221,6 +274,12 @@ public final class Follower {
         // An empty node stays at 0 until its first entry, so that it can still start from a copy.
         if (span.through() <= through || (through == 0 && entries.isEmpty())) {
             return false;
+        }
+        if (!continuesTheLedger(after, span)) {
+            throw new IllegalStateException(
+                    ("Node %d has another history than this node, whose entry %d is of term %d. More than two disks were lost or old."
+                                    + " Stop all nodes, and put their newest data back or restore a backup")
+                            .formatted(from, ledger.index(), ledger.term()));
         }
         entries.forEach(bulk::onEntry);
         if (mayRelay()) {

@@ -58,15 +58,17 @@ public final class RecentEntries {
         if (after < floor) {
             return new ReplicatedLog.Trimmed();
         }
+        var previous = entries.get(after);
+        long previousTerm = previous == null ? ReplicatedLog.Entries.UNKNOWN_TERM : previous.term();
         var found = new ArrayList<ReplicatedLog.Entry>();
         int foundBytes = 0;
         for (var entry : entries.tailMap(after, false).values()) {
             if (foundBytes >= aboutBytes) {
-                return new ReplicatedLog.Entries(found, entry.index() - 1);
+                return new ReplicatedLog.Entries(found, entry.index() - 1, previousTerm);
             }
             found.add(entry);
             foundBytes += entry.bytes().length;
         }
-        return new ReplicatedLog.Entries(found, Math.max(after, through));
+        return new ReplicatedLog.Entries(found, Math.max(after, through), previousTerm);
     }
 }

@@ -26,8 +26,18 @@ public interface ReplicatedLog {
     /** The result of a read. */
     sealed interface Span {}
 
-    /** Every committed entry above the index asked for, through {@code through}. That is the index asked for if this node has nothing newer. */
-    record Entries(List<Entry> entries, long through) implements Span {}
+    /**
+     * Every committed entry above the index asked for, through {@code through}. That is the index asked for if this node has nothing newer.
+     *
+     * @param previousTerm the log's term at the index asked for, or {@link #UNKNOWN_TERM}
+     */
+    record Entries(List<Entry> entries, long through, long previousTerm) implements Span {
+        public static final long UNKNOWN_TERM = 0;
+
+        public Entries(List<Entry> entries, long through) {
+            this(entries, through, UNKNOWN_TERM);
+        }
+    }
 
     /** This member no longer holds the entries that come next. */
     record Trimmed() implements Span {}
@@ -36,6 +46,9 @@ public interface ReplicatedLog {
     void onChange(Runnable listener);
 
     State state();
+
+    /** Who holds the seats by the last commit that this member has: six during a move, and none if it knows of no commit. */
+    List<Integer> seats();
 
     /** Proposes an entry, if this node leads. Proposals keep their order, but any may be lost: only a read tells. */
     void append(byte[] entry);
@@ -51,6 +64,18 @@ public interface ReplicatedLog {
      * up after a start. A node that is named gets ready to join; the leader moves the seats, never through fewer than five.
      */
     void seat(List<Member> seats);
+
+    /**
+     * Tells of an entry that this node has applied, and of the cluster's nodes as of that entry. From then on it helps form no log
+     * that ends below it. Every node calls it at its start, with its checkpoint's entry, and takes no part in the log before.
+     * A log that keeps nothing on disk has no use for it.
+     */
+    default void remember(long term, long index, List<Member> nodes) {}
+
+    /** Whether a restart would lose nothing that {@link #remember} was told. */
+    default boolean hasRemembered() {
+        return true;
+    }
 
     /** Asks the leader, on this node or another, to pass the lead to a member. Only the state tells whether it did. */
     void handOver(int successor);

@@ -20,10 +20,11 @@ public final class RestoredLog implements ReplicatedLog {
     @Override
     public Span read(long afterIndex, int maxBytes) {
         if (afterIndex >= BACKUP_INDEX
-                && beneath.read(afterIndex - BACKUP_INDEX, maxBytes) instanceof Entries(var entries, long through)) {
+                && beneath.read(afterIndex - BACKUP_INDEX, maxBytes)
+                        instanceof Entries(var entries, long through, long term)) {
             var shifted =
                     entries.stream().map(entry -> new Entry(entry.index() + BACKUP_INDEX, entry.term(), entry.bytes()));
-            return new Entries(shifted.toList(), through + BACKUP_INDEX);
+            return new Entries(shifted.toList(), through + BACKUP_INDEX, term);
         }
         return new Trimmed();
     }
@@ -46,6 +47,11 @@ public final class RestoredLog implements ReplicatedLog {
     }
 
     @Override
+    public List<Integer> seats() {
+        return beneath.seats();
+    }
+
+    @Override
     public void append(byte[] entry) {
         beneath.append(entry);
     }
@@ -53,6 +59,16 @@ public final class RestoredLog implements ReplicatedLog {
     @Override
     public void seat(List<Member> seats) {
         beneath.seat(seats);
+    }
+
+    @Override
+    public void remember(long term, long index, List<Member> nodes) {
+        beneath.remember(term, index - BACKUP_INDEX, nodes);
+    }
+
+    @Override
+    public boolean hasRemembered() {
+        return beneath.hasRemembered();
     }
 
     @Override

@@ -51,5 +51,10 @@ final class InProcessLog implements ReplicatedLog {
     }
 
     @Override
+    public List<Integer> seats() {
+        return List.of();
+    }
+
+    @Override
     public void declareLost(int node) {}
 }

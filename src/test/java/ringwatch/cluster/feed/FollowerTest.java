@@ -14,12 +14,17 @@ import ringwatch.base.loop.ManualLoop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.cluster.ledger.Ledgers;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Leadership;
 import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.mesh.Statuses;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.store.Damaged;
 
@@ -36,6 +41,12 @@ class FollowerTest {
     private final Map<Integer, News> news = new HashMap<>();
     private final List<Mesh> meshes = new ArrayList<>();
     private long confirmed;
+
+    /** The follower holds shard 1. */
+    private final Ledger ledger = Ledgers.of(SELF + 1, 2);
+
+    private final Map<Integer, NodeStatus> statuses = new HashMap<>();
+    private LedgerState othersLedger = ledger.state();
 
     FollowerTest() {
         IntStream.range(0, SELF).forEach(this::startMember);
@@ -80,9 +91,70 @@ class FollowerTest {
     void givesUpItsDataWhenAllHaveTrimmed() {
         followMember(0);
 
-        IntStream.range(0, SELF).forEach(member -> news.put(member, new News(new ReplicatedLog.Trimmed(), 0)));
+        allHaveTrimmed();
+        statuses.put(3, Statuses.holding(3, 9, 1));
 
         assertThatThrownBy(() -> loop.runFor(Nanos.seconds(1))).isInstanceOf(Damaged.class);
+    }
+
+    @Test
+    void keepsItsDataThoughAllHaveTrimmedUntilAnotherNodeHasANewerCopy() {
+        followMember(0);
+        allHaveTrimmed();
+        statuses.put(2, Statuses.holding(2, 9, 0));
+        statuses.put(3, Statuses.holding(3, 5, 1));
+        loop.runFor(Nanos.seconds(10));
+
+        statuses.put(4, Statuses.holding(4, 9, 1));
+
+        assertThatThrownBy(() -> loop.runFor(Nanos.seconds(1))).isInstanceOf(Damaged.class);
+    }
+
+    @Test
+    void givesUpItsDataWhenItsShardsHaveMovedToNodesThatItDoesNotKnow() {
+        followMember(0);
+        var grown = Ledgers.of(9, 2);
+        var moved = new Placement(
+                1,
+                grown.placement().members(),
+                grown.placement().seats(),
+                List.of(List.of(0, 1, 2), List.of(6, 7, 8)),
+                List.of());
+        grown.apply(new Envelope.Opened(10, 1, 0, List.of(new Proposal.Place(moved)), 0));
+        othersLedger = grown.state();
+
+        allHaveTrimmed();
+
+        assertThatThrownBy(() -> loop.runFor(Nanos.seconds(1))).isInstanceOf(Damaged.class);
+    }
+
+    @Test
+    void takesEntriesOnlyFromALogThatHasTheSameTermWhereItsLedgerEnds() {
+        ledger.apply(new Envelope.Opened(5, 3, 0, List.of(), 0));
+        news.put(0, new News(new ReplicatedLog.Entries(List.of(entry(5, 3)), 5, 1), 100));
+        loop.runFor(Nanos.millis(200));
+        assertThat(confirmed).isEqualTo(5);
+
+        news.put(1, new News(new ReplicatedLog.Entries(List.of(entry(6, 4)), 6, 4), 100));
+
+        assertThatThrownBy(() -> loop.runFor(Nanos.seconds(1))).hasMessageContaining("Node 1 has another history");
+    }
+
+    @Test
+    void refusesASpanThatHasAnotherEntryWhereItsLedgerEnds() {
+        ledger.apply(new Envelope.Opened(5, 3, 0, List.of(), 0));
+
+        news.put(1, new News(new ReplicatedLog.Entries(List.of(entry(5, 2), entry(6, 4)), 6, 1), 100));
+
+        assertThatThrownBy(() -> loop.runFor(Nanos.seconds(1))).hasMessageContaining("Node 1 has another history");
+    }
+
+    private static ReplicatedLog.Entry entry(long index, long term) {
+        return new ReplicatedLog.Entry(index, term, Envelope.seal(0, List.of()));
+    }
+
+    private void allHaveTrimmed() {
+        IntStream.range(0, SELF).forEach(member -> news.put(member, new News(new ReplicatedLog.Trimmed(), 0)));
     }
 
     private void followMember(int member) {
@@ -98,6 +170,9 @@ class FollowerTest {
     private void startMember(int id) {
         var mesh = meshOf(id);
         meshes.add(mesh);
+        mesh.listen(Follower.LedgerCopy.class, loop, (_, _) -> {});
+        mesh.listen(
+                Follower.LedgerWanted.class, loop, (from, _) -> mesh.send(from, new Follower.LedgerCopy(othersLedger)));
         mesh.listen(FeedServer.Ahead.class, loop, (_, _) -> {});
         mesh.listen(FeedServer.Fetched.class, loop, (_, _) -> {});
         mesh.listen(FeedServer.Watch.class, loop, (from, watch) -> {
@@ -121,11 +196,11 @@ class FollowerTest {
     }
 
     private void startFollower() {
-        var ledger = Ledgers.ofNodes(SELF + 1);
         var mesh = meshOf(SELF);
         var leadership = new Leadership(mesh.self());
         var log = new NoSeat();
         var presence = new Presence(loop, mesh, ledger, leadership);
+        loop.every(Nanos.millis(10), () -> statuses.values().forEach(presence::hear));
         var _ = new FeedServer(loop, mesh, log, new RecentEntries(0));
         loop.every(
                 Nanos.millis(10),
@@ -182,6 +257,11 @@ class FollowerTest {
         @Override
         public long diskLagNanos() {
             return 0;
+        }
+
+        @Override
+        public List<Integer> seats() {
+            return List.of();
         }
 
         @Override

@@ -234,7 +234,7 @@ final class Appender extends LogAppenderBase {
      */
     private boolean install() {
         try {
-            var point = ((TrimPoint) getServer().getStateMachine().getStateMachineStorage()).pack();
+            var point = TrimPoint.of(getServer()).pack();
             for (var chunk : newInstallSnapshotRequests(UUID.randomUUID().toString(), point.file())) {
                 var request = chunk.toBuilder()
                         .setLastRaftConfigurationLogEntryProto(point.seats())
@@ -294,14 +294,8 @@ final class Appender extends LogAppenderBase {
         return (long) entry.getSerializedSize() + ENTRY_WEIGHT;
     }
 
-    /** Null below the trim point. */
     private @Nullable Place placeOf(long index) {
-        var point = trimPoint();
-        if (index <= point.index()) {
-            return index == point.index() ? point : null;
-        }
-        var entry = getRaftLog().getTermIndex(index);
-        return entry == null ? null : Place.of(entry);
+        return Replica.placeOf(getServer(), index);
     }
 
     private Place trimPoint() {

@@ -1,8 +1,10 @@
 package ringwatch.cluster.log.ratis;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.slf4j.Logger;
 import ringwatch.base.config.ClusterConfig;
@@ -22,12 +24,20 @@ record Context(
         Optional<MutualTls> tls,
         LogLoop loop,
         Founding founding,
+        Witness witness,
         Hazards hazards,
         FailureDetector detector,
         Logger logger,
         Runnable changed,
         IntConsumer handOver,
         Consumer<Throwable> fatal) {
+    /** Every node that this one has heard of, but for what the log says. Some may have left. */
+    List<Seat> knownNodes() {
+        return Stream.concat(Seat.of(config.members()).stream(), witness.newest().nodes().stream())
+                .distinct()
+                .toList();
+    }
+
     RaftGroupId group() {
         return RaftGroupId.valueOf(config.id());
     }

@@ -60,6 +60,7 @@ public final class ElectionDrill {
                     failed::completeExceptionally,
                     Hazards.NONE,
                     NOPLogger.NOP_LOGGER));
+            members.getLast().remember(0, 0, config.members());
         }
     }
 

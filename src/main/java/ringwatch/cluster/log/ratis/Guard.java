@@ -76,12 +76,11 @@ final class Guard {
      * A spare may have taken a seat and then lost its disk. If the whole cluster starts, the others wait for it before
      * anyone can name it. So it asks, until a leader has answered.
      */
-    Optional<Seat> findOwnSeat() throws InterruptedException {
-        if (unseated || !sinceRound.passed(LEADERLESS)) {
+    Optional<Seat> findOwnSeat() throws IOException, InterruptedException {
+        if (unseated || !context.witness().isTold() || !sinceRound.passed(LEADERLESS)) {
             return Optional.empty();
         }
-        var nothing = new GuardReport(context.node(), 0, Place.NOWHERE, seating, false, false, false);
-        noteSeat(survey(nothing, Seat.of(context.config().members()), GuardRule.NO_FENCE));
+        noteSeat(survey(GuardReport.ofSpare(context), List.of(), GuardRule.NO_FENCE));
         sinceRound.reset();
         return Seat.find(seating.everyone(), context.node());
     }
@@ -95,7 +94,7 @@ final class Guard {
         if (gate.isOpen() && replica.leader() != ReplicatedLog.NOBODY && replica.isSeated()) {
             unseated = false;
             sinceLeader.reset();
-        } else if ((isNamed || !unseated) && isDue()) {
+        } else if ((isNamed || !unseated) && context.witness().isTold() && isDue()) {
             round(replica, named, isNamed);
             sinceRound.reset();
         }
@@ -142,6 +141,13 @@ final class Guard {
                         nodes,
                         ruling,
                         "The log waits, since the folders of nodes {} are empty and the cluster is not new. Put their data back, or restore a backup");
+            case GuardRule.Outdated(var witnesses, var unheard) -> {
+                waitingFor = unheard;
+                complain(
+                        witnesses,
+                        ruling,
+                        "The log waits, since nodes {} have seen entries that no member in reach holds. Start all nodes. If they run, put their newest data back, or restore a backup");
+            }
         }
     }
 
@@ -167,15 +173,23 @@ final class Guard {
 
     private void waitFor(List<Integer> nodes, GuardRule.Ruling ruling, String complaint) {
         waitingFor = nodes;
+        complain(nodes, ruling, complaint);
+    }
+
+    private void complain(List<Integer> nodes, GuardRule.Ruling ruling, String complaint) {
         if (sinceStart.passed(COMPLAIN_AFTER) && !ruling.equals(complainedOf)) {
             complainedOf = ruling;
             context.logger().warn(complaint, nodes);
         }
     }
 
-    /** Asks the members, and any further ones that their answers name, until all have answered or enough have. */
+    /**
+     * Asks the members, and any further ones that their answers name, until all have answered or enough have. Until this member
+     * counts it asks all other nodes too, since the seats may be theirs by now.
+     */
     private GuardRule survey(GuardReport own, List<Seat> also, long fence) throws InterruptedException {
         var began = new Stopwatch();
+        var knownNodes = context.knownNodes();
         var asked = new HashSet<>(Set.of(context.node()));
         var reports = new HashMap<Integer, GuardReport>();
         var answers = new LinkedBlockingQueue<Optional<GuardReport>>();
@@ -183,15 +197,15 @@ final class Guard {
             var survey = new GuardRule(own, Map.copyOf(reports), Set.copyOf(lost), fence);
             var known = seating;
             seating = survey.seating().orElse(known);
-            Stream.of(known.everyone(), seating.everyone(), also)
-                    .flatMap(List::stream)
-                    .forEach(seat -> {
-                        if (asked.add(seat.node())) {
-                            var _ = peers.ask(seat, fence)
-                                    .whenComplete((report, _) ->
-                                            answers.add(Objects.requireNonNullElse(report, Optional.empty())));
-                        }
-                    });
+            var members = Stream.of(known.everyone(), seating.everyone(), also);
+            var everybody = own.counts() ? members : Stream.concat(members, Stream.of(knownNodes, survey.everyNode()));
+            everybody.flatMap(List::stream).forEach(seat -> {
+                if (asked.add(seat.node())) {
+                    var _ = peers.ask(seat, fence)
+                            .whenComplete(
+                                    (report, _) -> answers.add(Objects.requireNonNullElse(report, Optional.empty())));
+                }
+            });
             if (answered == asked.size() || (began.passed(GRACE) && survey.rule(seating) instanceof GuardRule.Floor)) {
                 return survey;
             }

@@ -18,6 +18,10 @@ import ringwatch.base.config.ClusterConfig;
  * So the three must have left its term: they are <em>fenced</em> to a higher one, unless they already follow a leader
  * that has itself reported.
  *
+ * <p>Three of any five former members saw their seats begin to move, and at most two disks are bad at once. The third shows the
+ * move in its log, or, if it has had a bad disk since, a {@link Landmark} beyond it. So only the newest seats can pass. A member
+ * that is declared lost uses up that margin, so then every node must be heard or declared lost.
+ *
  * @param others the reports that came, by node
  * @param lost the members whose disks an operator has given up
  * @param fence the term that this round asked the others to move to, or {@link #NO_FENCE}
@@ -40,7 +44,20 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
     /** More disks are empty than a committed entry is sure to survive. */
     record Emptied(List<Integer> nodes) implements Ruling {}
 
-    /** The seats according to the most advanced log. Were there later ones, those logs would show the move begin. */
+    /** Some nodes have seen a committed entry that all these seats lack. */
+    record Outdated(List<Integer> witnesses, List<Integer> unheard) implements Ruling {}
+
+    /** The cluster's nodes, according to the one that has seen most. */
+    List<Seat> everyNode() {
+        return reports()
+                .map(GuardReport::seen)
+                .max(Comparator.comparing(Landmark::place)
+                        .thenComparingInt(seen -> seen.nodes().size()))
+                .orElseThrow()
+                .nodes();
+    }
+
+    /** The seats according to the most advanced log. */
     Optional<Seating> seating() {
         return reports()
                 .filter(report -> !report.seating().current().isEmpty())
@@ -50,13 +67,17 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
     }
 
     Ruling rule(Seating seating) {
-        long term = reports()
+        // What only a node without a seat holds was never committed, and no member could reach such a floor.
+        var seated = reports()
+                .filter(report -> report.equals(own) || seating.holds(report.node()))
+                .toList();
+        long term = seated.stream()
                 .mapToLong(report -> Math.max(report.term(), report.last().term()))
                 .max()
                 .orElseThrow();
         for (var seats : seating.electorates()) {
             if (!allAnswered(seats) && counting(seats, 0) < MAJORITY) {
-                return new Unheard(nodes(seats, node -> !answered(node) && !lost.contains(node)));
+                return new Unheard(unheard(seats));
             }
             var emptied = nodes(seats, node -> !lost.contains(node) && lostItsDisk(node));
             if (emptied.size() >= MAJORITY) {
@@ -65,13 +86,31 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
             if (!allAnswered(seats) && counting(seats, settledTerm(term)) < MAJORITY) {
                 return new Fence(term + 1);
             }
+            if (restsOnTheOperatorsWord(seats) && !unheard(everyNode()).isEmpty()) {
+                return new Unheard(unheard(everyNode()));
+            }
         }
-        if (!own.founder() && reports().allMatch(GuardReport::isEmpty)) {
+        if (!own.founder() && seated.stream().allMatch(GuardReport::isEmpty)) {
             return new Emptied(nodes(seating.current(), this::lostItsDisk));
         }
-        return new Floor(
-                term,
-                reports().map(GuardReport::last).max(Comparator.naturalOrder()).orElseThrow());
+        var last = seated.stream()
+                .map(GuardReport::last)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        var witnesses = reports()
+                .filter(report -> last.isBelow(report.seen().place()))
+                .map(GuardReport::node)
+                .sorted()
+                .toList();
+        return witnesses.isEmpty() ? new Floor(term, last) : new Outdated(witnesses, unheard(everyNode()));
+    }
+
+    private boolean restsOnTheOperatorsWord(List<Seat> seats) {
+        return counting(seats, 0) < MAJORITY && !seats.stream().map(Seat::node).allMatch(this::answered);
+    }
+
+    private List<Integer> unheard(List<Seat> among) {
+        return nodes(among, node -> !answered(node) && !lost.contains(node));
     }
 
     /** A term in which the silent members cannot have led before this start. */
@@ -83,8 +122,7 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
     }
 
     private boolean allAnswered(List<Seat> seats) {
-        return nodes(seats, this::answered).size() >= MAJORITY
-                && nodes(seats, node -> !answered(node) && !lost.contains(node)).isEmpty();
+        return nodes(seats, this::answered).size() >= MAJORITY && unheard(seats).isEmpty();
     }
 
     private long counting(List<Seat> seats, long fromTerm) {

@@ -322,6 +322,7 @@ final class Inbox {
                         info.getCurrentTerm(),
                         Replica.last(division),
                         Seating.of(division.getRaftConf()),
+                        context.witness().testify(),
                         founder,
                         counts,
                         info.isLeader());

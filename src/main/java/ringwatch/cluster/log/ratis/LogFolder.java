@@ -14,7 +14,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
 
-/** One member's files: Ratis's folder for the cluster, a lock, and whatever was found damaged. */
+/** One member's files: Ratis's folder for the cluster, the {@link Witness}'s file, a lock, and whatever was found damaged. */
 final class LogFolder implements AutoCloseable {
     private final Path root;
     private final Path group;
@@ -40,7 +40,7 @@ final class LogFolder implements AutoCloseable {
     }
 
     LogFolder(Path folder, UUID cluster) throws IOException {
-        root = Files.createDirectories(folder.toAbsolutePath().normalize());
+        root = Folders.create(folder.toAbsolutePath().normalize());
         group = root.resolve(cluster.toString());
         lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) {
@@ -67,6 +67,10 @@ final class LogFolder implements AutoCloseable {
 
     Path incoming() {
         return group.resolve("tmp");
+    }
+
+    Path landmark() {
+        return group.resolveSibling(group.getFileName() + ".seen");
     }
 
     DamagedLogs damaged() {

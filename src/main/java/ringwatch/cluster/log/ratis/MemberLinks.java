@@ -25,7 +25,7 @@ final class MemberLinks {
                 seat.node(),
                 node -> new Link(
                         context.loop(),
-                        Seat.find(Seat.of(context.config().members()), node).orElse(seat),
+                        Seat.find(context.knownNodes(), node).orElse(seat),
                         new Message.Hello(context.config().id().toString(), context.node(), seat.node()),
                         context.tls().map(MutualTls::connecting)));
     }

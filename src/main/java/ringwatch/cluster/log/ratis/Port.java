@@ -37,6 +37,10 @@ final class Port implements AutoCloseable {
         channels = new DefaultChannelGroup(context.loop().sockets(), true);
     }
 
+    static InetSocketAddress addressOf(Seat self, Context context) {
+        return new InetSocketAddress(self.host(), context.hazards().listeningPort(self.port()));
+    }
+
     void open(InetSocketAddress address) throws IOException {
         var bound = new ServerBootstrap()
                 .group(context.loop().sockets())

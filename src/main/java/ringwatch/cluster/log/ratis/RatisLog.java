@@ -57,8 +57,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             Founding founding,
             Consumer<Throwable> fatal,
             Hazards hazards,
-            Logger logger) {
+            Logger logger)
+            throws IOException {
         this.fatal = fatal;
+        var witness = new Witness(folder.landmark());
         context = new Context(
                 config,
                 node,
@@ -66,6 +68,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 tls.map(MutualTls::of),
                 new LogLoop(this::fail),
                 founding,
+                witness,
                 hazards,
                 new FailureDetector(System.nanoTime()),
                 logger,
@@ -144,6 +147,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         return new State(term, sameTerm ? leader : NOBODY, seated, seated && gate.counts(), guard.waitingFor());
     }
 
+    @Override
+    public List<Integer> seats() {
+        var running = keeper.replica();
+        return running == null ? List.of() : running.committedSeats();
+    }
+
     /** The caller gives up the array. */
     @Override
     public void append(byte[] entry) {
@@ -179,6 +188,16 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         Invariant.check(
                 seats.stream().map(Member::id).distinct().count() == ClusterConfig.LOG_SEATS, "the log has five seats");
         named = Seat.of(seats);
+    }
+
+    @Override
+    public void remember(long term, long index, List<Member> nodes) {
+        context.witness().see(new Landmark(term > 0 ? new Place(term, index) : Place.NOWHERE, Seat.of(nodes)));
+    }
+
+    @Override
+    public boolean hasRemembered() {
+        return context.witness().isStored();
     }
 
     @Override
@@ -272,10 +291,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 keeping.join(Settings.CALL_TIMEOUT.multipliedBy(5));
             }
             gate.shut();
-            var running = keeper.replica();
-            if (running != null) {
-                running.close();
-            }
+            keeper.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (InterruptedException e) {

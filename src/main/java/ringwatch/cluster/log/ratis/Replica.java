@@ -41,7 +41,7 @@ final class Replica implements AutoCloseable {
     }
 
     static Replica start(Context context, Seat self, Gate gate, MemberLinks peers) throws IOException {
-        Inspection.repair(context.folder(), Seat.of(context.config().members()));
+        Inspection.repair(context.folder(), context.knownNodes());
         var first = Seating.first(context.config());
         // A spare starts with no members, and learns them from the log.
         var members = first.holds(self.node()) ? first.current() : List.<Seat>of();
@@ -80,6 +80,16 @@ final class Replica implements AutoCloseable {
         return point == null ? Place.NOWHERE : Place.of(point.getTermIndex());
     }
 
+    /** Null below the trim point, and past the log's end. */
+    static @Nullable Place placeOf(RaftServer.Division division, long index) {
+        var point = trimPoint(division);
+        if (index <= point.index()) {
+            return index == point.index() ? point : null;
+        }
+        var entry = division.getRaftLog().getTermIndex(index);
+        return entry == null ? null : Place.of(entry);
+    }
+
     /** Ratis may close the log at any moment. */
     Optional<Place> lastIfOpen() {
         try {
@@ -103,6 +113,10 @@ final class Replica implements AutoCloseable {
 
     Seating seating() {
         return Seating.of(division.getRaftConf());
+    }
+
+    List<Integer> committedSeats() {
+        return TrimPoint.of(division).lastSeated();
     }
 
     boolean isSeated() {
@@ -130,9 +144,7 @@ final class Replica implements AutoCloseable {
         while (through < committed && (entries.isEmpty() || bytes < maxBytes)) {
             var entry = entryAboveTrimPoint(log, through + 1);
             if (entry == null) {
-                return through == afterIndex
-                        ? new ReplicatedLog.Trimmed()
-                        : new ReplicatedLog.Entries(entries, through);
+                return through == afterIndex ? new ReplicatedLog.Trimmed() : span(afterIndex, entries, through);
             }
             if (entry.hasStateMachineLogEntry()) {
                 var data = entry.getStateMachineLogEntry().getLogData().toByteArray();
@@ -141,7 +153,13 @@ final class Replica implements AutoCloseable {
             }
             through++;
         }
-        return new ReplicatedLog.Entries(entries, through);
+        return span(afterIndex, entries, through);
+    }
+
+    private ReplicatedLog.Entries span(long afterIndex, List<ReplicatedLog.Entry> entries, long through) {
+        var previous = through > afterIndex ? placeOf(division, afterIndex) : null;
+        return new ReplicatedLog.Entries(
+                entries, through, previous == null ? ReplicatedLog.Entries.UNKNOWN_TERM : previous.term());
     }
 
     /** The point may pass the entry at any moment, so it is checked after a failure too. */

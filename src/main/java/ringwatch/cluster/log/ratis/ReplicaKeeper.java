@@ -3,6 +3,7 @@ package ringwatch.cluster.log.ratis;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Invariant;
 
 /**
- * Keeps a {@link Replica} running while this node has a seat, guards it and trims it. One thread takes the steps, which
+ * Keeps a {@link Replica} running while this node has a seat, guards it and trims it. Until then it answers the members' guards
+ * itself. One thread takes the steps, which
  * may wait for a disk or the network. Any thread may call the rest.
  */
 final class ReplicaKeeper {
@@ -23,6 +25,7 @@ final class ReplicaKeeper {
     private final Guard guard;
     private final AtomicLong trimAsked = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
     private volatile @Nullable Replica replica;
+    private volatile @Nullable Port asSpare;
     private boolean founded;
     private boolean isWhole;
 
@@ -43,6 +46,7 @@ final class ReplicaKeeper {
     }
 
     void step(List<Seat> named) throws IOException, InterruptedException {
+        context.witness().store();
         var running = replica;
         if (running == null) {
             startIfNeeded(named);
@@ -83,11 +87,45 @@ final class ReplicaKeeper {
                 : context.config().firstSeats();
         var self = Seat.find(named, context.node()).or(() -> Seat.find(Seat.of(expected), context.node()));
         if (self.isEmpty()) {
+            listenAsSpare();
             self = guard.findOwnSeat();
         }
         if (self.isPresent()) {
+            endListeningAsSpare();
             guard.onStart();
             replica = Replica.start(context, self.get(), gate, peers);
+        }
+    }
+
+    private void listenAsSpare() throws IOException {
+        if (asSpare == null) {
+            var port = new Port(context, (from, frame) -> {
+                if (!(frame.message() instanceof Message.Ask
+                        && context.hazards().hears(from))) {
+                    throw new RaftException("This node has no seat");
+                }
+                return CompletableFuture.completedFuture(new Message.Reported(GuardReport.ofSpare(context)));
+            });
+            asSpare = port;
+            port.open(Port.addressOf(
+                    Seat.find(context.knownNodes(), context.node()).orElseThrow(), context));
+        }
+    }
+
+    private void endListeningAsSpare() {
+        var port = asSpare;
+        if (port != null) {
+            port.close();
+            asSpare = null;
+        }
+    }
+
+    /** Once the steps have ended. */
+    void close() throws IOException {
+        endListeningAsSpare();
+        var running = replica;
+        if (running != null) {
+            running.close();
         }
     }
 

@@ -89,7 +89,7 @@ final class Rpc implements RaftServerRpc {
         this.inbox = inbox;
         appenders = new Appenders(context);
         port = new Port(context, inbox::answer);
-        address = new InetSocketAddress(self.host(), context.hazards().listeningPort(self.port()));
+        address = Port.addressOf(self, context);
     }
 
     static Rpc of(RaftServer.Division division) {

@@ -4,14 +4,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -47,6 +52,10 @@ final class TrimPoint implements StateMachineStorage {
         this.folder = folder;
     }
 
+    static TrimPoint of(RaftServer.Division division) {
+        return (TrimPoint) division.getStateMachine().getStateMachineStorage();
+    }
+
     /** Where the log is trimmed, by the names of the files. */
     Place newest() throws IOException {
         return LogFolder.list(folder).stream()
@@ -76,6 +85,16 @@ final class TrimPoint implements StateMachineStorage {
     /** From any thread. */
     void onSeatsCommitted(long index, RaftConfigurationProto committed) {
         seats.put(index, committed);
+    }
+
+    /** From any thread: the nodes in the last seats that are known to be committed, of both sets during a move. */
+    List<Integer> lastSeated() {
+        return Stream.ofNullable(seats.lastEntry())
+                .map(Map.Entry::getValue)
+                .flatMap(last -> Stream.concat(last.getPeersList().stream(), last.getOldPeersList().stream()))
+                .map(peer -> Seat.node(RaftPeerId.valueOf(peer.getId())))
+                .distinct()
+                .toList();
     }
 
     /** Durably moves the point up, to an entry that Ratis has applied. */

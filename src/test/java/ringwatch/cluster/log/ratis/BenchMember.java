@@ -51,6 +51,7 @@ final class BenchMember {
                     LoggerFactory.getLogger(BenchMember.class).error("Stopping", failure);
                     Runtime.getRuntime().halt(1);
                 });
+        log.remember(0, 0, members);
         var member = new BenchMember(log, node);
         Thread.ofPlatform().daemon().start(member::append);
         var reader = Thread.ofPlatform().daemon().start(member::read);

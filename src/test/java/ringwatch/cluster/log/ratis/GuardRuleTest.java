@@ -76,6 +76,29 @@ class GuardRuleTest {
         assertThat(survey.rule(moving)).isEqualTo(new GuardRule.Unheard(List.of(4)));
     }
 
+    @Test
+    void aLongerLogOfANodeWithoutASeatRaisesNoFloorThatNoMemberCouldReach() {
+        assertThat(rule(
+                        GuardRule.NO_FENCE,
+                        started(1, OLD),
+                        started(2, OLD),
+                        started(3, OLD),
+                        started(4, OLD),
+                        started(5, NEW)))
+                .isEqualTo(new GuardRule.Floor(2, OLD));
+    }
+
+    @Test
+    void aLogMustReachEachLandmarkByTermAndNotOnlyByIndex() {
+        var healed = new GuardReport(
+                4, 0, Place.NOWHERE, SEATING, new Landmark(NEW, seats(0, 1, 2, 3, 4, 5)), false, false, false);
+
+        assertThat(rule(GuardRule.NO_FENCE, started(1, OLD), started(2, OLD), started(3, OLD), healed))
+                .isEqualTo(new GuardRule.Outdated(List.of(4), List.of(5)));
+        assertThat(rule(GuardRule.NO_FENCE, started(1, OLD), started(2, OLD), started(3, NEW), healed))
+                .isEqualTo(new GuardRule.Floor(3, NEW));
+    }
+
     private static GuardRule.Ruling rule(long fence, GuardReport... others) {
         return survey(fence, others).rule(SEATING);
     }
@@ -89,15 +112,15 @@ class GuardRuleTest {
     }
 
     private static GuardReport started(int node, Place last) {
-        return new GuardReport(node, last.term(), last, SEATING, false, false, false);
+        return new GuardReport(node, last.term(), last, SEATING, Landmark.NONE, false, false, false);
     }
 
     private static GuardReport follower(int node, long term) {
-        return new GuardReport(node, term, NEW, SEATING, false, true, false);
+        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, false, true, false);
     }
 
     private static GuardReport leader(int node, long term) {
-        return new GuardReport(node, term, NEW, SEATING, false, true, true);
+        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, false, true, true);
     }
 
     private static List<Seat> seats(int... nodes) {

@@ -38,7 +38,7 @@ import ringwatch.base.config.Credentials;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.log.ReplicatedLog;
 
-/** Six nodes in one process, on real sockets and files: five with seats, and a spare. */
+/** Nodes in one process, on real sockets and files: five with seats, and spares. */
 final class Members implements AutoCloseable {
     static final int SPARE = 5;
     static final List<Integer> FIVE = List.of(0, 1, 2, 3, 4);
@@ -58,9 +58,13 @@ final class Members implements AutoCloseable {
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
     Members(Path root) throws IOException {
+        this(root, SPARE + 1);
+    }
+
+    Members(Path root, int nodes) throws IOException {
         this.root = root;
         var members = new ArrayList<Member>();
-        for (int node = 0; node <= SPARE; node++) {
+        for (int node = 0; node < nodes; node++) {
             members.add(new Member(node, "127.0.0.1", freePort() - 2, true));
             Files.createFile(marker(node));
         }
@@ -181,6 +185,18 @@ final class Members implements AutoCloseable {
                         failures::add,
                         hazards,
                         LoggerFactory.getLogger(RatisLog.class)));
+        log(node).remember(0, 0, List.of());
+    }
+
+    List<Member> all() {
+        return config.members();
+    }
+
+    /** As a node does before it is ready, having read all that a member has. */
+    void catchUp(int node, int member) {
+        var last = entries(member).getLast();
+        log(node).remember(last.term(), last.index(), all());
+        await("node " + node + " has remembered", log(node)::hasRemembered);
     }
 
     void stop(int node) {
@@ -268,6 +284,15 @@ final class Members implements AutoCloseable {
     void seat(List<Integer> told, List<Integer> seats) {
         told.forEach(
                 node -> log(node).seat(seats.stream().map(config.members()::get).toList()));
+    }
+
+    void moveSeats(List<Integer> seats) {
+        seat(seats);
+        await(
+                "the seats are " + seats,
+                () -> seats.stream()
+                        .allMatch(node -> Set.copyOf(log(node).seats()).equals(Set.copyOf(seats))));
+        awaitCounting(seats);
     }
 
     List<Integer> leaders(List<Integer> among) {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.cluster.log.ratis.Members.FIVE;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import ringwatch.KnownBug;
 
 /** In most of these an entry is committed on a, b and c alone, and then some of those forget it. */
 class OldDisksTest extends OnMembers {
@@ -148,6 +150,23 @@ class OldDisksTest extends OnMembers {
 
         rest.forEach(node -> members.log(node).declareLost(a));
         assertLogHolds(rest, "first");
+    }
+
+    /** To the four, this is the same as two old disks and a late holder of an entry, where they must wait. */
+    @Test
+    @KnownBug("After all members have stopped, the log waits for a dead one until it is declared lost")
+    void fourMembersGoOnByThemselvesAfterAllHaveStopped() {
+        members.stop(FIVE);
+        var rest = List.of(b, c, d, e);
+        members.start(rest);
+        members.await(
+                "each has passed the guard or waits",
+                () -> rest.stream()
+                        .map(node -> members.log(node).state())
+                        .allMatch(state -> state.counts() || state.waitingFor().equals(List.of(a))));
+
+        Members.pause(Duration.ofSeconds(2));
+        assertThat(members.leaders(rest)).isNotEmpty();
     }
 
     @Test

@@ -22,13 +22,17 @@ abstract class OnMembers {
 
     @BeforeEach
     void found(@TempDir Path root) throws IOException {
-        members = new Members(root);
+        members = new Members(root, nodes());
         var order = members.found();
         a = order.get(0);
         b = order.get(1);
         c = order.get(2);
         d = order.get(3);
         e = order.get(4);
+    }
+
+    int nodes() {
+        return Members.SPARE + 1;
     }
 
     @AfterEach
