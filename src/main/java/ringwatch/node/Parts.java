@@ -46,6 +46,7 @@ import ringwatch.pipeline.check.trail.LegCacheFiles;
 import ringwatch.pipeline.check.trail.LegExchange;
 import ringwatch.pipeline.check.trail.RingCheck;
 import ringwatch.pipeline.ingest.Admission;
+import ringwatch.pipeline.ingest.Amendments;
 import ringwatch.pipeline.ingest.Headroom;
 import ringwatch.pipeline.ingest.Ingest;
 import ringwatch.pipeline.ingest.Intake;
@@ -181,8 +182,8 @@ final class Parts {
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
         var clock = new ClusterClock(
                 id, machine::wallMicros, () -> ledger.placement().seats());
-        sequencer =
-                new Sequencer(front, mesh, machine.log(), ledger, clock, pace.entryGapNanos(), pace.entriesUnderWay());
+        sequencer = new Sequencer(
+                front, mesh, machine.log(), ledger, clock, presence, pace.entryGapNanos(), pace.entriesUnderWay());
         follower =
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
         var serveLoop = machine.loop("serve");
@@ -220,6 +221,7 @@ final class Parts {
                 front,
                 ledger,
                 outbox,
+                new Amendments(front, ledger, outbox, keyring::adminTokenHash),
                 new Headroom(id, ledger, presence, outbox, machine.maxBacklogBytes(), machine::isHeapNearlyFull),
                 new Admission(
                         front,

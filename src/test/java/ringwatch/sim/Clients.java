@@ -107,8 +107,8 @@ final class Clients {
         begin(events, chunk);
         host.call(
                 node -> chunk == null
-                        ? node.intake().save(events)
-                        : node.intake().load(chunk, events),
+                        ? node.intake().save(host.amendment(events))
+                        : node.intake().load(chunk, host.amendment(events)),
                 answer -> {
                     var receipt = answer.orElseGet(Receipt.Unknown::new);
                     checkers.accept(new Seen.Receipted(host.id, events, chunk, receipt));

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +97,21 @@ class ClocksTest {
 
         assertThat(cluster.log.leader()).isEqualTo(leader);
         assertThat(cluster.witness.cutoff.edges()).isZero();
+    }
+
+    @Test
+    void anOutageOfAllShardsUnderALogThatRunsOnAgesLittle() {
+        var hub = SimulatedCluster.withSeed(1, new Shape(8, 5, 8, ofMillis(500), Duration.ofMinutes(10)));
+        hub.retain(new Retention(10_000_000, 10_000_000));
+        hub.save(List.of(hub.world.harmless()));
+        hub.runFor(ofSeconds(1));
+
+        hub.witness.placement().holders().forEach(id -> hub.faults.kill(hub.hosts.get(id)));
+        hub.runFor(ofSeconds(20));
+        assertThat(hub.witness.cutoff.edges()).isZero();
+
+        hub.faults.healAll();
+        hub.runUntil("it is forgotten in its time", () -> hub.witness.cutoff.edges() > 0);
     }
 
     private void assertNextStampIsTrue() {

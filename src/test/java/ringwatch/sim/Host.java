@@ -12,9 +12,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Event;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.reads.FailureLog;
 import ringwatch.node.Node;
+import ringwatch.pipeline.ingest.Amendment;
+import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.write.ShardPages;
 import ringwatch.serve.Service;
 import ringwatch.store.Damaged;
@@ -171,6 +174,11 @@ final class Host {
                 }
             });
         });
+    }
+
+    /** From the admin, in a request that has just been read. */
+    Amendment amendment(List<Event> events) {
+        return new Amendment(events, new Author(config.adminTokenHash(), machine.monotonicNanos(), () -> true));
     }
 
     SimulatedMachine machine() {

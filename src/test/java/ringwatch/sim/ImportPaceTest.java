@@ -81,7 +81,7 @@ class ImportPaceTest {
         var rows = new ArrayList<Event>();
         Stream.generate(cluster.world::harmless).limit(CHUNK_ROWS).forEach(row -> rows.add(new Event.History(row)));
         var chunk = new Chunk("history", chunks++);
-        host.call(node -> node.intake().load(chunk, rows), receipt -> {
+        host.call(node -> node.intake().load(chunk, host.amendment(rows)), receipt -> {
             assertThat(receipt).containsInstanceOf(Receipt.Loaded.class);
             loadedRows += CHUNK_ROWS;
             if (importing) {

@@ -63,7 +63,10 @@ class OperatorGetsThroughTest {
 
     private Receipt save(Event event) {
         var receipts = new ArrayList<Receipt>();
-        cluster.leader().call(node -> node.intake().save(List.of(event)), answer -> receipts.add(answer.orElseThrow()));
+        var host = cluster.leader();
+        host.call(
+                node -> node.intake().save(host.amendment(List.of(event))),
+                answer -> receipts.add(answer.orElseThrow()));
         cluster.runUntil("it is answered", () -> !receipts.isEmpty());
         return receipts.getFirst();
     }

@@ -81,6 +81,10 @@ public final class Aging {
                 turns ? position : inForce.generationSince()));
     }
 
+    long leaderMicros() {
+        return leaderMicros;
+    }
+
     void set(Retention next) {
         retention = next;
     }
@@ -88,9 +92,10 @@ public final class Aging {
     /** Before an entry takes effect. Two leaders' clocks cannot be compared, so the time between them does not count. */
     void onEntry(Envelope.Opened entry, boolean hasNewLeader, Supplier<Progress> progress) {
         long before = clockMicros;
-        var uptimeMicros = entry.uptimeMicros();
-        long entryMicros = uptimeMicros.orElse(entry.wallMicros());
-        long longestMicros = uptimeMicros.isPresent() ? LONGEST_STEP_MICROS : LONGEST_WALL_STEP_MICROS;
+        var uptime = entry.uptime();
+        long entryMicros = uptime.map(Proposal.Uptime::micros).orElse(entry.wallMicros());
+        long longestMicros =
+                uptime.map(known -> known.isServing() ? LONGEST_STEP_MICROS : 0).orElse(LONGEST_WALL_STEP_MICROS);
         clockMicros += hasNewLeader ? 0 : Math.clamp(entryMicros - leaderMicros, 0, longestMicros);
         leaderMicros = entryMicros;
         if (clockMicros - marks.getLast().clockMicros >= MARK_EVERY_MICROS) {

@@ -6,7 +6,14 @@ import ringwatch.base.model.Saved;
 
 /** What an entry meant, once the ledger has set aside all that was repeated or stale. */
 public sealed interface Change
-        permits Change.Accepted, Change.OutOfTurn, Change.Announced, Rows, Alerted, Change.Placed, Change.Trimmed {
+        permits Change.Accepted,
+                Change.OutOfTurn,
+                Change.Lapsed,
+                Change.Announced,
+                Rows,
+                Alerted,
+                Change.Placed,
+                Change.Trimmed {
     /**
      * Batches counted, and these are their events in order. A batch has none if it was empty, or a chunk that was saved before.
      *
@@ -20,6 +27,9 @@ public sealed interface Change
 
     /** A batch came before one that its sender had sent earlier, which is therefore lost. Neither is saved. */
     record OutOfTurn(BatchId id) implements Change {}
+
+    /** A batch came in its turn, but its {@link Proviso} no longer held. It is not saved, now or ever. */
+    record Lapsed(BatchId id) implements Change {}
 
     /** A notice covered more: these events, leaving out the void ones. */
     record Announced(long through, long[] voids, List<Saved> events) implements Change {}

@@ -3,6 +3,7 @@ package ringwatch.cluster.ledger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -38,11 +39,13 @@ final class Conditions {
         }
     }
 
-    /** The changes through the announced position, and then all later events. */
-    SavedEvents before(SavedEvents unannounced, long announcedThrough) {
+    /** The changes and the actions through the announced position, and then all later events. */
+    SavedEvents before(Stream<Saved> actions, SavedEvents unannounced, long announcedThrough) {
         var stretches = new ArrayList<SavedEvents.Stretch>();
         Stream.concat(
-                        changes.stream()
+                        Stream.concat(changes.stream(), actions)
+                                .distinct()
+                                .sorted(Comparator.comparingLong(Saved::position))
                                 .filter(saved -> saved.position() <= announcedThrough)
                                 .map(saved -> SavedEvents.of(List.of(saved))),
                         Stream.of(unannounced))

@@ -2,7 +2,7 @@ package ringwatch.cluster.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.wire.Codec;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -22,10 +22,10 @@ public record Envelope(int format, long wallMicros, List<byte[]> proposals) {
         }
 
         /** Empty in the formats before 6. */
-        OptionalLong uptimeMicros() {
-            return !proposals.isEmpty() && proposals.getLast() instanceof Proposal.Uptime(long micros)
-                    ? OptionalLong.of(micros)
-                    : OptionalLong.empty();
+        Optional<Proposal.Uptime> uptime() {
+            return !proposals.isEmpty() && proposals.getLast() instanceof Proposal.Uptime uptime
+                    ? Optional.of(uptime)
+                    : Optional.empty();
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
@@ -35,6 +36,7 @@ public final class Ledger {
     private OwedChecks owed;
     private Repeats repeats;
     private Conditions conditions;
+    private RecentActions actions;
     private Policy policy;
     private Aging aging;
     private Cutoff announcedCutoff;
@@ -58,6 +60,8 @@ public final class Ledger {
         owed = new OwedChecks(state.decisions());
         repeats = new Repeats(state.seen());
         conditions = new Conditions(state.kept());
+        actions = new RecentActions();
+        state.kept().forEach(actions::note);
         policy = state.policy();
         aging = new Aging(state.aging());
         announcedCutoff = state.announcedCutoff();
@@ -72,7 +76,7 @@ public final class Ledger {
                 lastPosition,
                 lastStampMicros,
                 announcedThrough,
-                conditions.before(unannounced.all(), announcedThrough),
+                conditions.before(actions.all(), unannounced.all(), announcedThrough),
                 owed.state(),
                 repeats.state(),
                 policy,
@@ -99,6 +103,8 @@ public final class Ledger {
             switch (proposal) {
                 case Proposal.Transfers(var packed) -> save(packed, wallMicros, changes);
                 case Proposal.Batch batch -> save(batch, wallMicros, changes);
+                case Proposal.Provided(var batch, var proviso) when holds(proviso) -> save(batch, wallMicros, changes);
+                case Proposal.Provided(var batch, var _) -> lapse(batch.id(), changes);
                 case Proposal.Notice notice -> announce(notice, wallMicros, changes);
                 case Proposal.Judged judged -> owed.onJudged(new Outcomes(judged), moment);
                 case Proposal.Overdue(long through) -> owed.onOverdue(through, moment);
@@ -172,6 +178,32 @@ public final class Ledger {
 
     public List<Integer> chunksOf(String fileDigest) {
         return repeats.chunksOf(fileDigest);
+    }
+
+    /** One that ends this long after the last entry was made, and so no later than this long from now. */
+    public Proviso proviso(long lifeMicros, @Nullable String tokenHash, @Nullable Premise premise) {
+        return new Proviso(term, aging.leaderMicros() + lifeMicros, tokenHash, premise);
+    }
+
+    public boolean holds(@Nullable Premise premise) {
+        return switch (premise) {
+            case null -> true;
+            case Premise.RetentionIs(var retention) -> retention.equals(aging.retention());
+            case Premise.Untouched untouched -> actions.holds(untouched);
+        };
+    }
+
+    private boolean holds(Proviso proviso) {
+        return proviso.term() == term
+                && aging.leaderMicros() <= proviso.untilMicros()
+                && (proviso.tokenHash() == null || grants.containsKey(proviso.tokenHash()))
+                && holds(proviso.premise());
+    }
+
+    private void lapse(BatchId id, List<Change> changes) {
+        if (isInTurn(id.sender(), id.sequence(), changes)) {
+            changes.add(new Change.Lapsed(id));
+        }
     }
 
     private void age(Envelope.Opened entry, List<Change> changes) {
@@ -274,6 +306,7 @@ public final class Ledger {
                 grants = byHash(
                         grants().stream().filter(grant -> !grant.tokenHash().equals(hash)));
             case Event.RetentionChanged(var retention) -> aging.set(retention);
+            case Event.Acted _ -> actions.note(saved);
             default -> policy = policy.after(saved);
         }
     }

@@ -17,7 +17,7 @@ import ringwatch.cluster.log.RestoredLog;
 /**
  * The whole ledger after the entry at an index: what a checkpoint stores, and what an empty node starts from.
  *
- * @param kept the announced events that {@link Conditions} still needs, and then all that are not announced
+ * @param kept the announced events that {@link Conditions} and {@link RecentActions} still need, and then all that are not announced
  */
 public record LedgerState(
         long index,

@@ -52,6 +52,13 @@ public sealed interface Proposal {
         }
     }
 
-    /** Ends each entry since format 6: the leader's monotonic clock, which can be compared only within a term. */
-    record Uptime(long micros) implements Proposal {}
+    /**
+     * Ends each entry since format 6: the leader's monotonic clock, which can be compared only within a term.
+     *
+     * @param isServing every shard has a copy that is ready, as far as the leader knows
+     */
+    record Uptime(long micros, boolean isServing) implements Proposal {}
+
+    /** A batch that counts only while its proviso holds. Older releases wrote the batch alone. */
+    record Provided(Batch batch, Proviso proviso) implements Proposal {}
 }

@@ -17,6 +17,7 @@ import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.BatchId;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Proposal;
+import ringwatch.cluster.ledger.Proviso;
 import ringwatch.cluster.ledger.SavedEvents;
 
 /**
@@ -46,7 +47,13 @@ public final class Outbox {
     }
 
     /** {@code then} gets all the events that were saved with it, and the index of its first. */
-    private record Sent(BatchId id, byte[] bytes, boolean isChunk, long sentNanos, ObjIntConsumer<SavedEvents> then) {}
+    private record Sent(
+            BatchId id,
+            byte[] bytes,
+            boolean isChunk,
+            long sentNanos,
+            ObjIntConsumer<SavedEvents> then,
+            Runnable onLapsed) {}
 
     private final Loop loop;
     private final Uplink uplink;
@@ -96,19 +103,22 @@ public final class Outbox {
         send(
                 id,
                 new Proposal.Transfers(id, transfers),
-                (events, from) -> onSaved.accept(events.firstPosition() + from));
+                (events, from) -> onSaved.accept(events.firstPosition() + from),
+                () -> {});
     }
 
     /** For any events but live transfers. {@code then} gets them as they were saved. */
-    public void send(@Nullable Chunk chunk, List<Event> events, Consumer<List<Saved>> then) {
+    public void send(
+            @Nullable Chunk chunk, List<Event> events, Proviso proviso, Consumer<List<Saved>> then, Runnable onLapsed) {
         var id = new BatchId(sender, ++sequence);
-        send(id, new Proposal.Batch(id, chunk, events), (saved, _) -> then.accept(saved));
+        var batch = new Proposal.Provided(new Proposal.Batch(id, chunk, events), proviso);
+        send(id, batch, (saved, _) -> then.accept(saved), onLapsed);
     }
 
-    private void send(BatchId id, Proposal batch, ObjIntConsumer<SavedEvents> then) {
+    private void send(BatchId id, Proposal batch, ObjIntConsumer<SavedEvents> then, Runnable onLapsed) {
         var bytes = Proposal.CODEC.encode(batch);
-        boolean isChunk = batch instanceof Proposal.Batch events && events.chunk() != null;
-        var sent = new Sent(id, bytes, isChunk, loop.nowNanos(), then);
+        boolean isChunk = batch instanceof Proposal.Provided(var events, var _) && events.chunk() != null;
+        var sent = new Sent(id, bytes, isChunk, loop.nowNanos(), then, onLapsed);
         if (unsaved.isEmpty()) {
             resend.restart(sent.sentNanos, uplink.leader());
         }
@@ -129,12 +139,18 @@ public final class Outbox {
     public void onAccepted(Change.Accepted accepted) {
         for (int i = 0, from = 0; i < accepted.sizes().length; from += accepted.sizes()[i++]) {
             if (accepted.senders()[i] == sender) {
-                onSaved(accepted.sequences()[i], accepted.events(), from);
+                takeBack(accepted.sequences()[i]).then.accept(accepted.events(), from);
             }
         }
     }
 
-    private void onSaved(long savedSequence, SavedEvents events, int from) {
+    public void onLapsed(BatchId id) {
+        if (id.sender() == sender) {
+            takeBack(id.sequence()).onLapsed.run();
+        }
+    }
+
+    private Sent takeBack(long savedSequence) {
         var sent = unsaved.remove();
         Invariant.check(sent.id.sequence() == savedSequence, "batches come back in order", savedSequence);
         long now = loop.nowNanos();
@@ -145,7 +161,7 @@ public final class Outbox {
         if (!sent.isChunk) {
             tripNanos += (Math.min(now - sent.sentNanos, LONGEST_TRIP_NANOS) - tripNanos) / 4;
         }
-        sent.then.accept(events, from);
+        return sent;
     }
 
     public void onOutOfTurn(BatchId id) {
@@ -202,7 +218,7 @@ public final class Outbox {
             var waiting = barriers;
             barriers = new ArrayList<>();
             var id = new BatchId(sender, ++sequence);
-            send(id, new Proposal.Transfers(id, List.of()), (_, _) -> waiting.forEach(Runnable::run));
+            send(id, new Proposal.Transfers(id, List.of()), (_, _) -> waiting.forEach(Runnable::run), () -> {});
         }
         isGathering = false;
         for (var sent = unsent.poll(); sent != null; sent = unsent.poll()) {

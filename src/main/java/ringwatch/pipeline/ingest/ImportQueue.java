@@ -45,6 +45,7 @@ final class ImportQueue {
 
     private static final class Load {
         final Chunk chunk;
+        final Amendment rows;
         final List<Event> events;
         final CompletableFuture<Receipt> result;
         final long cameNanos;
@@ -57,9 +58,10 @@ final class ImportQueue {
         long firstPosition;
         boolean isSaved;
 
-        Load(Chunk chunk, List<Event> events, CompletableFuture<Receipt> result, long cameNanos) {
+        Load(Chunk chunk, Amendment rows, CompletableFuture<Receipt> result, long cameNanos) {
             this.chunk = chunk;
-            this.events = events;
+            this.rows = rows;
+            this.events = rows.events();
             this.result = result;
             this.cameNanos = cameNanos;
         }
@@ -72,6 +74,7 @@ final class ImportQueue {
     private final Loop loop;
     private final Ledger ledger;
     private final Outbox outbox;
+    private final Amendments amendments;
     private final Headroom headroom;
     private final TransferLookup lookup;
     private final ArrayDeque<Load> waiting = new ArrayDeque<>();
@@ -82,20 +85,22 @@ final class ImportQueue {
     /** Not kept up beside live traffic, unless chunks come. */
     private @Nullable WriterBacklogs backlogs;
 
-    ImportQueue(Loop loop, Ledger ledger, Outbox outbox, Headroom headroom, TransferLookup lookup) {
+    ImportQueue(
+            Loop loop, Ledger ledger, Outbox outbox, Amendments amendments, Headroom headroom, TransferLookup lookup) {
         this.loop = loop;
         this.ledger = ledger;
         this.outbox = outbox;
+        this.amendments = amendments;
         this.headroom = headroom;
         this.lookup = lookup;
         this.restUntilNanos = loop.nowNanos();
     }
 
-    void add(Chunk chunk, List<Event> events, CompletableFuture<Receipt> result) {
+    void add(Chunk chunk, Amendment rows, CompletableFuture<Receipt> result) {
         if (waiting.size() == MAX_WAITING) {
             result.complete(new Receipt.Refused("Too many chunks are waiting"));
         } else {
-            waiting.add(new Load(chunk, events, result, loop.nowNanos()));
+            waiting.add(new Load(chunk, rows, result, loop.nowNanos()));
             sendMore();
         }
     }
@@ -155,7 +160,7 @@ final class ImportQueue {
             var load = waiting.remove();
             load.sentNanos = loop.nowNanos();
             underWay.add(load);
-            outbox.send(load.chunk, load.events, saved -> onSaved(load, saved));
+            amendments.load(load.chunk, load.rows, saved -> onSaved(load, saved), receipt -> finish(load, receipt));
         }
     }
 

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Change;
@@ -20,7 +19,6 @@ import ringwatch.pipeline.sink.TransferLookup;
 
 /** Lets requests in or refuses them, and gathers what it lets in into batches. Owned by the front loop, but for {@link Intake}. */
 public final class Ingest implements Intake {
-    private static final long GIVE_UP_NANOS = Nanos.seconds(5);
     private static final int MAX_TRANSFERS_PER_BATCH = 1000;
 
     /** A batch has the deadline of its oldest transfer, so after a pause the old ones do not take the new ones with them. */
@@ -32,6 +30,7 @@ public final class Ingest implements Intake {
     private final Loop loop;
     private final Ledger ledger;
     private final Outbox outbox;
+    private final Amendments amendments;
     private final Headroom headroom;
     private final Admission admission;
     private final SlowStart slowStart;
@@ -46,10 +45,17 @@ public final class Ingest implements Intake {
     private List<Ticket> batch = new ArrayList<>();
 
     public Ingest(
-            Loop loop, Ledger ledger, Outbox outbox, Headroom headroom, Admission admission, TransferLookup lookup) {
+            Loop loop,
+            Ledger ledger,
+            Outbox outbox,
+            Amendments amendments,
+            Headroom headroom,
+            Admission admission,
+            TransferLookup lookup) {
         this.loop = loop;
         this.ledger = ledger;
         this.outbox = outbox;
+        this.amendments = amendments;
         this.headroom = headroom;
         this.admission = admission;
         this.lookup = lookup;
@@ -59,7 +65,7 @@ public final class Ingest implements Intake {
                 submission -> refuse(submission, OVERLOADED));
         this.pacer = new Pacer(admission, loop.nowNanos());
         this.replies = new Replies(loop, ledger, lookup, this::onAnswered);
-        this.importer = new ImportQueue(loop, ledger, outbox, headroom, lookup);
+        this.importer = new ImportQueue(loop, ledger, outbox, amendments, headroom, lookup);
         outbox.addSource(this::gather);
     }
 
@@ -99,26 +105,21 @@ public final class Ingest implements Intake {
     }
 
     @Override
-    public CompletableFuture<Receipt> save(List<Event> events) {
+    public CompletableFuture<Receipt> save(Amendment amendment) {
         var result = new CompletableFuture<Receipt>();
-        loop.execute(() -> headroom.refusalOfEvents(events)
-                .ifPresentOrElse(cause -> result.complete(new Receipt.Refused(cause)), () -> {
-                    outbox.send(
-                            null,
-                            events,
-                            saved -> result.complete(new Receipt.Stored(
-                                    saved.isEmpty() ? 0 : saved.getFirst().position())));
-                    loop.after(GIVE_UP_NANOS, () -> result.complete(new Receipt.Unknown()));
-                }));
+        loop.execute(() -> headroom.refusalOfEvents(amendment.events())
+                .ifPresentOrElse(
+                        cause -> result.complete(new Receipt.Refused(cause)),
+                        () -> amendments.save(amendment, result::complete)));
         return result;
     }
 
     @Override
-    public CompletableFuture<Receipt> load(Chunk chunk, List<Event> events) {
+    public CompletableFuture<Receipt> load(Chunk chunk, Amendment rows) {
         var result = new CompletableFuture<Receipt>();
         loop.execute(() -> {
             if (ledger.hasRoomFor(chunk)) {
-                importer.add(chunk, events, result);
+                importer.add(chunk, rows, result);
             } else {
                 result.complete(new Receipt.NoRoom());
             }
@@ -158,6 +159,7 @@ public final class Ingest implements Intake {
             outbox.wake();
         }
         replies.tick();
+        amendments.tick();
         importer.tick();
     }
 

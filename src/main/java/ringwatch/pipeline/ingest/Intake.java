@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Chunk;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Transfer;
 
 /** The way in. Any thread may call. Every future completes, and normally, on one of the node's loops: do little there. */
@@ -27,8 +26,8 @@ public interface Intake {
     CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long arrivedNanos);
 
     /** Saves reference data, rules or tokens. They go in one entry of the log, so they must pack into 2 MB, as must a chunk. No load of transfers refuses them. */
-    CompletableFuture<Receipt> save(List<Event> events);
+    CompletableFuture<Receipt> save(Amendment amendment);
 
     /** Saves a chunk of reference data or history unless it was saved before, at a pace that spares live traffic. */
-    CompletableFuture<Receipt> load(Chunk chunk, List<Event> events);
+    CompletableFuture<Receipt> load(Chunk chunk, Amendment rows);
 }

@@ -16,6 +16,12 @@ public sealed interface Receipt {
     /** Not saved, and sending it again will not help: the cluster can remember no more imported files. */
     record NoRoom() implements Receipt {}
 
-    /** They may or may not be saved. */
+    /** Not saved, because their author's token is no longer in force. */
+    record Revoked() implements Receipt {}
+
+    /** Not saved, because their premise no longer holds. */
+    record Outdated() implements Receipt {}
+
+    /** They may or may not be saved, but never above anything that is sent after this answer. */
     record Unknown() implements Receipt {}
 }

@@ -1,7 +1,5 @@
 package ringwatch.pipeline.order;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -17,6 +15,7 @@ import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.ClusterClock;
 import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.uplink.Uplink;
 import ringwatch.pipeline.announce.Announcer;
 
@@ -49,7 +48,7 @@ public final class Sequencer {
     private final int self;
     private final int maxUnderWay;
     private final ClusterClock clock;
-    private final long startNanos;
+    private final Stopwatch stopwatch;
     private final Announcer announcer;
     private final Backstop backstop = new Backstop();
     private final EntryBuilder entry = new EntryBuilder();
@@ -72,6 +71,7 @@ public final class Sequencer {
             ReplicatedLog log,
             Ledger ledger,
             ClusterClock clock,
+            Presence presence,
             long leastGapNanos,
             int maxUnderWay) {
         this.maxUnderWay = maxUnderWay;
@@ -80,7 +80,7 @@ public final class Sequencer {
         this.ledger = ledger;
         this.self = mesh.self();
         this.clock = clock;
-        this.startNanos = loop.nowNanos();
+        this.stopwatch = new Stopwatch(ledger, presence, loop.nowNanos());
         this.announcer = new Announcer(ledger.placement().copies().size());
         long gapNanos = Math.min(ledger.placement().members().size() * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS);
         this.appending = new Coalescer(loop, Math.max(leastGapNanos, gapNanos), this::append);
@@ -161,7 +161,7 @@ public final class Sequencer {
             if (isFirst || entry.bytes() > 0) {
                 // Read afresh, since this thread may have stood still while it filled the entry.
                 long sealedNanos = loop.nowNanos();
-                entry.add(new Proposal.Uptime(NANOSECONDS.toMicros(sealedNanos - startNanos)));
+                entry.add(stopwatch.read(sealedNanos));
                 log.append(entry.seal(clock.nowMicros(sealedNanos)));
                 underWayNanos.enqueue(now);
                 appendedNanos = now;

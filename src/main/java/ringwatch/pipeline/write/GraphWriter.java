@@ -114,7 +114,7 @@ public final class GraphWriter {
                     writeFacts();
                     holdings.assign(placement.shardsOf(self), lastPosition, this::publish);
                 }
-                case Change.Trimmed _, Change.OutOfTurn _ -> {}
+                case Change.Trimmed _, Change.OutOfTurn _, Change.Lapsed _ -> {}
             }
         }
         finish(index);

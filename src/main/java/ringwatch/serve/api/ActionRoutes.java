@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
-import ringwatch.base.model.Event;
+import ringwatch.cluster.ledger.Premise;
+import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.History;
@@ -15,6 +17,8 @@ import ringwatch.serve.query.Read;
 
 /** What analysts do to cases and accounts. */
 final class ActionRoutes {
+    private static final int MAX_TRIES = 10;
+
     private final Service service;
     private final Actions actions;
 
@@ -34,20 +38,27 @@ final class ActionRoutes {
         var row = call.json();
         var action = Actions.parse(call, row, Action.Target.CASE, id);
         long readAt = CaseRoutes.number("read_at", row.get("read_at"), Long.MAX_VALUE);
+        return untilSaved(() -> tryOnCase(call, id, action, readAt), MAX_TRIES)
+                .thenCompose(entry -> action.verb().closesCase()
+                        ? withOpenAlerts(call, id, entry)
+                        : reply(entry).now());
+    }
+
+    private CompletionStage<Optional<History.Entry>> tryOnCase(Call call, String id, Action action, long readAt) {
         return call.read(service.casework().caseFile(id, 0, 1), () -> CaseRoutes.missing("case", id), file -> file)
                 .thenCompose(file -> {
                     long through = Math.min(action.alertsThrough(), file.alertsThrough());
                     var attempt = new Actions.Attempt(action.withAlertsThrough(through), null);
                     var history = file.state().history();
+                    var premise = action.verb() == Action.Verb.NOTE
+                            ? null
+                            : new Premise.Untouched(action.subject(), file.readAt());
                     boolean isNewClosing = action.verb().closesCase()
                             && history.originalOf(attempt.action()).isEmpty();
                     return ResolutionRoutes.refuseIfColleagueResolved(
                                     service, call, id, isNewClosing ? readAt : Long.MAX_VALUE)
-                            .thenCompose(_ -> actions.act(call, attempt, history));
-                })
-                .thenCompose(entry -> action.verb().closesCase()
-                        ? withOpenAlerts(call, id, entry.orElseThrow())
-                        : reply(entry).now());
+                            .thenCompose(_ -> actions.act(call, attempt, premise, history));
+                });
     }
 
     /** Alerts that its author had not seen keep a case open, and she must learn of them. */
@@ -71,30 +82,53 @@ final class ActionRoutes {
             var _ = Names.account("id", call.parameter("id"));
         }
         long seen = action.verb() == Action.Verb.NOTE ? Long.MAX_VALUE : Actions.seenIfGiven(row);
+        return untilSaved(() -> tryOnAccount(call, action, seen), MAX_TRIES).thenApply(ActionRoutes::reply);
+    }
+
+    private CompletionStage<Optional<History.Entry>> tryOnAccount(Call call, Action action, long seen) {
         return call.read(service.casework().lastPosition(), position -> position)
                 .thenCompose(readAt -> historyOfAccount(call, action).thenCompose(history -> {
                     Actions.refuse(history.changeByColleague(action.by(), seen));
-                    var condition =
-                            seen == Long.MAX_VALUE ? null : new Event.Condition(readAt, List.of(action.subject()), 2);
-                    return actions.act(call, new Actions.Attempt(action, condition), history);
-                }))
-                .thenApply(ActionRoutes::reply);
+                    var premise = seen == Long.MAX_VALUE ? null : new Premise.Untouched(action.subject(), readAt);
+                    return actions.act(call, new Actions.Attempt(action, null), premise, history);
+                }));
     }
 
-    /** A mule may be reported before its first transfer. Any other action on an unknown account is taken for a slip. */
+    /**
+     * A mule may be reported before its first transfer, and then clearing the flag leaves only the actions. Any other action
+     * on an unknown account is taken for a slip.
+     */
     private CompletionStage<History> historyOfAccount(Call call, Action action) {
         var account = action.subject();
-        var known = action.verb() == Action.Verb.FLAG_MULE
-                ? CompletableFuture.completedFuture(true)
-                : call.read(
-                        service.casework().around(new Surroundings.Thing(Surroundings.Kind.ACCOUNT, account), null),
-                        () -> CaseRoutes.missing("account", account.toString()),
-                        _ -> true);
-        return known.thenCompose(
-                _ -> call.read(service.casework().histories(Action.Target.ACCOUNT, List.of(account)), List::getFirst));
+        var thing = new Surroundings.Thing(Surroundings.Kind.ACCOUNT, account);
+        Supplier<CompletionStage<History>> history =
+                () -> call.read(service.casework().histories(Action.Target.ACCOUNT, List.of(account)), List::getFirst);
+        if (action.verb() == Action.Verb.FLAG_MULE) {
+            return history.get();
+        }
+        // In this order, an action that takes the account's last flag away in between shows in the history.
+        return call.read(service.casework().existing(List.of(thing)), existing -> existing)
+                .thenCompose(existing -> history.get().thenApply(found -> {
+                    if (existing.isEmpty() && found.entries().isEmpty()) {
+                        throw CaseRoutes.missing("account", account.toString());
+                    }
+                    return found;
+                }));
     }
 
-    private static Reply reply(Optional<History.Entry> entry) {
-        return Reply.ok(CaseViews.action(entry.orElseThrow(Actions::atTheSameMoment)));
+    /** A try whose premise failed is made afresh, and then finds what came between: a colleague's action, or its own twin. */
+    private static CompletionStage<History.Entry> untilSaved(
+            Supplier<CompletionStage<Optional<History.Entry>>> tryOnce, int triesLeft) {
+        if (triesLeft == 0) {
+            throw OutcomeViews.failure(new Receipt.Outdated());
+        }
+        return tryOnce.get()
+                .thenCompose(entry -> entry.isPresent()
+                        ? CompletableFuture.completedFuture(entry.get())
+                        : untilSaved(tryOnce, triesLeft - 1));
+    }
+
+    private static Reply reply(History.Entry entry) {
+        return Reply.ok(CaseViews.action(entry));
     }
 }

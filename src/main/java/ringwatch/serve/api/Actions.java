@@ -16,6 +16,9 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.cluster.ledger.Premise;
+import ringwatch.pipeline.ingest.Amendment;
+import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.query.Read;
@@ -40,6 +43,12 @@ final class Actions {
 
     /** Gives the entry of the action, or of the one that it is a resend of. Gives nothing if its condition failed. */
     CompletionStage<Optional<History.Entry>> act(Call call, Attempt attempt, History before) {
+        return act(call, attempt, null, before);
+    }
+
+    /** The same for an action on a case or an account, which may rest on a premise instead. */
+    CompletionStage<Optional<History.Entry>> act(
+            Call call, Attempt attempt, @Nullable Premise premise, History before) {
         var action = attempt.action;
         var original = before.originalOf(action);
         if (original.isPresent()) {
@@ -51,7 +60,7 @@ final class Actions {
         if (before.entries().size() >= most) {
             throw new Problem(409, "action: there are " + most + " actions on this already, which is the limit");
         }
-        return save(call, List.of(attempt)).thenApply(entries -> {
+        return save(call, List.of(attempt), premise).thenApply(entries -> {
             if (entries.stream().anyMatch(entry -> !entry.counts())) {
                 throw atTheSameMoment();
             }
@@ -61,29 +70,40 @@ final class Actions {
 
     /** Saves actions on subjects of one kind, and gives the entries of those whose condition held. */
     CompletionStage<List<History.Entry>> save(Call call, List<Attempt> attempts) {
+        return save(call, attempts, null);
+    }
+
+    private CompletionStage<List<History.Entry>> save(Call call, List<Attempt> attempts, @Nullable Premise premise) {
         if (attempts.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
         var events = new ArrayList<Event>();
         int[] offsets =
                 attempts.stream().mapToInt(attempt -> append(attempt, events)).toArray();
-        var subjects =
-                attempts.stream().map(attempt -> attempt.action.subject()).toList();
-        return call.after(service.intake().save(events), OutcomeViews::firstPosition)
-                .thenCompose(first -> call.after(
-                        service.casework().histories(attempts.getFirst().action.target(), subjects), read -> {
-                            if (!(read instanceof Read.Found<List<History>>(List<History> histories))) {
-                                throw Problem.unknown();
-                            }
-                            return IntStream.range(0, histories.size())
-                                    .boxed()
-                                    .flatMap(i -> histories.get(i).entries().stream()
-                                            .filter(entry -> entry.position() == first + offsets[i]))
-                                    .toList();
-                        }));
+        return call.after(service.intake().save(new Amendment(events, call.author(), premise)), receipt -> receipt)
+                .thenCompose(receipt -> receipt instanceof Receipt.Outdated
+                        ? CompletableFuture.completedFuture(List.of())
+                        : readBack(call, attempts, OutcomeViews.firstPosition(receipt), offsets));
     }
 
-    static Problem atTheSameMoment() {
+    private CompletionStage<List<History.Entry>> readBack(
+            Call call, List<Attempt> attempts, long first, int[] offsets) {
+        var subjects =
+                attempts.stream().map(attempt -> attempt.action.subject()).toList();
+        return call.after(
+                service.casework().histories(attempts.getFirst().action.target(), subjects), read -> {
+                    if (!(read instanceof Read.Found<List<History>>(List<History> histories))) {
+                        throw Problem.unknown();
+                    }
+                    return IntStream.range(0, histories.size())
+                            .boxed()
+                            .flatMap(i -> histories.get(i).entries().stream()
+                                    .filter(entry -> entry.position() == first + offsets[i]))
+                            .toList();
+                });
+    }
+
+    private static Problem atTheSameMoment() {
         return new Problem(409, "action: refused, because a colleague acted on this at the same moment");
     }
 

@@ -5,11 +5,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Grant;
+import ringwatch.pipeline.ingest.Author;
 import ringwatch.serve.query.Read;
 
 /**
@@ -18,6 +20,7 @@ import ringwatch.serve.query.Read;
  * @param token null on a route for anyone
  * @param executor where the reply is made: the connection's own thread for a small write, and a worker for all else
  * @param workers the caller's share of them
+ * @param isWaiting false once the caller has hung up. Any thread may ask
  */
 record Call(
         HttpServerRequest request,
@@ -27,9 +30,14 @@ record Call(
         long arrivedNanos,
         Budget.Lease memory,
         Executor executor,
-        Workers.Share workers) {
+        Workers.Share workers,
+        BooleanSupplier isWaiting) {
     Grant caller() {
         return Objects.requireNonNull(token, "A route for anyone has no caller");
+    }
+
+    Author author() {
+        return new Author(caller().tokenHash(), arrivedNanos, isWaiting);
     }
 
     /** What stands before the caller's transfer ids inside the hub. */

@@ -52,7 +52,9 @@ final class Exchange {
     private boolean endedUnidentified;
     private boolean isLight;
 
-    /** Set if this node took the token from its own state, which may have been behind. */
+    private volatile boolean hasHungUp;
+
+    /** It may be revoked while the body is on its way, and this node's own state may have been behind. */
     private @Nullable String trustedTokenHash;
 
     Exchange(Listener listener, Listener.Shared shared, HttpServerRequest request) {
@@ -66,6 +68,7 @@ final class Exchange {
 
     void begin() {
         request.exceptionHandler(_ -> onClientGone());
+        request.response().closeHandler(_ -> hasHungUp = true);
         whileReading(() -> {
             var route = shared.routes().find(request.method().name(), String.valueOf(request.path()));
             routeName = route.template();
@@ -97,7 +100,8 @@ final class Exchange {
         var workers = shared.workers().of(ANYONE);
         try {
             route.handler()
-                    .handle(new Call(request, route, null, body, stageBeganNanos, memory, workers, workers))
+                    .handle(new Call(
+                            request, route, null, body, stageBeganNanos, memory, workers, workers, this::isWaiting))
                     .whenCompleteAsync((reply, failure) -> send(reply != null ? reply : replyTo(failure)), listener);
         } catch (RuntimeException e) {
             send(replyTo(e));
@@ -110,7 +114,6 @@ final class Exchange {
             handleForAnyone(route);
             return;
         } else if (known instanceof Read.Found<Grant>(Grant grant)) {
-            trustedTokenHash = tokenHash;
             admit(route, grant);
             return;
         }
@@ -125,6 +128,7 @@ final class Exchange {
     }
 
     private void admit(Routes.Route route, Grant grant) {
+        trustedTokenHash = grant.tokenHash();
         shared.doorway().keep(Listener.channelOf(request.connection()));
         if (!route.access().admits(grant.role())) {
             var role = grant.role().name().toLowerCase(Locale.ROOT);
@@ -175,8 +179,16 @@ final class Exchange {
         if (isLight) {
             listener.onLightWork();
         }
-        var call =
-                new Call(request, route, grant, body, stageBeganNanos, memory, isLight ? listener : workers, workers);
+        var call = new Call(
+                request,
+                route,
+                grant,
+                body,
+                stageBeganNanos,
+                memory,
+                isLight ? listener : workers,
+                workers,
+                this::isWaiting);
         CompletionStage<Reply> reply = isLight
                 ? route.handler().handle(call)
                 : CompletableFuture.supplyAsync(() -> route.handler().handle(call), workers)
@@ -310,6 +322,10 @@ final class Exchange {
                     PIECE_BYTES + header.getKey().length() + header.getValue().length();
         }
         return REQUEST_BYTES + Math.max(0, headerBytes - USUAL_HEADER_BYTES);
+    }
+
+    private boolean isWaiting() {
+        return !hasHungUp;
     }
 
     private boolean isRead() {

@@ -6,6 +6,7 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
+import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
@@ -45,7 +46,7 @@ final class ImportRoutes {
     }
 
     private CompletionStage<Reply> save(Call call, Chunk chunk, List<Event> events) {
-        return call.after(service.intake().load(chunk, events), receipt -> {
+        return call.after(service.intake().load(chunk, new Amendment(events, call.author())), receipt -> {
             if (receipt instanceof Receipt.Loaded(List<Integer> conflicts)) {
                 return numbers("conflicts", conflicts);
             } else if (receipt instanceof Receipt.NoRoom) {

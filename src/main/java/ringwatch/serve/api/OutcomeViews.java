@@ -45,7 +45,7 @@ final class OutcomeViews {
                 : new Status(Status.Code.RJCT, "invalid", detail);
     }
 
-    /** The position of the first event, or else throws the 429 or the 504. */
+    /** The position of the first event, or else throws why there is none. */
     static long firstPosition(Receipt receipt) {
         if (receipt instanceof Receipt.Stored(long firstPosition)) {
             return firstPosition;
@@ -55,7 +55,12 @@ final class OutcomeViews {
 
     /** For a receipt that is not the success which was hoped for. */
     static Problem failure(Receipt receipt) {
-        return receipt instanceof Receipt.Refused(String cause) ? Problem.refused(cause) : Problem.unknown();
+        return switch (receipt) {
+            case Receipt.Refused(String cause) -> Problem.refused(cause);
+            case Receipt.Revoked _ -> Authenticator.unknownToken();
+            case Receipt.Outdated _ -> Problem.refused("others keep changing the same thing");
+            default -> Problem.unknown();
+        };
     }
 
     private static String detail(Outcome.Conflict conflict) {

@@ -15,6 +15,7 @@ import ringwatch.base.input.Names;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.wire.Codec;
+import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
 
@@ -54,13 +55,13 @@ final class ReferenceRoutes {
         }
         var part = firstPart(events.subList(answers.size(), events.size()));
         return service.intake()
-                .save(part)
+                .save(new Amendment(part, call.author()))
                 .thenComposeAsync(
                         receipt -> {
                             if (receipt instanceof Receipt.Stored(long first)) {
                                 IntStream.range(0, part.size())
                                         .forEach(row -> answers.add(new Answer(200, Views.position(first + row))));
-                            } else if (receipt instanceof Receipt.Refused && answers.isEmpty()) {
+                            } else if (!(receipt instanceof Receipt.Unknown) && answers.isEmpty()) {
                                 throw OutcomeViews.failure(receipt);
                             } else {
                                 answers.addAll(nCopies(

@@ -2,18 +2,28 @@ package ringwatch.serve.api;
 
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.UnaryOperator;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Retention;
+import ringwatch.cluster.ledger.Premise;
+import ringwatch.pipeline.ingest.Amendment;
+import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.pipeline.retention.Forgetting;
 import ringwatch.serve.Service;
 
 /** Shows and changes how long edges and records are kept. */
 final class RetentionRoutes {
     private static final long SHORTEST_MICROS = 1_000_000;
+    private static final int MAX_TRIES = 10;
+
+    /** A time that is absent stays as it is. */
+    private record Wish(OptionalLong edges, OptionalLong records, boolean dryRun, boolean confirmed) {
+        Retention applyTo(Retention inForce) {
+            return new Retention(edges.orElse(inForce.wantedEdgesMicros()), records.orElse(inForce.recordsMicros()));
+        }
+    }
 
     private final Service service;
 
@@ -33,30 +43,35 @@ final class RetentionRoutes {
     private CompletionStage<Reply> change(Call call) {
         var row = call.json();
         row.requireOnly(List.of("edges", "records", "dry_run", "confirm"));
-        var edges = micros(row, "edges");
-        var records = micros(row, "records");
-        boolean dryRun = Boolean.TRUE.equals(row.bool("dry_run"));
-        boolean confirmed = Boolean.TRUE.equals(row.bool("confirm"));
-        if (edges.isEmpty() && records.isEmpty()) {
+        var wish = new Wish(
+                micros(row, "edges"),
+                micros(row, "records"),
+                Boolean.TRUE.equals(row.bool("dry_run")),
+                Boolean.TRUE.equals(row.bool("confirm")));
+        if (wish.edges.isEmpty() && wish.records.isEmpty()) {
             throw new Problem(400, "edges, records: got neither, expected one or both");
         }
-        UnaryOperator<Retention> change = inForce -> {
-            long recordsMicros = records.orElse(inForce.recordsMicros());
-            return new Retention(Math.min(edges.orElse(inForce.edgesMicros()), recordsMicros), recordsMicros);
-        };
-        return call.read(service.controls().retention(change), planned -> planned)
+        return plan(call, row, wish, MAX_TRIES);
+    }
+
+    /** The plan is saved only if the retention is still the one that it was made from. Otherwise it is made again. */
+    private CompletionStage<Reply> plan(Call call, JsonRow row, Wish wish, int triesLeft) {
+        return call.read(service.controls().retention(wish::applyTo), planned -> planned)
                 .thenCompose(planned -> {
-                    if (edges.orElse(0) > planned.retention().recordsMicros()) {
+                    if (wish.edges.orElse(0) > planned.retention().recordsMicros()) {
                         throw new BadInput("edges", String.valueOf(row.get("edges")), "no longer than records");
+                    } else if (wish.dryRun) {
+                        return Reply.ok(view(planned)).now();
                     }
-                    return dryRun
-                            ? CompletableFuture.completedFuture(Reply.ok(view(planned)))
-                            : save(call, planned, confirmed);
+                    return save(call, planned, wish.confirmed)
+                            .thenCompose(receipt -> receipt instanceof Receipt.Outdated && triesLeft > 1
+                                    ? plan(call, row, wish, triesLeft - 1)
+                                    : saved(planned, receipt).now());
                 });
     }
 
     /** Nothing brings back what is forgotten, and PT6M is easily written for six months. */
-    private CompletionStage<Reply> save(Call call, Forgetting planned, boolean confirmed) {
+    private CompletionStage<Receipt> save(Call call, Forgetting planned, boolean confirmed) {
         if (!confirmed && !planned.after().equals(planned.before())) {
             throw new Problem(
                     409,
@@ -67,12 +82,18 @@ final class RetentionRoutes {
                                     planned.after().rows() - planned.before().rows(),
                                     planned.after().alerts() - planned.before().alerts()));
         }
-        return call.after(service.intake().save(List.of(new Event.RetentionChanged(planned.retention()))), receipt -> {
-            var position = Views.position(OutcomeViews.firstPosition(receipt));
-            return Reply.ok(json -> {
-                position.write(json);
-                view(planned).write(json);
-            });
+        var change = new Amendment(
+                List.of(new Event.RetentionChanged(planned.retention())),
+                call.author(),
+                new Premise.RetentionIs(planned.replaces()));
+        return call.after(service.intake().save(change), receipt -> receipt);
+    }
+
+    private static Reply saved(Forgetting planned, Receipt receipt) {
+        var position = Views.position(OutcomeViews.firstPosition(receipt));
+        return Reply.ok(json -> {
+            position.write(json);
+            view(planned).write(json);
         });
     }
 

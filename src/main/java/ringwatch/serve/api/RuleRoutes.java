@@ -13,6 +13,7 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Rules;
+import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Read;
 
@@ -41,7 +42,8 @@ final class RuleRoutes {
 
     /** The change is saved even if the rules cannot be read back, and then its position is the whole answer. */
     private CompletionStage<Reply> change(Call call) {
-        return call.after(service.intake().save(List.of(parse(call.json()))), OutcomeViews::firstPosition)
+        var change = new Amendment(List.of(parse(call.json())), call.author());
+        return call.after(service.intake().save(change), OutcomeViews::firstPosition)
                 .thenCompose(position -> call.after(
                         service.results().policy(),
                         read -> Reply.ok(json -> {

@@ -13,6 +13,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.uplink.Outbox;
+import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.serve.Service;
 
 /** Creates, lists and revokes tokens. Tokens of one name share an id space, so a bank can change its token. */
@@ -39,7 +40,7 @@ final class TokenRoutes {
         var row = call.json();
         var token = Tokens.create();
         var grant = new Grant(Tokens.hash(token), name(row), role(row));
-        return call.after(service.intake().save(List.of(new Event.TokenGranted(grant))), OutcomeViews::firstPosition)
+        return save(call, new Event.TokenGranted(grant))
                 .thenApply(_ -> Reply.ok(json -> {
                     json.writeStringProperty("token", token);
                     view(grant).write(json);
@@ -55,11 +56,14 @@ final class TokenRoutes {
     private CompletionStage<Reply> revoke(Call call) {
         var id = call.parameter("id");
         return call.read(service.results().grants(), grants -> find(id, grants))
-                .thenCompose(grant -> call.after(
-                                service.intake().save(List.of(new Event.TokenRevoked(grant.tokenHash()))),
-                                OutcomeViews::firstPosition)
+                .thenCompose(grant -> save(call, new Event.TokenRevoked(grant.tokenHash()))
                         .thenCompose(position -> peersPass(position, System.nanoTime(), call))
                         .thenApply(_ -> Reply.ok(view(grant))));
+    }
+
+    private CompletionStage<Long> save(Call call, Event event) {
+        return call.after(
+                service.intake().save(new Amendment(List.of(event), call.author())), OutcomeViews::firstPosition);
     }
 
     /**

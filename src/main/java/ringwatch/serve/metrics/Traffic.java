@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Decision;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Alerted;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Rows;
+import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
@@ -91,13 +91,13 @@ public final class Traffic {
             }
 
             @Override
-            public CompletableFuture<Receipt> save(List<Event> events) {
-                return intake.save(events);
+            public CompletableFuture<Receipt> save(Amendment amendment) {
+                return intake.save(amendment);
             }
 
             @Override
-            public CompletableFuture<Receipt> load(Chunk chunk, List<Event> events) {
-                return intake.load(chunk, events);
+            public CompletableFuture<Receipt> load(Chunk chunk, Amendment rows) {
+                return intake.load(chunk, rows);
             }
         };
     }

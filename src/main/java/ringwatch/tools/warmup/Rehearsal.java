@@ -37,6 +37,8 @@ import ringwatch.cluster.log.ratis.ElectionDrill;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Node;
 import ringwatch.node.machine.RealMachine;
+import ringwatch.pipeline.ingest.Amendment;
+import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.api.ApiServer;
 import ringwatch.tools.generate.Meridian;
@@ -169,8 +171,9 @@ public final class Rehearsal {
             try (var _ = ApiServer.start(config, self, tls, node, node.metrics());
                     var client = new RingwatchClient(settings);
                     var plainClient = new RingwatchClient(settings, HttpVersion.HTTP_1_1)) {
+                var author = new Author(config.adminTokenHash(), System.nanoTime(), () -> true);
                 var loaded = node.intake()
-                        .load(new Chunk("", 0), data.events().toList())
+                        .load(new Chunk("", 0), new Amendment(data.events().toList(), author))
                         .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
                         .join();
                 Invariant.check(loaded instanceof Receipt.Loaded, "the made-up data is loaded: " + loaded);

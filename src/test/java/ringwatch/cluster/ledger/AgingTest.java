@@ -34,8 +34,8 @@ class AgingTest {
         var aging = new Aging(Aging.State.FIRST);
         aging.onEntry(entry(7 * MINUTE), true, () -> Aging.Progress.NONE);
         aging.onEntry(entry(60 * MINUTE), false, () -> Aging.Progress.NONE);
-        aging.onEntry(entry(61 * MINUTE, new Proposal.Uptime(500)), true, () -> Aging.Progress.NONE);
-        aging.onEntry(entry(62 * MINUTE, new Proposal.Uptime(503)), false, () -> Aging.Progress.NONE);
+        aging.onEntry(entry(61 * MINUTE, new Proposal.Uptime(500, true)), true, () -> Aging.Progress.NONE);
+        aging.onEntry(entry(62 * MINUTE, new Proposal.Uptime(503, true)), false, () -> Aging.Progress.NONE);
 
         assertThat(aging.state().clockMicros()).isEqualTo(2 * MINUTE + 3);
     }

@@ -68,6 +68,28 @@ class ConditionsTest {
         assertThat(save(condition(1), RELEASE)).contains(RELEASE);
     }
 
+    @Test
+    void anImportOfFlagsHidesNoActionAndPassesForNoneAlsoAfterACheckpoint() {
+        save(acted(Target.ACCOUNT, "A", Verb.FLAG_MULE), acted(Target.CASE, "case", Verb.CONFIRM));
+        save(IntStream.range(0, 1000).mapToObj(i -> flag("F" + i)).toArray(Event[]::new));
+        apply(new Proposal.Notice(0, 900, new long[0]));
+
+        for (var each : List.of(ledger, new Ledger(ledger.state()))) {
+            assertThat(each.holds(new Premise.Untouched(Name.of("A"), 0))).isFalse();
+            assertThat(each.holds(new Premise.Untouched(Name.of("A"), 1))).isTrue();
+            assertThat(each.holds(new Premise.Untouched(Name.of("case"), 1))).isFalse();
+            assertThat(each.holds(new Premise.Untouched(Name.of("B"), 0))).isTrue();
+        }
+    }
+
+    @Test
+    void aPremiseFailsOnceTheActionsThatItAsksAboutAreForgotten() {
+        save(acted(Target.CASE, "case", Verb.CONFIRM));
+        IntStream.range(0, RecentActions.KEPT).forEach(i -> save(acted(Target.CASE, "other" + i, Verb.TAKE)));
+
+        assertThat(ledger.holds(new Premise.Untouched(Name.of("case"), 0))).isFalse();
+    }
+
     private List<Event> save(Event... events) {
         return apply(new Proposal.Batch(new BatchId(7, ++batches), null, List.of(events))).stream()
                 .flatMap(change -> ((Change.Accepted) change).events().stream())

@@ -178,12 +178,18 @@ class LedgerTest {
     @Test
     void theBytesOfLiveTransfersAndOutcomesStayAsTheyAre() {
         var entry = new EntryBuilder();
-        Stream.of(batch(1, "T1"), verdict(RING), batch(2), expiry(), new Proposal.Overdue(9), new Proposal.Uptime(3))
+        Stream.of(
+                        batch(1, "T1"),
+                        verdict(RING),
+                        batch(2),
+                        expiry(),
+                        new Proposal.Overdue(9),
+                        new Proposal.Uptime(3, true))
                 .forEach(entry::add);
 
         assertThat(HexFormat.of().formatHex(entry.seal(5)))
                 .isEqualTo("0605041606140104060c00010300543101020041000101020202250823070000000000000001018e0300"
-                        + "54310200410200426400010007000000000000000200020709020903");
+                        + "5431020041020042640001000700000000000000020002070903090301");
     }
 
     @Test

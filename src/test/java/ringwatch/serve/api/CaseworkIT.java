@@ -251,6 +251,31 @@ class CaseworkIT {
     }
 
     @Test
+    void oneActionThatIsSentToTwoNodesAtOnceCountsOnce() throws Exception {
+        var anaElsewhere = ben.with(ana.token());
+        var path = "/v1/cases/" + muleCase("TWICE", "twice", "10");
+        for (int round = 1; round <= 10; round++) {
+            confirm(ana, path);
+            var reopen = "{'action':'reopen','why':'a second look'}";
+            var twin = CompletableFuture.supplyAsync(() -> anaElsewhere.post(path + "/actions", reopen));
+
+            assertThat(ana.post(path + "/actions", reopen).ok())
+                    .isEqualTo(twin.join().ok());
+            assertThat(ana.get(path + "/file").ok().get("actions")).hasSize(2 * round);
+        }
+    }
+
+    @Test
+    void clearingAFlagThatWasAllThatWasKnownOfAnAccountCanBeSentAgain() {
+        var clear = "{'action':'unflag_mule','why':'a slip'}";
+        ana.post("/v1/accounts/ONLY-FLAGGED/actions", clear).isProblem(404, "account");
+        admin.post("/v1/flags", "{'subject':'ONLY-FLAGGED','flag':'mule'}").ok();
+
+        ana.post("/v1/accounts/ONLY-FLAGGED/actions", clear).ok();
+        ana.post("/v1/accounts/ONLY-FLAGGED/actions", clear).ok();
+    }
+
+    @Test
     void aTransferWhosePayeeWasFlaggedSinceIsNotReleased() throws Exception {
         admin.submitLines(
                         timed("g1", "GA", "GB", "100", "10:00"),

@@ -24,6 +24,7 @@ import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
@@ -79,14 +80,14 @@ class FakeService implements Service, Intake, Results {
     }
 
     @Override
-    public synchronized CompletableFuture<Receipt> save(List<Event> events) {
-        saved.addAll(events);
+    public synchronized CompletableFuture<Receipt> save(Amendment amendment) {
+        saved.addAll(amendment.events());
         return CompletableFuture.supplyAsync(receipt);
     }
 
     @Override
-    public CompletableFuture<Receipt> load(Chunk chunk, List<Event> events) {
-        return save(events);
+    public CompletableFuture<Receipt> load(Chunk chunk, Amendment rows) {
+        return save(rows);
     }
 
     @Override
@@ -218,7 +219,13 @@ class FakeService implements Service, Intake, Results {
 
     @Override
     public CompletableFuture<Read<List<Grant>>> grants() {
-        return grants.get();
+        return grants.get().thenApply(read -> {
+            // As a real node is, it is now up to date.
+            if (read instanceof Read.Found<List<Grant>>(List<Grant> found)) {
+                found.forEach(grant -> knownHere.put(grant.tokenHash(), grant));
+            }
+            return read;
+        });
     }
 
     @Override

@@ -1,8 +1,10 @@
 package ringwatch.serve.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +54,24 @@ class TokensTest {
         north.submit(transfer("T")).ok();
         assertThat(north.submitLines((transfer("T") + "\n").repeat(5000)).lines())
                 .hasSize(5000);
+    }
+
+    @Test
+    void aTokenThatWasLookedUpIsCheckedAgainWhenTheBodyHasCome() throws IOException {
+        node.knownHere.clear();
+        var body = "{\"name\":\"heir\",\"role\":\"admin\"}";
+        var head = "Expect: 100-continue\r\nContent-Length: " + body.length() + "\r\n\r\n";
+        try (var socket = Served.open(admin, "POST /v1/tokens", head)) {
+            var replies = Served.replies(socket);
+            assertThat(replies.readLine()).contains("100");
+            assertThat(replies.readLine()).isEmpty();
+
+            node.knownHere.clear();
+            socket.getOutputStream().write(body.getBytes(UTF_8));
+
+            assertThat(replies.readLine()).contains("401");
+        }
+        assertThat(node.saved).isEmpty();
     }
 
     @Test

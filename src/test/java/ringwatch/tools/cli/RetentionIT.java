@@ -20,6 +20,7 @@ class RetentionIT {
                         .as(bad)
                         .isEqualTo(400);
             }
+            eachChangeLeavesTheOtherTimeAlone(cluster);
             pay(cluster, "T1", "A", "B");
             pay(cluster, "T2", "B", "C");
             cluster.await(
@@ -64,6 +65,24 @@ class RetentionIT {
             assertThat(cluster.run("retention").succeeded().out()).contains("edges:   PT24H");
             cluster.run("audit").succeeded();
         }
+    }
+
+    private static void eachChangeLeavesTheOtherTimeAlone(LocalCluster cluster) {
+        var client = cluster.client();
+        for (int round = 0; round < 10; round++) {
+            change(cluster, "{\"edges\":\"P1D\",\"records\":\"P3D\"}");
+            var other = client.post("/v1/retention", "{\"records\":null}");
+            change(cluster, "{\"edges\":\"P2D\"}");
+            other.join().orThrow();
+            assertThat(client.get("/v1/retention").join().text()).contains("\"edges\":\"PT48H\",\"records\":null");
+        }
+        change(cluster, "{\"edges\":null}");
+        assertThat(change(cluster, "{\"records\":\"P4D\"}")).contains("\"edges\":\"PT96H\"");
+        assertThat(change(cluster, "{\"records\":null}")).contains("\"edges\":null");
+    }
+
+    private static String change(LocalCluster cluster, String body) {
+        return cluster.client().post("/v1/retention", body).join().orThrow().text();
     }
 
     private static void pay(LocalCluster cluster, String id, String payer, String payee) {

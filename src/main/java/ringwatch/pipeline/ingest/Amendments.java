@@ -1,0 +1,160 @@
+package ringwatch.pipeline.ingest;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Saved;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.uplink.Outbox;
+
+/**
+ * Gets each {@link Amendment} into the log soon or never, so that a late copy cannot undo a newer change.
+ *
+ * <p>An offer has a life, which the ledger measures on the leader's monotonic clock from an entry that came before the offer.
+ * Its fate is called unknown only when that life is over. So whatever anyone sends after that answer lies above it in the log,
+ * or it has lapsed. Owned by the front loop.
+ */
+public final class Amendments {
+    /** No offer is made later than this. */
+    private static final long PATIENCE_NANOS = Nanos.seconds(5);
+
+    private static final long LIFE_NANOS = Nanos.seconds(3);
+
+    /** Chunks queue at the leader for long. */
+    private static final long CHUNK_LIFE_NANOS = Nanos.seconds(10);
+
+    /** For clocks that run at different rates. */
+    private static final long MARGIN_NANOS = Nanos.seconds(1);
+
+    /** For so long after a pause, a request may be one that lay in its socket throughout. */
+    private static final long WAKING_NANOS = Nanos.seconds(1);
+
+    private static final Receipt UNREACHABLE = new Receipt.Refused("This node is behind, or cannot reach the log");
+
+    private final Loop loop;
+    private final Ledger ledger;
+    private final Outbox outbox;
+    private final Supplier<String> folderTokenHash;
+    private final Set<Pending> open = new LinkedHashSet<>();
+    private long ranNanos;
+    private long awakeNanos;
+
+    /** The token of the cluster's folder is the one that the ledger does not know. */
+    public Amendments(Loop loop, Ledger ledger, Outbox outbox, Supplier<String> folderTokenHash) {
+        this.loop = loop;
+        this.ledger = ledger;
+        this.outbox = outbox;
+        this.folderTokenHash = folderTokenHash;
+        ranNanos = loop.nowNanos();
+        awakeNanos = ranNanos;
+    }
+
+    /** A barrier goes first. Meanwhile a sender that has hung up is noticed, and a node that is cut off offers nothing. */
+    void save(Amendment amendment, Consumer<Receipt> then) {
+        var pending = new Pending(
+                amendment,
+                null,
+                saved -> then.accept(new Receipt.Stored(
+                        saved.isEmpty() ? 0 : saved.getFirst().position())),
+                then);
+        open.add(pending);
+        outbox.barrier(pending::offer);
+    }
+
+    /** {@code onSaved} gets no events if the chunk was saved before. */
+    void load(Chunk chunk, Amendment rows, Consumer<List<Saved>> onSaved, Consumer<Receipt> onFailed) {
+        var pending = new Pending(rows, chunk, onSaved, onFailed);
+        open.add(pending);
+        pending.offer();
+    }
+
+    void tick() {
+        long now = nowNanos();
+        open.stream()
+                .filter(pending -> now - pending.dueNanos >= 0)
+                .toList()
+                .forEach(pending -> pending.fail(pending.isOffered ? new Receipt.Unknown() : UNREACHABLE));
+    }
+
+    /** Also notices that this node has stood still. */
+    private long nowNanos() {
+        long now = loop.nowNanos();
+        if (now - ranNanos > Outbox.IN_TOUCH_NANOS) {
+            awakeNanos = now + WAKING_NANOS;
+        }
+        ranNanos = now;
+        return now;
+    }
+
+    private final class Pending {
+        private final Amendment amendment;
+        private final @Nullable Chunk chunk;
+        private final Consumer<List<Saved>> onSaved;
+        private final Consumer<Receipt> onFailed;
+        private final long lastOfferNanos = loop.nowNanos() + PATIENCE_NANOS;
+        private long dueNanos = lastOfferNanos;
+        private boolean isOffered;
+
+        Pending(Amendment amendment, @Nullable Chunk chunk, Consumer<List<Saved>> onSaved, Consumer<Receipt> onFailed) {
+            this.amendment = amendment;
+            this.chunk = chunk;
+            this.onSaved = onSaved;
+            this.onFailed = onFailed;
+        }
+
+        /** At first, and whenever an offer has lapsed. So it is certainly not saved yet. */
+        void offer() {
+            if (!open.contains(this)) {
+                return;
+            }
+            long now = nowNanos();
+            var tokenHash = amendment.author().tokenHash();
+            var loggedToken = tokenHash.equals(folderTokenHash.get()) ? null : tokenHash;
+            obstacle(loggedToken, now).ifPresentOrElse(this::fail, () -> send(loggedToken, now));
+        }
+
+        private Optional<Receipt> obstacle(@Nullable String loggedToken, long now) {
+            if (loggedToken != null && ledger.grant(loggedToken).isEmpty()) {
+                return Optional.of(new Receipt.Revoked());
+            } else if (now - lastOfferNanos >= 0) {
+                return Optional.of(UNREACHABLE);
+            } else if (amendment.author().arrivedNanos() - awakeNanos < 0) {
+                return Optional.of(new Receipt.Refused("This node was paused, so the request may be out of date"));
+            } else if (!amendment.author().isWaiting().getAsBoolean()) {
+                return Optional.of(new Receipt.Refused("Its sender has hung up"));
+            } else if (!ledger.holds(amendment.premise())) {
+                return Optional.of(new Receipt.Outdated());
+            }
+            return Optional.empty();
+        }
+
+        private void send(@Nullable String loggedToken, long now) {
+            long lifeNanos = chunk == null ? LIFE_NANOS : CHUNK_LIFE_NANOS;
+            isOffered = true;
+            dueNanos = now + lifeNanos + MARGIN_NANOS;
+            var proviso = ledger.proviso(NANOSECONDS.toMicros(lifeNanos), loggedToken, amendment.premise());
+            outbox.send(chunk, amendment.events(), proviso, this::succeed, this::offer);
+        }
+
+        private void succeed(List<Saved> saved) {
+            if (open.remove(this)) {
+                onSaved.accept(saved);
+            }
+        }
+
+        void fail(Receipt receipt) {
+            if (open.remove(this)) {
+                onFailed.accept(receipt);
+            }
+        }
+    }
+}

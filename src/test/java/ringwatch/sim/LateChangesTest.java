@@ -1,0 +1,194 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import ringwatch.KnownBug;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Grant;
+import ringwatch.base.model.Retention;
+import ringwatch.base.model.Saved;
+import ringwatch.cluster.ledger.Premise;
+import ringwatch.pipeline.ingest.Amendment;
+import ringwatch.pipeline.ingest.Author;
+import ringwatch.pipeline.ingest.Intake;
+import ringwatch.pipeline.ingest.Receipt;
+
+/** A change whose sender was told no success never lands above one that is sent afterwards. */
+class LateChangesTest {
+    private static final Event OLDER = new Event.HighRisk("IR", true);
+    private static final Event NEWER = new Event.HighRisk("IR", false);
+
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private final Faults faults = cluster.faults;
+    private final Host node = cluster.followers().getFirst();
+    private final Host other = cluster.followers().getLast();
+
+    /** From before a change is read until after it is committed. */
+    static IntStream moments() {
+        return IntStream.iterate(0, micros -> micros < 12_000, micros -> micros + 1500);
+    }
+
+    @ParameterizedTest
+    @MethodSource("moments")
+    void whenItsNodeIsCutOff(int micros) {
+        var older = send(node, OLDER);
+        cluster.scheduler.runFor(Nanos.micros(micros));
+        cutOff(node);
+
+        assertNewerStandsAfter(older);
+    }
+
+    @ParameterizedTest
+    @MethodSource("moments")
+    void whenItsNodeIsTheLeaderAndIsCutOff(int micros) {
+        var leader = cluster.leader();
+        var older = send(leader, OLDER);
+        cluster.scheduler.runFor(Nanos.micros(micros));
+        cutOff(leader);
+
+        assertNewerStandsAfter(older);
+    }
+
+    @Test
+    void whenItIsAChunkOfAnImport() {
+        cutOff(node);
+        var older = call(node, intake -> intake.load(new Chunk("file", 0), node.amendment(List.of(OLDER))));
+
+        assertThat(await(older)).isEqualTo(new Receipt.Unknown());
+        assertNewerStandsAfter(older);
+    }
+
+    @Test
+    void whenItLayInTheSocketOfAFrozenNode() {
+        var wake = faults.freeze(node);
+        var older = send(node, OLDER);
+        cluster.runFor(ofSeconds(2));
+        assertThat(await(send(other, NEWER))).isInstanceOf(Receipt.Stored.class);
+        wake.run();
+
+        assertThat(await(older)).isInstanceOf(Receipt.Refused.class);
+        cluster.runFor(ofSeconds(2));
+        assertThat(saved()).containsExactly(NEWER);
+        assertThat(await(send(node, OLDER))).isInstanceOf(Receipt.Stored.class);
+    }
+
+    @Test
+    void whenItsSenderHasHungUp() {
+        var gone = new Author(node.config.adminTokenHash(), node.machine().monotonicNanos(), () -> false);
+
+        assertThat(await(call(node, intake -> intake.save(new Amendment(List.of(OLDER), gone)))))
+                .isInstanceOf(Receipt.Refused.class);
+        assertThat(saved()).isEmpty();
+    }
+
+    @Test
+    @KnownBug("A change whose sender stops waiting for the answer can land above one that is sent in the next 3 s")
+    void whenItsSenderDoesNotWaitForTheAnswer() {
+        var older = sendAndCutOffOnceOffered(node.amendment(List.of(OLDER)));
+        await(send(other, NEWER));
+        faults.healAll();
+        await(older);
+
+        assertThat(saved()).endsWith(NEWER);
+    }
+
+    @Test
+    void anOfferThatLapsesUnderANewLeaderIsMadeAgainAndCountsOnce() {
+        var older = sendAndCutOffOnceOffered(node.amendment(List.of(OLDER)));
+        faults.kill(cluster.leader());
+        cluster.runFor(ofSeconds(1));
+        faults.healAll();
+
+        assertThat(await(older)).isInstanceOf(Receipt.Stored.class);
+        cluster.runFor(ofSeconds(2));
+        assertThat(saved()).containsExactly(OLDER);
+    }
+
+    @Test
+    void aChangeUnderWayIsNotSavedAboveItsTokensRevocation() {
+        await(send(node, new Event.TokenGranted(new Grant("hash", "ana", Grant.Role.ADMIN))));
+        var ana = new Author("hash", node.machine().monotonicNanos(), () -> true);
+        var older = sendAndCutOffOnceOffered(new Amendment(List.of(OLDER), ana));
+        await(send(other, new Event.TokenRevoked("hash")));
+        faults.healAll();
+
+        assertThat(await(older)).isEqualTo(new Receipt.Revoked());
+        assertThat(saved()).doesNotContain(OLDER);
+    }
+
+    @Test
+    void ofTwoChangesThatReplaceOneRetentionOnlyTheFirstCounts() {
+        var answers = List.of(replaceKeepAll(node, 1_000_000_000), replaceKeepAll(other, 2_000_000_000));
+
+        assertThat(answers.stream().map(this::await)).containsOnlyOnce(new Receipt.Outdated());
+        assertThat(saved()).hasSize(1);
+    }
+
+    private CompletableFuture<Receipt> replaceKeepAll(Host host, long micros) {
+        var change = host.amendment(List.of(new Event.RetentionChanged(new Retention(micros, micros))));
+        var premise = new Premise.RetentionIs(Retention.KEEP_ALL);
+        return call(host, intake -> intake.save(new Amendment(change.events(), change.author(), premise)));
+    }
+
+    private void assertNewerStandsAfter(CompletableFuture<Receipt> older) {
+        var receipt = await(older);
+        assertThat(await(send(other, NEWER))).isInstanceOf(Receipt.Stored.class);
+        faults.healAll();
+        cluster.runUntilCalm();
+        cluster.runFor(ofMillis(500));
+
+        assertThat(saved()).endsWith(NEWER);
+        if (receipt instanceof Receipt.Refused) {
+            assertThat(saved()).doesNotContain(OLDER);
+        }
+    }
+
+    /** The node asks whether the sender still waits just before it offers. */
+    private CompletableFuture<Receipt> sendAndCutOffOnceOffered(Amendment change) {
+        boolean[] isCutOff = {false};
+        var author = new Author(change.author().tokenHash(), change.author().arrivedNanos(), () -> {
+            if (!isCutOff[0]) {
+                isCutOff[0] = true;
+                cutOff(node);
+            }
+            return true;
+        });
+        var answer = call(node, intake -> intake.save(new Amendment(change.events(), author)));
+        cluster.runUntil("it is offered", () -> isCutOff[0]);
+        return answer;
+    }
+
+    private void cutOff(Host host) {
+        faults.cutOff(List.of(host), cluster.hosts, Faults.Way.BOTH);
+    }
+
+    private CompletableFuture<Receipt> send(Host host, Event event) {
+        return call(host, intake -> intake.save(host.amendment(List.of(event))));
+    }
+
+    private static CompletableFuture<Receipt> call(Host host, Function<Intake, CompletableFuture<Receipt>> request) {
+        var receipt = new CompletableFuture<Receipt>();
+        host.call(service -> request.apply(service.intake()), answer -> receipt.complete(answer.orElseThrow()));
+        return receipt;
+    }
+
+    private Receipt await(CompletableFuture<Receipt> receipt) {
+        cluster.runUntil("it is answered", receipt::isDone);
+        return receipt.join();
+    }
+
+    private List<Event> saved() {
+        return cluster.witness.saved.stream().map(Saved::event).toList();
+    }
+}
