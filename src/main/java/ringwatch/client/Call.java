@@ -40,6 +40,11 @@ public record Call(
         return path.equals(TRANSFERS);
     }
 
+    /** Whether a reply of 200 has a line for each transfer. */
+    boolean isManyTransfers() {
+        return isTransfers() && (NDJSON.equals(contentType) || XML.equals(contentType));
+    }
+
     boolean isSmallTransfer() {
         return body.length <= SMALL_BYTES && isTransfers();
     }
@@ -66,8 +71,14 @@ public record Call(
         return new Call(HttpMethod.PUT, path, contentType, body, true);
     }
 
+    /** Sent again only when it was certainly not saved: a second copy would find nothing left to delete. */
     public static Call delete(String path) {
-        return new Call(HttpMethod.DELETE, path, null, NO_BODY, true);
+        return new Call(HttpMethod.DELETE, path, null, NO_BODY, false);
+    }
+
+    /** The same call, for a route that answers a second copy as it did the first. */
+    public Call asRepeatable() {
+        return new Call(method, path, contentType, body, true, token);
     }
 
     /** Percent-encodes an id or a cursor, for a path or a query. */

@@ -225,7 +225,8 @@ final class Lane extends VerticleBase {
                 // A 429 would say that nothing was saved.
                 fail(link.url() + " refused the call, but an earlier attempt may have been saved");
             } else {
-                reply.complete(new Reply(status, body, link.url(), refusals, retries));
+                var told = maybeSaved && status == 200 && call.isManyTransfers() ? AnswerLines.allInDoubt(body) : body;
+                reply.complete(new Reply(status, told, link.url(), refusals, retries));
             }
         }
 

@@ -5,18 +5,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.vertx.core.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterFolder;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Calls a cluster. Any thread may use it; futures complete on the client's own threads, which must not be blocked.
@@ -99,26 +97,11 @@ public final class RingwatchClient implements AutoCloseable {
 
     /**
      * Submits up to 10,000 transfers, each a JSON object on one line. The reply has a line for each, in order. Lines that
-     * were refused or whose fate is unknown are sent again together, in their order.
+     * were refused or whose fate is unknown are sent again together, in their order. A line ends with 429 only if no attempt
+     * can have saved it.
      */
     public CompletableFuture<Reply> submitLines(List<byte[]> transfers) {
-        var answers = new ArrayList<>(Collections.nCopies(transfers.size(), ""));
-        var open = new ArrayList<>(IntStream.range(0, transfers.size()).boxed().toList());
-        return new Rounds(
-                        () -> Call.transfers(
-                                Call.NDJSON,
-                                ndjson(open.stream().map(transfers::get).toList())),
-                        reply -> {
-                            var lines = reply.text().lines().toList();
-                            if (lines.size() != open.size()) {
-                                throw new CallFailed(
-                                        open.size() + " lines were sent, but " + lines.size() + " answered");
-                            }
-                            IntStream.range(0, lines.size()).forEach(i -> answers.set(open.get(i), lines.get(i)));
-                            open.removeIf(i -> !Rounds.unsettled(answers.get(i)));
-                            return answers;
-                        })
-                .run();
+        return new Rounds(transfers).run();
     }
 
     public CompletableFuture<Reply> transfer(String id) {
@@ -150,59 +133,65 @@ public final class RingwatchClient implements AutoCloseable {
         return body.toByteArray();
     }
 
-    /** Repeats a call that is answered line by line until every line is settled. */
+    /** Sends transfers again until each is settled. */
     private final class Rounds {
-        private final Supplier<Call> next;
-        private final Function<Reply, List<String>> answersSoFar;
+        private final List<byte[]> transfers;
+        private final List<String> answers;
+        private final List<Integer> open;
         private final long startNanos = System.nanoTime();
-        private List<String> answers = List.of();
+
+        /** The last that answered line by line. */
+        private @Nullable URI node;
+
         private int refusals;
         private int retries;
 
-        Rounds(Supplier<Call> next, Function<Reply, List<String>> answersSoFar) {
-            this.next = next;
-            this.answersSoFar = answersSoFar;
+        Rounds(List<byte[]> transfers) {
+            this.transfers = transfers;
+            answers = new ArrayList<>(Collections.nCopies(transfers.size(), ""));
+            open = new ArrayList<>(IntStream.range(0, transfers.size()).boxed().toList());
         }
 
         CompletableFuture<Reply> run() {
-            return call(next.get()).thenCompose(this::after);
+            var body = ndjson(open.stream().map(transfers::get).toList());
+            var sent = call(Call.transfers(Call.NDJSON, body));
+            return sent.handle((_, failure) -> failure == null).thenCompose(isAnswered -> {
+                if (isAnswered) {
+                    return after(sent.join());
+                }
+                // What earlier rounds have settled stands.
+                return node == null ? sent : end(node, true);
+            });
         }
 
         private CompletableFuture<Reply> after(Reply reply) {
             refusals += reply.refusals();
             retries += reply.retries();
             if (reply.status() != 200) {
-                return answers.isEmpty() ? done(reply.status(), reply.body(), reply) : done(reply);
+                return node == null ? CompletableFuture.completedFuture(reply) : end(node, reply.status() != 429);
             }
-            answers = answersSoFar.apply(reply);
-            var open = answers.stream().filter(Rounds::unsettled).toList();
-            refusals += open.stream().anyMatch(line -> status(line) == 429) ? 1 : 0;
+            var lines = reply.text().lines().toList();
+            if (lines.size() != open.size()) {
+                throw new CallFailed(open.size() + " lines were sent, but " + lines.size() + " answered");
+            }
+            node = reply.node();
+            for (int i = 0; i < lines.size(); i++) {
+                answers.set(open.get(i), AnswerLines.after(answers.get(open.get(i)), lines.get(i)));
+            }
+            open.removeIf(i -> !AnswerLines.isUnsettled(answers.get(i)));
+            refusals += lines.stream().anyMatch(AnswerLines::isRefused) ? 1 : 0;
             if (open.isEmpty()
                     || System.nanoTime() - startNanos >= settings.retryFor().toNanos()) {
-                return done(reply);
+                return end(reply.node(), false);
             }
             var later = CompletableFuture.delayedExecutor(Lane.pauseMillis(retries++), MILLISECONDS);
             return CompletableFuture.runAsync(() -> {}, later).thenCompose(_ -> run());
         }
 
-        private CompletableFuture<Reply> done(Reply last) {
-            return done(200, (String.join("\n", answers) + "\n").getBytes(UTF_8), last);
-        }
-
-        private CompletableFuture<Reply> done(int status, byte[] body, Reply last) {
-            return CompletableFuture.completedFuture(new Reply(status, body, last.node(), refusals, retries));
-        }
-
-        static boolean unsettled(String line) {
-            int status = status(line);
-            return status == 429 || status == 503 || status == 504;
-        }
-
-        private static int status(String line) {
-            // Inside a JSON string a quote is escaped, so this text can only be the field itself.
-            return line.contains("\"status\":200")
-                    ? 200
-                    : JsonMapper.shared().readTree(line).path("status").asInt(0);
+        private CompletableFuture<Reply> end(URI lastNode, boolean mayHaveSavedMore) {
+            var body = (String.join("\n", answers) + "\n").getBytes(UTF_8);
+            return CompletableFuture.completedFuture(new Reply(
+                    200, mayHaveSavedMore ? AnswerLines.allInDoubt(body) : body, lastNode, refusals, retries));
         }
     }
 }

@@ -1,6 +1,7 @@
 package ringwatch.base.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -238,13 +240,24 @@ public final class ClusterFolder {
         return dir.resolve("admin.token");
     }
 
-    private static void write(Path file, byte[] content, String permissions) throws IOException {
+    private void write(Path file, byte[] content, String permissions) throws IOException {
         var folder = Folders.create(file.resolveSibling(""));
         var draft = file.resolveSibling(file.getFileName() + ".new");
         Files.deleteIfExists(draft);
         Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
         Files.write(draft, content, WRITE, SYNC);
+        handOver(draft, file);
         Files.move(draft, file, ATOMIC_MOVE);
         Folders.force(folder);
+    }
+
+    /** The nodes must be able to read what root writes for them. A file keeps its owner, and a new one gets the folder's. */
+    private void handOver(Path draft, Path file) throws IOException {
+        var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class, NOFOLLOW_LINKS);
+        if (Files.exists(file)) {
+            view.setOwner(Files.getOwner(file));
+        } else if (view.getOwner().getName().equals("root")) {
+            view.setOwner(Files.getOwner(dir));
+        }
     }
 }

@@ -8,4 +8,9 @@ public record Grant(String tokenHash, String name, Role role) {
         ANALYST,
         ADMIN
     }
+
+    /** What an operator lists and revokes it by. */
+    public String id() {
+        return tokenHash.substring(0, 16);
+    }
 }

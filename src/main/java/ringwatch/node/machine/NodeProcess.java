@@ -42,6 +42,7 @@ public final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final long WATCH_NANOS = Nanos.millis(50);
     private static final long SETTINGS_NANOS = Nanos.seconds(1);
+    private static final int LOOKS_BEFORE_WARNING = 3;
 
     /** Requests that are on their way at a stop get this long to be let in, which spares them a refusal. */
     private static final long LAST_REQUESTS_MILLIS = 100;
@@ -55,6 +56,7 @@ public final class NodeProcess {
     private final Path data;
     private final Optional<Credentials> tls;
     private volatile Runnable windDown = () -> {};
+    private int unreadableLooks;
 
     public NodeProcess(ClusterFolder folder, int id, Path data) {
         this.folder = folder;
@@ -153,8 +155,14 @@ public final class NodeProcess {
             if (now.id().equals(config.id())) {
                 node.setAdminTokenHash(now.adminTokenHash());
             }
+            unreadableLooks = 0;
         } catch (IllegalArgumentException | UncheckedIOException e) {
-            LOG.debug("The settings are unreadable, as they are while someone copies them here", e);
+            // They are unreadable for a moment while someone copies them here.
+            if (++unreadableLooks == LOOKS_BEFORE_WARNING) {
+                LOG.warn(
+                        "Cannot read cluster.json. The old admin token stays, and this node could not start again: {}",
+                        e.toString());
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +19,6 @@ import ringwatch.serve.Service;
 
 /** Creates, lists and revokes tokens. Tokens of one name share an id space, so a bank can change its token. */
 final class TokenRoutes {
-    private static final int ID_CHARS = 16;
     private static final long POLL_MILLIS = 10;
 
     /** A node trusts its tokens only while it is in touch. The rest is a margin for clocks that run at different rates. */
@@ -56,9 +56,23 @@ final class TokenRoutes {
     private CompletionStage<Reply> revoke(Call call) {
         var id = call.parameter("id");
         return call.read(service.results().grants(), grants -> find(id, grants))
-                .thenCompose(grant -> save(call, new Event.TokenRevoked(grant.tokenHash()))
-                        .thenCompose(position -> peersPass(position, System.nanoTime(), call))
-                        .thenApply(_ -> Reply.ok(view(grant))));
+                .thenCompose(found -> found.isEmpty() ? notInForce(call, id) : revoke(call, found.get()));
+    }
+
+    private CompletionStage<Reply> revoke(Call call, Grant grant) {
+        return save(call, new Event.TokenRevoked(grant.tokenHash()))
+                .thenCompose(position -> peersPass(position, System.nanoTime(), call))
+                .thenApply(_ -> Reply.ok(view(grant)));
+    }
+
+    /** An earlier try may have revoked it a moment ago, at a position that is not known. So this waits in full. */
+    private CompletionStage<Reply> notInForce(Call call, String id) {
+        return peersPass(Long.MAX_VALUE, System.nanoTime(), call).thenApply(_ -> {
+            throw new Problem(
+                    404,
+                    "id: no token in force has the id " + BadInput.shown(id)
+                            + ". It is revoked already, or never was one");
+        });
     }
 
     private CompletionStage<Long> save(Call call, Event event) {
@@ -89,11 +103,8 @@ final class TokenRoutes {
                 .allMatch(member -> member.id() == self || passed.contains(member.id()));
     }
 
-    private static Grant find(String id, List<Grant> grants) {
-        return grants.stream()
-                .filter(grant -> id(grant).equals(id))
-                .findFirst()
-                .orElseThrow(() -> new Problem(404, "id: no token in force has the id " + BadInput.shown(id)));
+    private static Optional<Grant> find(String id, List<Grant> grants) {
+        return grants.stream().filter(grant -> grant.id().equals(id)).findFirst();
     }
 
     /** With a colon in it, one bank's ids could spell another's. */
@@ -116,13 +127,9 @@ final class TokenRoutes {
 
     private static Json.Members view(Grant grant) {
         return json -> {
-            json.writeStringProperty("id", id(grant));
+            json.writeStringProperty("id", grant.id());
             json.writeStringProperty("name", grant.name());
             json.writeStringProperty("role", grant.role().name().toLowerCase(Locale.ROOT));
         };
-    }
-
-    private static String id(Grant grant) {
-        return grant.tokenHash().substring(0, ID_CHARS);
     }
 }

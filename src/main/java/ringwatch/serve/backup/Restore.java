@@ -6,7 +6,6 @@ import java.util.function.Consumer;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.ClusterFolder;
-import ringwatch.base.model.Grant;
 import ringwatch.base.model.Keys;
 import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.pipeline.write.Checkpoint;
@@ -36,8 +35,7 @@ public final class Restore {
         this.parts = parts;
         this.config = config;
         // The new cluster has an admin token of its own. The old one goes on working, and can now be revoked.
-        var oldAdmin = new Grant(snapshot.adminTokenHash(), "admin", Grant.Role.ADMIN);
-        this.ledger = snapshot.ledger().restoredInto(config, oldAdmin);
+        this.ledger = snapshot.ledger().restoredInto(config, snapshot.adminGrant());
     }
 
     /** A damaged backup is refused before anything is written, and the cluster exists only once all its data does. */

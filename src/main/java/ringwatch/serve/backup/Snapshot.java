@@ -1,6 +1,7 @@
 package ringwatch.serve.backup;
 
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.model.Grant;
 import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.ledger.LedgerState;
 
@@ -17,5 +18,10 @@ public record Snapshot(
                 config.zone().getId(),
                 config.adminTokenHash(),
                 ledger);
+    }
+
+    /** The token of the cluster's folder, as a restored cluster knows it. */
+    public Grant adminGrant() {
+        return new Grant(adminTokenHash, "admin", Grant.Role.ADMIN);
     }
 }

@@ -3,6 +3,7 @@ package ringwatch.tools.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -11,6 +12,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -55,9 +57,21 @@ final class CreationOptions {
             description = "Start from a backup, whose currency and zone are kept.")
     private @Nullable Path restore;
 
-    ClusterConfig create(ClusterFolder folder, Blueprint blueprint)
+    ClusterConfig create(ClusterFolder folder, Blueprint blueprint, PrintWriter err)
             throws IOException, InterruptedException, ExecutionException {
-        return restore == null ? folder.create(blueprint) : Restore.into(folder, blueprint, Backup.open(restore));
+        if (restore == null) {
+            return folder.create(blueprint);
+        }
+        var backup = Backup.open(restore);
+        var config = Restore.into(folder, blueprint, backup);
+        err.println("These tokens of the backup work again, even if they were revoked or rotated since."
+                + " Use `token revoke` on any that must not:");
+        Stream.concat(
+                        backup.snapshot().ledger().grants().stream(),
+                        Stream.of(backup.snapshot().adminGrant()))
+                .forEach(grant -> err.printf(
+                        "  %s  %-7s  %s%n", grant.id(), grant.role().name().toLowerCase(Locale.ROOT), grant.name()));
+        return config;
     }
 
     Blueprint blueprint(List<String> hosts, boolean tls, boolean logOnlySeats) throws IOException {

@@ -33,7 +33,7 @@ final class InitCommand extends Printing implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         var folder = dir.folder();
         var config = creation.create(
-                folder, creation.blueprint(hosts.stream().map(String::strip).toList(), true, logOnly));
+                folder, creation.blueprint(hosts.stream().map(String::strip).toList(), true, logOnly), err());
         out().println("Created " + folder.dir() + ". Copy it to each host, once, and run there:");
         for (var member : config.members()) {
             out().printf("  %s: ringwatch node --dir %s --id %d%n", member.host(), folder.dir(), member.id());

@@ -11,6 +11,8 @@ import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 import ringwatch.base.input.BadInput;
 import ringwatch.client.CallFailed;
@@ -66,10 +68,22 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+                .setExecutionStrategy(Main::run)
                 .setExecutionExceptionHandler((failure, command, _) -> {
                     report(failure, command.getErr());
                     return 1;
                 });
+    }
+
+    /** A writer keeps its failures to itself, so a full disk would cut the results short unsaid. */
+    private static int run(ParseResult parsed) {
+        int status = new RunLast().execute(parsed);
+        var line = parsed.commandSpec().commandLine();
+        if (line.getOut().checkError()) {
+            line.getErr().println("ringwatch: the output could not be written, and is incomplete");
+            return Math.max(status, 1);
+        }
+        return status;
     }
 
     /** What a user can put right gets one line. Anything else is a bug, and gets its stack. */

@@ -72,7 +72,7 @@ final class Roster implements AutoCloseable {
     }
 
     void remove(int id) throws IOException, InterruptedException {
-        adopt(Call.delete("/v1/nodes/" + id));
+        adopt(Call.delete("/v1/nodes/" + id).asRepeatable());
     }
 
     @Override

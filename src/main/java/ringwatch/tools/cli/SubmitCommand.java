@@ -9,6 +9,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
+import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
 import ringwatch.tools.dataset.Submitter;
 
@@ -36,7 +37,9 @@ final class SubmitCommand extends Printing implements Callable<Integer>, Submitt
     @Override
     public void answers(List<String> lines) {
         lines.forEach(line -> out().append(line).append('\n'));
-        out().flush();
+        if (out().checkError()) {
+            throw new Failure("The answers could not be written. Stopped; submitting the file again gives them all");
+        }
     }
 
     @Override

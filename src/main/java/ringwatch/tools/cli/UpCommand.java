@@ -54,7 +54,7 @@ final class UpCommand extends Printing implements Callable<Integer> {
             var blueprint = creation.blueprint(hosts, false, false);
             // Before the ports are fixed for good.
             blueprint.members().forEach(UpCommand::requireFreePorts);
-            creation.create(folder, blueprint);
+            creation.create(folder, blueprint, err());
         }
         new LocalNodes(folder, err()).up(Duration.ofSeconds(waitSeconds));
         out().printf(

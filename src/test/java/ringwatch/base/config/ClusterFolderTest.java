@@ -42,6 +42,22 @@ class ClusterFolderTest {
                         .formatHex(Digests.sha256().digest(folder.adminToken().getBytes(UTF_8))));
     }
 
+    /** Only root can write as one user for another. For anyone else, the service's user is herself. */
+    @Test
+    void whatRootWritesBelongsToTheServicesUser() throws Exception {
+        if (Files.getOwner(dir).getName().equals("root")) {
+            Files.setAttribute(dir, "unix:uid", 65534);
+        }
+        var folder = new ClusterFolder(dir);
+        folder.create(spread("EUR"));
+        folder.replaceAdminToken();
+
+        var key = folder.credentials(1).orElseThrow().key();
+        for (var file : List.of(dir.resolve("cluster.json"), folder.tokenFile(), key)) {
+            assertThat(Files.getOwner(file)).as("%s", file).isEqualTo(Files.getOwner(dir));
+        }
+    }
+
     @Test
     void givesEachNodeACertificateForItsHostAndKeepsSecretsToTheirOwner() throws Exception {
         var folder = new ClusterFolder(dir);

@@ -139,6 +139,16 @@ class TokensTest {
     }
 
     @Test
+    void soDoesTheAnswerThatATokenIsRevokedAlready() {
+        node.members = members(3);
+
+        long beganNanos = System.nanoTime();
+        admin.delete("/v1/tokens/gone").isProblem(404, "revoked already");
+
+        assertThat(System.nanoTime() - beganNanos).isGreaterThan(Outbox.IN_TOUCH_NANOS);
+    }
+
+    @Test
     void aNodeThatIsOutOfTouchAsksAboutATokenThatItKnows() {
         var north = admin.with(node.know("north", Grant.Role.BANK));
         node.inTouch = false;

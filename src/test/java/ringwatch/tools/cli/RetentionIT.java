@@ -44,7 +44,15 @@ class RetentionIT {
             pay(cluster, "T1", "C", "A"); // Its id is free, and it closes no ring.
             pay(cluster, "T3", "A", "B");
             assertThat(client.page("decisions", "1", 10).join().status()).isEqualTo(410);
+            cluster.run("token create", "--role", "bank", "--name", "north").succeeded();
             cluster.run("backup", backup).succeeded();
+        }
+        try (var unstarted = new LocalCluster(scratch.resolve("unstarted"), 5)) {
+            assertThat(unstarted
+                            .run("init", "--hosts", "a,b,c,d,e", "--restore", backup)
+                            .succeeded()
+                            .err())
+                    .contains("even if they were revoked", "bank     north", "admin    admin");
         }
         try (var cluster = LocalCluster.up(scratch.resolve("second"), 5, "--restore", backup)) {
             assertThat(cluster.feed("decisions"))

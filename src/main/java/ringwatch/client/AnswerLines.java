@@ -1,0 +1,56 @@
+package ringwatch.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.stream.Collectors;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The lines of an answer to many transfers. A node's 429 speaks of one attempt, and the client's must speak of them all. */
+final class AnswerLines {
+    private static final int REFUSED = 429;
+    private static final int UNKNOWN = 504;
+
+    private AnswerLines() {}
+
+    static boolean isUnsettled(String line) {
+        int status = status(line);
+        return status == REFUSED || status == 503 || status == UNKNOWN;
+    }
+
+    static boolean isRefused(String line) {
+        return status(line) == REFUSED;
+    }
+
+    /** A transfer's newer answer, in the light of the one that it had before, which is empty at first. */
+    static String after(String earlier, String newer) {
+        return !earlier.isEmpty() && status(earlier) == UNKNOWN ? inDoubt(newer) : newer;
+    }
+
+    /** For a transfer that another attempt may have saved. */
+    static String inDoubt(String line) {
+        if (!isRefused(line)) {
+            return line;
+        }
+        return ((ObjectNode) JsonMapper.shared().readTree(line))
+                .put("title", "Gateway Timeout")
+                .put("status", UNKNOWN)
+                .put("detail", "This was refused, but another attempt may have saved it. Send the same again")
+                .toString();
+    }
+
+    static byte[] allInDoubt(byte[] body) {
+        return new String(body, UTF_8)
+                .lines()
+                .map(line -> inDoubt(line) + "\n")
+                .collect(Collectors.joining())
+                .getBytes(UTF_8);
+    }
+
+    private static int status(String line) {
+        // Inside a JSON string a quote is escaped, so this text can only be the field itself.
+        return line.contains("\"status\":200")
+                ? 200
+                : JsonMapper.shared().readTree(line).path("status").asInt(0);
+    }
+}

@@ -1,0 +1,60 @@
+package ringwatch.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.vertx.core.Handler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What the client reports of a call speaks of all its attempts. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DoubtTest {
+    private static final Handler<FakeNode.Seen> HANG_UP =
+            call -> call.request().connection().close();
+
+    @Test
+    void aLineIsReportedAsRefusedOnlyIfEveryAttemptRefusedIt() {
+        assertThat(statusesAfter(lines(504, 429), lines(429, 429))).containsExactly(504, 429);
+    }
+
+    @Test
+    void aBrokenAttemptMayHaveSavedAnyLine() {
+        assertThat(statusesAfter(HANG_UP, lines(429, 429))).containsExactly(504, 504);
+    }
+
+    @Test
+    void whenTheLastRoundFailsTheAnswersOfEarlierOnesStand() {
+        assertThat(statusesAfter(lines(200, 429), HANG_UP)).containsExactly(200, 504);
+    }
+
+    @Test
+    void aRevocationThatMayHaveBeenSavedIsNotSentAgain() {
+        var calls = new AtomicInteger();
+        try (var node = new FakeNode(call -> call.answer(calls.getAndIncrement() == 0 ? 504 : 404, "{}"));
+                var client = new RingwatchClient(FakeNode.settings(node))) {
+            assertThat(client.call(Call.delete("/v1/tokens/1")).join().status()).isEqualTo(504);
+        }
+    }
+
+    /** Of two transfers, when the client's time is up. */
+    private static List<Integer> statusesAfter(Handler<FakeNode.Seen> first, Handler<FakeNode.Seen> later) {
+        var calls = new AtomicInteger();
+        try (var node = new FakeNode(call -> (calls.getAndIncrement() == 0 ? first : later).handle(call));
+                var client = new RingwatchClient(FakeNode.settings(node).withRetryFor(Duration.ofSeconds(2)))) {
+            client.get("/healthz").join(); // A cold start takes none of that time.
+            var reply = client.submitLines(List.of("a".getBytes(UTF_8), "b".getBytes(UTF_8)))
+                    .join();
+            return reply.lines().stream()
+                    .map(line -> line.path("status").asInt())
+                    .toList();
+        }
+    }
+
+    private static Handler<FakeNode.Seen> lines(int first, int second) {
+        return call -> call.answer(200, "{\"status\":%d}\n{\"status\":%d}\n".formatted(first, second));
+    }
+}
