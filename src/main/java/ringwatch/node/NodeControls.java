@@ -1,5 +1,6 @@
 package ringwatch.node;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import ringwatch.base.config.ClusterConfig;
@@ -89,6 +90,11 @@ final class NodeControls implements Controls {
     @Override
     public CompletableFuture<Read<Placement>> placement() {
         return inquiries.ofLedger(Ledger::placement);
+    }
+
+    @Override
+    public Set<Integer> seated() {
+        return presence.seated();
     }
 
     @Override

@@ -306,6 +306,7 @@ final class Parts {
                 storage.room.freeDiskBytes(),
                 storage.room.shortage(),
                 !machine.isWarm(),
-                presence.reachesEveryShard());
+                presence.reachesEveryShard(),
+                log.counts() ? machine.log().seats() : List.of());
     }
 }

@@ -1,5 +1,6 @@
 package ringwatch.serve;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import ringwatch.base.model.Retention;
@@ -26,6 +27,9 @@ public interface Controls {
     boolean declareLost(int node);
 
     CompletableFuture<Read<Placement>> placement();
+
+    /** Who sits in the log now, which may lag behind the seats that the placement names. Empty if no member has been heard. */
+    Set<Integer> seated();
 
     /** Tries once, and gives the placement after that. Trying again is harmless. */
     CompletableFuture<Read<Placement>> resize(Resize resize);

@@ -5,7 +5,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +44,71 @@ class ResizingTest {
                 .allMatch(node -> after.shardsOf(node).stream().allMatch(before.shardsOf(node)::get));
         assertThat(cluster.rows()).noneMatch(Row::timedOut);
         assertThat(cluster.alertsFor(ring.closingLeg())).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void nodesThatJoinTogetherEndWithEvenShares(int newcomers) {
+        var cluster = SimulatedCluster.withSeed(
+                1, new Shape(5, 0, 60, ofMillis(500), Duration.ofMinutes(10)).withLatecomers(newcomers));
+        var late = cluster.hosts.getLast();
+        var operator = new Operator(cluster);
+        cluster.faults.kill(cluster.hosts.getFirst());
+        operator.addLatecomers();
+        cluster.runUntil("all are members", operator::isSatisfied);
+
+        cluster.healAndCheck();
+        cluster.runUntil(
+                "the shards have moved",
+                () -> operator.isSatisfied()
+                        && !cluster.witness.placement().shardsOf(late.id).isEmpty());
+        cluster.runFor(ofSeconds(5));
+
+        var after = cluster.witness.placement();
+        var shares = after.holders().stream()
+                .mapToInt(node -> after.shardsOf(node).cardinality())
+                .summaryStatistics();
+        assertThat(shares.getMax() - shares.getMin()).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void aRemovalEndsWhileAnotherMemberIsDead() {
+        var cluster = SimulatedCluster.withSeed(1, new Shape(6, 0, 20, ofMillis(500), ofSeconds(5)));
+        var operator = new Operator(cluster);
+        cluster.faults.kill(cluster.hosts.getFirst());
+
+        operator.remove(5);
+
+        cluster.runUntil("it has left", operator::isSatisfied);
+        assertThat(cluster.witness.placement().members()).hasSize(5);
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void noNodeSaysThatASeatHasMovedBeforeTheLogHasMovedIt() {
+        var cluster = SimulatedCluster.withSeed(1, new Shape(6, 0, 20, ofMillis(500), Duration.ofMinutes(10)));
+        var operator = new Operator(cluster);
+        cluster.log.holdsSeats = true;
+        operator.remove(0);
+        cluster.runUntil(
+                "the spare is named", () -> cluster.witness.placement().seats().contains(5));
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(operator.isSatisfied()).isFalse();
+        assertThat(cluster.hosts).allMatch(host -> seatedBy(host, cluster).equals(Set.of(0, 1, 2, 3, 4)));
+
+        cluster.log.holdsSeats = false;
+        cluster.runUntil("it has left", operator::isSatisfied);
+        assertThat(seatedBy(cluster.hosts.getLast(), cluster)).containsExactlyInAnyOrder(1, 2, 3, 4, 5);
+    }
+
+    private static Set<Integer> seatedBy(Host host, SimulatedCluster cluster) {
+        var answers = new ArrayList<Set<Integer>>();
+        host.call(
+                node -> CompletableFuture.completedFuture(node.controls().seated()),
+                answer -> answers.add(answer.orElseThrow()));
+        cluster.runUntil("it has answered", () -> !answers.isEmpty());
+        return answers.getFirst();
     }
 
     @Test

@@ -32,6 +32,9 @@ final class SimulatedLog {
     /** Cuts in the network spare the log's own port. */
     boolean ignoresCuts;
 
+    /** No seat moves, whatever the leader is told. */
+    boolean holdsSeats;
+
     /** In this term the leader keeps its followers, and commits nothing. */
     long stuckTerm = -1;
 
@@ -219,7 +222,7 @@ final class SimulatedLog {
                 .map(members::get)
                 .filter(member -> member.guarded && reaches(head, member))
                 .count();
-        if (voters >= MAJORITY && !head.wish.equals(seats) && allAreReady && scheduler.chance(0.3)) {
+        if (!holdsSeats && voters >= MAJORITY && !head.wish.equals(seats) && allAreReady && scheduler.chance(0.3)) {
             var before = seats;
             seats = head.wish;
             lastIndex += 2;

@@ -1,5 +1,6 @@
 package ringwatch.base.config;
 
+import java.net.URI;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -7,6 +8,7 @@ import java.util.Collections;
 import java.util.Currency;
 import java.util.List;
 import java.util.stream.IntStream;
+import javax.net.ssl.SNIHostName;
 import ringwatch.base.model.Member;
 
 /**
@@ -26,7 +28,8 @@ public record Blueprint(
     public static final int DEFAULT_BASE_PORT = 7400;
     public static final int PORTS_PER_NODE = 10;
     public static final int LAST_FIRST_PORT = 65_536 - PORTS_PER_NODE;
-    public static final String HOST = "[A-Za-z0-9._-]{1,253}";
+    public static final String HOST_RULE =
+            "an IPv4 address, or a DNS name of letters, digits and inner hyphens between dots";
     public static final int MAX_NODES = 240;
     public static final String LOOPBACK = "127.0.0.1";
     public static final Currency DEFAULT_CURRENCY = Currency.getInstance("EUR");
@@ -46,9 +49,21 @@ public record Blueprint(
         int decimals = currency.getDefaultFractionDigits();
         require(decimals >= 0 && decimals <= MAX_DECIMALS, "currency must have 0 to 3 decimals", currency);
         require(rebuildAfter.isPositive(), "time before a rebuild must be positive", rebuildAfter);
-        for (var host : hosts) {
-            require(host.matches(HOST), "host must be a DNS name or an IPv4 address", "'" + host + "'");
+        hosts.forEach(Blueprint::requireHost);
+    }
+
+    /** Whether both a URL and TLS take it for a host. Neither takes all that resolves, such as a name with an underscore. */
+    public static boolean isHost(String name) {
+        try {
+            return name.equals(new SNIHostName(name).getAsciiName())
+                    && name.equals(URI.create("//" + name).getHost());
+        } catch (IllegalArgumentException refused) {
+            return false;
         }
+    }
+
+    public static void requireHost(String name) {
+        require(isHost(name), "host must be " + HOST_RULE, "'" + name + "'");
     }
 
     /** A cluster on this machine, with the default settings. */

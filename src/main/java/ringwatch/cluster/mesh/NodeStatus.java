@@ -16,6 +16,7 @@ import ringwatch.base.wire.WireId;
  * @param shortage why it has no room for more, for people; empty if it has
  * @param rehearsing its cores are busy with the warm-up
  * @param reachesEveryShard some copy of each answers it
+ * @param seats who sits in the log, by what its own seat has committed; empty if it has none that counts
  */
 @WireId(4)
 public record NodeStatus(
@@ -35,7 +36,8 @@ public record NodeStatus(
         long freeDiskBytes,
         String shortage,
         boolean rehearsing,
-        boolean reachesEveryShard) {
+        boolean reachesEveryShard,
+        List<Integer> seats) {
     public boolean ready() {
         return problem.isEmpty();
     }
@@ -58,6 +60,7 @@ public record NodeStatus(
                 freeDiskBytes,
                 shortage,
                 rehearsing,
-                reachesEveryShard);
+                reachesEveryShard,
+                seats);
     }
 }

@@ -1,8 +1,10 @@
 package ringwatch.cluster.mesh;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +152,20 @@ public final class Presence {
         return members().stream()
                 .filter(member -> awayNanos(member.id()) < STALE_NANOS)
                 .flatMap(member -> lastStatus(member.id()).stream());
+    }
+
+    /**
+     * Who sits in the log now, where the placement names those who should. It is the leader's word, or else that of the member
+     * which is furthest on, and is empty if no member has been heard.
+     */
+    public Set<Integer> seated() {
+        int leader = leadership.current().node();
+        return statuses()
+                .filter(status -> !status.seats().isEmpty())
+                .max(Comparator.comparing((NodeStatus status) -> status.id() == leader)
+                        .thenComparingLong(NodeStatus::writtenIndex))
+                .map(status -> Set.copyOf(status.seats()))
+                .orElse(Set.of());
     }
 
     private List<Member> members() {

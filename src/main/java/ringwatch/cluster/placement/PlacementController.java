@@ -95,7 +95,7 @@ public final class PlacementController {
         if (trimPoint > ledger.trimmedThrough()) {
             propose.accept(new Proposal.Trim(trimPoint));
         }
-        new Rebalance(ledger.placement(), this::isGone, this::isUp, this::hasSeat, this::hasOnDisk)
+        new Rebalance(ledger.placement(), this::isGone, this::isUp, presence.seated(), this::hasOnDisk)
                 .next()
                 .ifPresent(next -> {
                     LOG.info(
@@ -137,10 +137,6 @@ public final class PlacementController {
                 .filter(status -> status.writtenIndex() >= ledger.placementIndex())
                 .filter(status -> Arrays.binarySearch(status.durableShards(), shard) >= 0)
                 .isPresent();
-    }
-
-    private boolean hasSeat(int node) {
-        return presence.lastStatus(node).filter(NodeStatus::seated).isPresent();
     }
 
     private boolean isUp(int node) {

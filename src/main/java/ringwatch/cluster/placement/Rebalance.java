@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
@@ -22,23 +23,23 @@ final class Rebalance {
     private final Placement current;
     private final IntPredicate isGone;
     private final IntPredicate isUp;
-    private final IntPredicate hasSeat;
+    private final Set<Integer> seated;
     private final BiPredicate<Integer, Integer> hasOnDisk;
     private final List<List<Integer>> copies = new ArrayList<>();
 
     /** For each node that can take shards, how many are to stay on it. */
     private final Map<Integer, Integer> load = new TreeMap<>();
 
-    /** {@code hasOnDisk} takes a node and a shard. */
+    /** {@code seated} are those who sit in the log now, and {@code hasOnDisk} takes a node and a shard. */
     Rebalance(
             Placement current,
             IntPredicate isGone,
             IntPredicate isUp,
-            IntPredicate hasSeat,
+            Set<Integer> seated,
             BiPredicate<Integer, Integer> hasOnDisk) {
         this.current = current;
         this.isGone = isGone.or(current.retired()::contains);
-        this.hasSeat = hasSeat;
+        this.seated = seated;
         this.isUp = isUp;
         this.hasOnDisk = hasOnDisk;
         current.copies().forEach(nodes -> copies.add(new ArrayList<>(nodes)));
@@ -72,12 +73,12 @@ final class Rebalance {
         return current.retired().contains(node)
                 && current.shardsOf(node).isEmpty()
                 && !current.seats().contains(node)
-                && areAllSeated();
+                && haveSeatsMoved();
     }
 
-    /** The log moves its seats at its own pace, and has done so when all five that are named sit in it. */
-    private boolean areAllSeated() {
-        return current.seats().stream().allMatch(seat -> isUp.test(seat) && hasSeat.test(seat));
+    /** The log moves its seats at its own pace, and has done so when the five that are named sit in it, and no other. */
+    private boolean haveSeatsMoved() {
+        return seated.equals(Set.copyOf(current.seats()));
     }
 
     /** By more than zones of unequal size are. */
@@ -106,14 +107,15 @@ final class Rebalance {
         }
     }
 
-    /** Moves shards from the fullest nodes to the emptiest, until they differ by one at most. */
+    /** Moves shards from the fullest nodes to the emptiest, until they differ by one at most. If need be, several copies of one shard move. */
     private void evenOut() {
         while (true) {
             int emptiest = Collections.min(load.keySet(), Comparator.comparingInt(this::loadOf));
             int fullest = Collections.max(load.keySet(), Comparator.comparingInt(this::loadOf));
             var movable = copies.stream()
-                    .filter(nodes -> nodes.size() == COPIES && nodes.contains(fullest) && !nodes.contains(emptiest))
-                    .findFirst();
+                    .filter(nodes ->
+                            staying(nodes).contains(fullest) && !staying(nodes).contains(emptiest))
+                    .min(Comparator.comparingInt(List::size));
             if (movable.isEmpty() || loadOf(fullest) - loadOf(emptiest) <= 1) {
                 return;
             }
@@ -136,7 +138,7 @@ final class Rebalance {
                 .iterator();
         var seats = new ArrayList<>(current.seats());
         seats.replaceAll(node -> isGone.test(node) && spares.hasNext() ? spares.next() : node);
-        if (seats.equals(current.seats()) && areAllSeated()) {
+        if (seats.equals(current.seats()) && haveSeatsMoved() && seats.stream().allMatch(isUp::test)) {
             giveBackOne(seats);
         }
         return seats;

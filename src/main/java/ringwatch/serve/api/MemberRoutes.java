@@ -22,7 +22,7 @@ final class MemberRoutes {
                 "GET",
                 "/v1/nodes",
                 Access.ADMIN,
-                call -> call.read(service.controls().placement(), MemberRoutes::view));
+                call -> call.read(service.controls().placement(), this::view));
         routes.add("PUT", "/v1/nodes/{id}", Access.ADMIN, call -> resize(call, new Resize.Add(member(call))));
         routes.add("DELETE", "/v1/nodes/{id}", Access.ADMIN, call -> resize(call, new Resize.Remove(id(call))));
         routes.add("PUT", "/v1/nodes/{id}/lost", Access.ADMIN, this::declareLost);
@@ -47,14 +47,18 @@ final class MemberRoutes {
         });
     }
 
-    private static Reply view(Placement placement) {
+    private Reply view(Placement placement) {
+        var seated = service.controls().seated();
+        if (seated.isEmpty()) {
+            throw Problem.unavailable("no member of the log has said yet who holds its seats");
+        }
         return Reply.ok(json -> {
             Json.objects(json, "items", placement.members(), member -> item -> {
                 item.writeNumberProperty("id", member.id());
                 item.writeStringProperty("host", member.host());
                 item.writeNumberProperty("port", member.port());
                 item.writeBooleanProperty("holds_graph", member.holdsGraph());
-                item.writeBooleanProperty("seated", placement.seats().contains(member.id()));
+                item.writeBooleanProperty("seated", seated.contains(member.id()));
                 item.writeBooleanProperty("leaving", placement.retired().contains(member.id()));
                 item.writeNumberProperty(
                         "shards", placement.shardsOf(member.id()).cardinality());
@@ -67,8 +71,8 @@ final class MemberRoutes {
     private static Member member(Call call) {
         var host = Objects.requireNonNullElse(call.query("host"), "");
         var port = Objects.requireNonNullElse(call.query("port"), "");
-        if (!host.matches(Blueprint.HOST)) {
-            throw new BadInput("host", host, "a DNS name or an IPv4 address");
+        if (!Blueprint.isHost(host)) {
+            throw new BadInput("host", host, Blueprint.HOST_RULE);
         } else if (!port.matches("[1-9][0-9]{0,4}") || Integer.parseInt(port) > Blueprint.LAST_FIRST_PORT) {
             throw new BadInput("port", port, "a number from 1 to " + Blueprint.LAST_FIRST_PORT);
         }

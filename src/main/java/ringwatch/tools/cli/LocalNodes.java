@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.model.Member;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.NodeClaim;
 import ringwatch.tools.command.NodeReport;
@@ -41,7 +42,7 @@ public final class LocalNodes {
         this.progress = progress;
     }
 
-    /** Starts each node that is not running, and returns when all are ready. */
+    /** Starts each node that is not running, and returns when all are ready that still belong to the cluster. */
     public void up(Duration patience) throws IOException, InterruptedException {
         try (var lock = FileChannel.open(folder.dir().resolve("up.lock"), CREATE, WRITE);
                 var _ = lock.lock()) {
@@ -60,7 +61,19 @@ public final class LocalNodes {
         return stop(claims());
     }
 
-    int stop(List<NodeClaim> nodes) throws InterruptedException {
+    /** Notes the members in the folder. A node that has left is stopped first, since {@link #down} will no longer know of it. */
+    void adopt(List<Member> members) throws IOException, InterruptedException {
+        var known = folder.members();
+        if (!members.equals(known)) {
+            stop(known.stream()
+                    .filter(member -> !members.contains(member))
+                    .map(member -> new NodeClaim(folder, member.id()))
+                    .toList());
+            folder.setMembers(members);
+        }
+    }
+
+    private int stop(List<NodeClaim> nodes) throws InterruptedException {
         var running = running(nodes);
         running.forEach(ProcessHandle::destroy);
         if (!await(() -> running(nodes).isEmpty(), STOP_PATIENCE)) {
@@ -116,9 +129,14 @@ public final class LocalNodes {
                     throw died(node);
                 }
             }
-            var waiting = problems(survey.take(ANSWER_PATIENCE));
+            var nodes = survey.take(ANSWER_PATIENCE);
+            var waiting = problems(nodes);
             if (waiting.isEmpty()) {
                 return;
+            }
+            var ready = nodes.stream().filter(NodeReport::ready).findFirst();
+            if (ready.isPresent() && dismiss(survey.departed(ready.get().id(), ANSWER_PATIENCE), started)) {
+                continue;
             }
             var waited = Duration.ofNanos(System.nanoTime() - startNanos);
             if (waited.compareTo(patience) > 0) {
@@ -131,6 +149,23 @@ public final class LocalNodes {
                 remindAt = remindAt.plus(REMIND_EVERY);
             }
         }
+    }
+
+    /** The folder still lists a node whose removal ended with no command waiting for it. Returns whether there was any. */
+    private boolean dismiss(List<Member> departed, List<Started> started) throws IOException, InterruptedException {
+        for (var member : departed) {
+            progress.println("Node " + member.id() + " has left the cluster, and is stopped");
+            var own = started.stream()
+                    .filter(node -> node.claim().id() == member.id())
+                    .toList();
+            // It may not have claimed its folder yet.
+            own.forEach(node -> node.process().destroy());
+            started.removeAll(own);
+            adopt(folder.members().stream()
+                    .filter(other -> !other.equals(member))
+                    .toList());
+        }
+        return !departed.isEmpty();
     }
 
     /** A line for each problem, with the nodes that have it. */

@@ -74,6 +74,7 @@ final class NodesCommand extends Printing {
                             ? "This cluster has no TLS and stays on loopback. Use --count"
                             : "Name each new node's machine with --hosts, and leave --count out");
         }
+        Objects.requireNonNullElse(hosts, List.<String>of()).forEach(host -> Blueprint.requireHost(host.strip()));
         int wanted = hosts == null ? Objects.requireNonNullElse(count, 1) : hosts.size();
         int room = Blueprint.MAX_NODES - folder.members().size();
         if (wanted < 1 || wanted > room) {
@@ -133,7 +134,7 @@ final class NodesCommand extends Printing {
     static String progress(List<Integer> leaving, int copiesLeft, List<NodeReport> nodes) {
         var step = copiesLeft > 0
                 ? copiesLeft + " copies are still to move"
-                : "Waiting until five other nodes are ready in the log's seats";
+                : "Waiting until five other nodes hold the log's seats";
         return nodes.stream()
                 .filter(node -> !node.ready() && !leaving.contains(node.id()))
                 .map(node -> ". Node " + node.id()

@@ -14,7 +14,6 @@ import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.placement.Resize;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
-import ringwatch.tools.command.NodeClaim;
 import tools.jackson.databind.JsonNode;
 
 /** Asks the cluster who its members are, changes them, and keeps the cluster's folder in step. */
@@ -80,7 +79,6 @@ final class Roster implements AutoCloseable {
         client.close();
     }
 
-    /** A node that has left is stopped first, since {@code down} will no longer know of it. */
     private JsonNode adopt(Call call) throws IOException, InterruptedException {
         var answer = client.call(call).join().orThrow().json();
         var members = answer.required("items")
@@ -91,14 +89,7 @@ final class Roster implements AutoCloseable {
                         item.required("port").asInt(),
                         item.required("holds_graph").asBoolean()))
                 .toList();
-        var known = folder.members();
-        if (!members.equals(known)) {
-            local.stop(known.stream()
-                    .filter(member -> !members.contains(member))
-                    .map(member -> new NodeClaim(folder, member.id()))
-                    .toList());
-            folder.setMembers(members);
-        }
+        local.adopt(members);
         return answer;
     }
 }

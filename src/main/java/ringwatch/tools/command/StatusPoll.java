@@ -82,6 +82,25 @@ public final class StatusPoll {
                 .toList();
     }
 
+    /** The nodes that this folder lists and the cluster has removed, by one node's word. None if that does not answer. */
+    public List<Member> departed(int askedNode, Duration patience) {
+        try {
+            var answer = JsonMapper.shared()
+                    .readTree(open(folder.member(askedNode), "/v1/nodes", patience)
+                            .getInputStream());
+            var present = answer.required("items")
+                    .valueStream()
+                    .map(item -> item.required("id").asInt())
+                    .toList();
+            int nextId = answer.required("next_id").asInt();
+            return folder.members().stream()
+                    .filter(member -> member.id() < nextId && !present.contains(member.id()))
+                    .toList();
+        } catch (IOException | JacksonException _) {
+            return List.of();
+        }
+    }
+
     /** Each node's Prometheus text, which is empty if it does not answer. */
     public List<String> metrics(Duration patience) {
         return askAll(folder.members(), patience, "", member -> {

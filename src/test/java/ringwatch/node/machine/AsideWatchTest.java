@@ -66,6 +66,7 @@ class AsideWatchTest {
 
     private static NodeStatus status(String problem, long freeBytes, String shortage, int... shards) {
         return new NodeStatus(
-                0, problem, 1, 0, true, 0, 0, 0, 0, List.of(), 1, shards, shards, freeBytes, shortage, false, true);
+                0, problem, 1, 0, true, 0, 0, 0, 0, List.of(), 1, shards, shards, freeBytes, shortage, false, true,
+                List.of());
     }
 }

@@ -79,6 +79,7 @@ class StatusLogTest {
                 0,
                 shortage,
                 false,
-                true);
+                true,
+                List.of());
     }
 }

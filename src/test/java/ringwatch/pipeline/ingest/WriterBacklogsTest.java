@@ -96,6 +96,7 @@ class WriterBacklogsTest {
                 freeDisk,
                 "",
                 false,
-                true);
+                true,
+                List.of());
     }
 }

@@ -153,7 +153,8 @@ class FakeService implements Service, Intake, Results {
                 0,
                 "",
                 false,
-                true);
+                true,
+                List.of());
     }
 
     @Override

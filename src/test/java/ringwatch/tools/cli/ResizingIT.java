@@ -3,9 +3,11 @@ package ringwatch.tools.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.Blueprint;
+import ringwatch.base.model.Member;
 import ringwatch.tools.command.NodeReport;
 
 class ResizingIT {
@@ -17,8 +19,10 @@ class ResizingIT {
             assertThat(cluster.run("nodes remove", 9).err()).contains("There is no node 9");
             var load = new SteadyLoad(cluster.client(), "T");
             int leader = cluster.leader();
+            List<Member> allSix;
             try (load) {
                 cluster.run("nodes add").succeeded();
+                allSix = cluster.folder().members();
                 cluster.await("even shares", () -> cluster.status().stream().allMatch(node -> node.shards() == 30));
                 assertThat(cluster.run("nodes remove", 4, 5).err()).contains("Five nodes must stay");
                 assertThat(cluster.status()).hasSize(6).noneMatch(NodeReport::leaving);
@@ -32,6 +36,8 @@ class ResizingIT {
             }
             cluster.run("down").succeeded();
             assertThat(cluster.run("node", "--id", leader).err()).contains("There is no node " + leader);
+            // As if the removal had been interrupted, or asked for from another folder.
+            cluster.folder().setMembers(allSix);
             cluster.restart();
 
             assertThat(cluster.status()).hasSize(5).allMatch(node -> node.id() != leader && node.log() != null);

@@ -21,6 +21,7 @@ final class LeaderDuties {
     private final Logger logger;
     private final Stopwatch sinceChange = new Stopwatch();
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
+    private int lastInvited = ReplicatedLog.NOBODY;
 
     LeaderDuties(int node, Logger logger) {
         this.logger = logger;
@@ -31,44 +32,54 @@ final class LeaderDuties {
         if (!replica.info().isLeader()) {
             sinceChange.reset();
         } else if (sinceChange.passed(SETTLE) && change.isDone() && !named.isEmpty()) {
-            if (Seat.among(named, node)) {
+            // A leader that is not named may first have to seat its successor.
+            if (Seat.among(named, node) || !handOver(replica, named, ReplicatedLog.NOBODY)) {
                 moveOneSeat(replica, named);
-            } else {
-                handOver(replica, named, ReplicatedLog.NOBODY);
             }
         }
     }
 
-    /** Does nothing unless this member leads. If nobody is named, the follower with the longest log is the successor. */
-    void handOver(Replica replica, List<Seat> named, int wanted) {
+    /**
+     * Does nothing unless this member leads. If nobody is named, the follower with the longest log is the successor. Returns
+     * whether there is one.
+     */
+    boolean handOver(Replica replica, List<Seat> named, int wanted) {
         var appenders = replica.rpc().appenders();
-        appenders.followers().stream()
+        var heir = appenders.followers().stream()
                 .filter(follower -> wanted == ReplicatedLog.NOBODY || wanted == Seat.node(follower.getId()))
                 .filter(follower ->
                         follower.getLastRpcResponseTime().elapsedTimeMs() < Settings.ELECTION_MAX.toMillis())
                 .filter(follower -> Seat.among(replica.seating().current(), Seat.node(follower.getId())))
                 .filter(follower -> named.isEmpty() || Seat.among(named, Seat.node(follower.getId())))
-                .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
-                .ifPresent(successor -> {
-                    logger.info("Node {} passes the lead to node {}", node, successor.getId());
-                    appenders.expectHandOverTo(successor);
-                    begin(() -> replica.handOverTo(successor.getId()));
-                });
+                .max(Comparator.comparingLong(FollowerInfo::getMatchIndex));
+        heir.ifPresent(successor -> {
+            logger.info("Node {} passes the lead to node {}", node, successor.getId());
+            appenders.expectHandOverTo(successor);
+            begin(() -> replica.handOverTo(successor.getId()));
+        });
+        return heir.isPresent();
     }
 
-    /** Ratis first catches the newcomer up, and then commits under both sets of five. A silent member leaves first. */
+    /** Ratis first catches the newcomer up, and then commits under both sets of five. A silent member leaves first. Newcomers
+     * take turns, so that one which is down holds up no other.
+     */
     private void moveOneSeat(Replica replica, List<Seat> named) {
         var seats = new ArrayList<>(replica.seating().current());
-        var joining =
-                named.stream().filter(seat -> !Seat.among(seats, seat.node())).findFirst();
+        var joining = named.stream()
+                .filter(seat -> !Seat.among(seats, seat.node()))
+                .min(Comparator.comparing((Seat seat) -> seat.node() <= lastInvited)
+                        .thenComparingInt(Seat::node));
         var leaving = replica.rpc().appenders().followers().stream()
                 .filter(follower -> !Seat.among(named, Seat.node(follower.getId())))
+                .filter(follower -> Seat.among(seats, Seat.node(follower.getId())))
                 .min(Comparator.comparingLong(FollowerInfo::getMatchIndex))
                 .map(follower -> Seat.node(follower.getId()));
-        if (joining.isEmpty() || leaving.isEmpty() || !seats.removeIf(seat -> seat.node() == leaving.get())) {
+        if (joining.isEmpty() || leaving.isEmpty()) {
             return;
         }
+        seats.removeIf(seat -> seat.node() == leaving.get());
         seats.add(joining.get());
+        lastInvited = joining.get().node();
         logger.info(
                 "Moving a seat in the log from node {} to node {}",
                 leaving.get(),
