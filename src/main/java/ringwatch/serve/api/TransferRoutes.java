@@ -91,6 +91,7 @@ final class TransferRoutes {
 
     private CompletionStage<Reply> decide(
             Call call, OldResends resends, RequestRows<Transfer> batch, Function<List<Outcome>, Reply> reply) {
+        call.workers().onBadRows(batch.faults());
         var decided = resends.decide(call, service, batch, valid -> save(call, valid));
         return call.after(decided.toCompletableFuture(), outcomes -> {
             if (!outcomes.isEmpty()
