@@ -9,8 +9,9 @@ In 16 of 20 tries that made a working admin token.
 the body and the log.
 
 **Fix.** Every token is checked again. A change also names its token in its [proviso](bug-a-late-copy-undid-newer-changes.md), so the ledger saves none above the token's revocation.
-Transfers that a node has already taken are still decided.
+The lines of a large request that still wait their turn are refused (`Revocations`). Transfers that a node has already let in are still decided.
 
-**Tests.** `TokensTest.aTokenThatWasLookedUpIsCheckedAgainWhenTheBodyHasCome`, `LateChangesTest.aChangeUnderWayIsNotSavedAboveItsTokensRevocation`.
+**Tests.** `TokensTest.aTokenThatWasLookedUpIsCheckedAgainWhenTheBodyHasCome`, `LateChangesTest.aChangeUnderWayIsNotSavedAboveItsTokensRevocation`,
+`LargeRequestsTest.theLinesThatStillWaitAreRefusedOnceTheirSendersTokenIsRevoked`.
 
-**Cost.** The token's hash in the log, with each change.
+**Cost.** The token's hash in the log, with each change. A bank that replaces its token may have to send the rest of a large request again.

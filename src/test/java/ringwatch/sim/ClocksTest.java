@@ -42,11 +42,14 @@ class ClocksTest {
     @Test
     void stampsAreTrueAfterAStartOfAllUnderALeaderWhoseClockIsAhead() {
         cluster.hosts.forEach(faults::kill);
+        long term = cluster.witness.ledger.term();
         faults.healAll();
-        cluster.runUntil("one leads", () -> cluster.log.leader() >= 0);
-        faults.jumpClock(cluster.leader(), HOUR_MICROS);
-        cluster.runUntil("the leader is ready", () -> cluster.leader().isReady());
+        cluster.runUntil("a new leader commits", () -> cluster.witness.ledger.term() > term);
+        var leader = cluster.leader();
+        faults.jumpClock(leader, HOUR_MICROS);
+        cluster.runUntil("it is ready", leader::isReady);
 
+        assertThat(cluster.leader()).isSameAs(leader);
         assertNextStampIsTrue();
     }
 

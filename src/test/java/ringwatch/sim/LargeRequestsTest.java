@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Grant;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
@@ -36,6 +38,28 @@ class LargeRequestsTest {
         cluster.runUntil("the first is answered", cluster.clients::areIdle);
         cluster.healAndCheck();
         assertThat(cluster.rows()).hasSize(10_200).noneMatch(Row::timedOut);
+    }
+
+    @Test
+    void theLinesThatStillWaitAreRefusedOnceTheirSendersTokenIsRevoked() {
+        cluster.onFlood(ofSeconds(8));
+        cluster.clients.save(node, null, List.of(new Event.TokenGranted(new Grant("hash", "north", Grant.Role.BANK))));
+        cluster.runUntil("it is granted", cluster.clients::areIdle);
+        var revoked = lines(3000);
+        var others = lines(500);
+        send("north", revoked);
+        send("south", others);
+
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.TokenRevoked("hash")));
+        cluster.runUntil("all are answered", cluster.clients::areIdle);
+        var later = lines(200);
+        send("north", later);
+        cluster.runUntil("it is answered", cluster.clients::areIdle);
+
+        assertThat(lastOutcomes(revoked.subList(500, 3000))).allMatch(Outcome.Refused.class::isInstance);
+        assertThat(lastOutcomes(others)).allMatch(Outcome.Decided.class::isInstance);
+        assertThat(lastOutcomes(later)).allMatch(Outcome.Decided.class::isInstance);
+        cluster.healAndCheck();
     }
 
     @Test

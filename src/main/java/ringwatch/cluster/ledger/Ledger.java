@@ -172,6 +172,11 @@ public final class Ledger {
         return List.copyOf(grants.values());
     }
 
+    /** It never changes. The ledger takes a new one instead. */
+    public Map<String, Grant> grantsByHash() {
+        return grants;
+    }
+
     public Optional<Grant> grant(String tokenHash) {
         return Optional.ofNullable(grants.get(tokenHash));
     }

@@ -35,6 +35,7 @@ public final class Ingest implements Intake {
     private final Admission admission;
     private final SlowStart slowStart;
     private final Pacer pacer;
+    private final Revocations revocations;
     private final Replies replies;
     private final ImportQueue importer;
     private final TransferLookup lookup;
@@ -64,6 +65,7 @@ public final class Ingest implements Intake {
                 submission -> letIn(submission, submission.waiting(), loop.nowNanos()),
                 submission -> refuse(submission, OVERLOADED));
         this.pacer = new Pacer(admission, loop.nowNanos());
+        this.revocations = new Revocations(ledger);
         this.replies = new Replies(loop, ledger, lookup, this::onAnswered);
         this.importer = new ImportQueue(loop, ledger, outbox, amendments, headroom, lookup);
         outbox.addSource(this::gather);
@@ -152,6 +154,7 @@ public final class Ingest implements Intake {
 
     public void tick() {
         long now = loop.nowNanos();
+        heedRevocations(now);
         headroom.tick(now);
         admission.tick(now, headroom.hardChecks());
         pacer.tick(now, headroom::backlogOf);
@@ -179,6 +182,7 @@ public final class Ingest implements Intake {
     private void gather() {
         long now = loop.nowNanos();
         var refusal = headroom.refusal();
+        heedRevocations(now);
         slowStart.release(now);
         for (var submission = arrived.poll(); submission != null; submission = arrived.poll()) {
             if (refusal.isPresent()) {
@@ -196,9 +200,18 @@ public final class Ingest implements Intake {
         }
     }
 
+    private void heedRevocations(long now) {
+        if (revocations.look(now)) {
+            pacer.refuse(revocations::refusalOf);
+        }
+    }
+
     private void take(Submission submission, long now) {
         if (submission.isPaced()) {
-            if (pacer.add(submission)) {
+            var revoked = revocations.refusalOf(submission);
+            if (revoked != null) {
+                refuse(submission, revoked);
+            } else if (pacer.add(submission)) {
                 Lookahead.begin(submission, lookup);
             } else {
                 refuse(submission, TOO_MANY_LINES);

@@ -112,10 +112,7 @@ final class Pacer {
         if (elapsedNanos < Admission.PERIOD_NANOS) {
             return;
         }
-        for (var requests : waiting.values()) {
-            requests.forEach(
-                    submission -> Optional.ofNullable(backlog.apply(submission)).ifPresent(submission::refuseRest));
-        }
+        refuse(backlog);
         if (admission.slowAnswerNanos() > SLOW_NANOS) {
             window.resize(SLOW_CUT * window.size());
         } else if (underWay + answers == 0) {
@@ -130,6 +127,14 @@ final class Pacer {
         periodStartNanos = nowNanos;
         answers = 0;
         wasFull = false;
+    }
+
+    /** Refuses what waits of each request for which there is a cause. */
+    void refuse(Function<Submission, @Nullable String> cause) {
+        for (var requests : waiting.values()) {
+            requests.forEach(
+                    submission -> Optional.ofNullable(cause.apply(submission)).ifPresent(submission::refuseRest));
+        }
     }
 
     private static long lines(ArrayDeque<Submission> requests) {
