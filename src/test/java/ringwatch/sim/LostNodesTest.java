@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
@@ -169,6 +170,18 @@ class LostNodesTest {
         impatient.save(List.of(ring.closingLeg()));
         impatient.healAndCheck();
         assertThat(impatient.alertsFor(ring.closingLeg())).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("With only three graph nodes left to hold copies, one that stays away stops all trimming of the log")
+    void aLostCopyDoesNotPinTheLogWhenNoGraphNodeIsSpare() {
+        var hub = SimulatedCluster.withSeed(1, new Shape(8, 5, 8, Duration.ofMillis(500), Duration.ofSeconds(1)));
+
+        hub.faults.kill(hub.hosts.getLast());
+        long lastSeen = hub.log.lastIndex();
+        hub.runFor(ofSeconds(10));
+
+        assertThat(hub.witness.trimmedThrough).isGreaterThan(lastSeen);
     }
 
     @Test

@@ -26,8 +26,22 @@ class RestoringTest {
         assertThat(Seeds.failuresAmong(7_001_453, 1, RestoringTest::run)).isEmpty();
     }
 
+    /** Each of these seeds has a retention. */
+    @Test
+    void aBackupOfManyPagesFromCopiesThatEraseMeanwhileRestores() {
+        assertThat(Seeds.failuresAmong(Long.getLong("firstSeed", 0), Long.getLong("seeds", 6), third -> {
+                    var old = new SimulatedCluster(3 * third, Shape::draw);
+                    old.shrinkPages();
+                    run(3 * third, old);
+                }))
+                .isEmpty();
+    }
+
     private static void run(long seed) {
-        var old = new SimulatedCluster(seed, Shape::draw);
+        run(seed, new SimulatedCluster(seed, Shape::draw));
+    }
+
+    private static void run(long seed, SimulatedCluster old) {
         var backup = new SimulatedBackup(old);
         old.scheduler.after(old.scheduler.between(Nanos.millis(500), Nanos.seconds(3)), backup::start);
         Seeds.play(seed, old, mischief -> {

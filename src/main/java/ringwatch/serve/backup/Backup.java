@@ -52,7 +52,7 @@ public final class Backup {
     /** Reads only the manifest. */
     public static Backup open(Path folder) throws IOException {
         var file = folder.resolve(Manifest.FILE);
-        if (!Files.exists(file)) {
+        if (Files.notExists(file)) {
             throw new IOException(folder + " holds no backup, or one that was never finished: it has no manifest");
         }
         return new Backup(

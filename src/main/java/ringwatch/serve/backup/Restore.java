@@ -27,6 +27,9 @@ public final class Restore {
     private static final int NODES_AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8);
     private static final long FACT_MEMORY_BYTES = 256 << 20;
 
+    /** All nodes' edges together may be many times this machine's memory, so the runs are only mapped. */
+    private static final long EDGE_MEMORY_BYTES = 0;
+
     private final Parts parts;
     private final ClusterConfig config;
     private final LedgerState ledger;
@@ -48,7 +51,7 @@ public final class Restore {
                 new Restore(snapshot, (shard, inOrder) -> backup.file(shard).read(inOrder), config);
         JobPool.run(config.members().size(), NODES_AT_ONCE, node -> {
             var graph = new GraphFolder(folder.dataFolder(node).resolve(GraphFolder.NAME));
-            var disk = new FolderDisk(graph.edges());
+            var disk = new FolderDisk(graph.edges(), EDGE_MEMORY_BYTES);
             try (var facts = RocksFactStore.open(graph.facts(), FACT_MEMORY_BYTES)) {
                 return restore.layOut(node, disk, facts);
             }

@@ -117,12 +117,9 @@ final class Database implements AutoCloseable {
 
     static RuntimeException failure(Path folder, RocksDBException e) {
         var cause = String.valueOf(e.getMessage());
-        // The Java binding has no code for a missing file, and RocksDB calls a table that it may not open corrupt.
-        boolean missing = cause.contains("No such file") || cause.contains("does not exist");
-        boolean corrupt = e.getStatus() != null
-                && e.getStatus().getCode() == Status.Code.Corruption
-                && !cause.contains("IO error");
-        if (corrupt || missing) {
+        boolean corrupt = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
+        // The Java binding has no code for a missing file.
+        if (corrupt || cause.contains("No such file") || cause.contains("does not exist")) {
             return new Damaged("The facts in " + folder + " are damaged: " + cause, e);
         }
         return new UncheckedIOException(new IOException("Cannot use the facts in " + folder + ": " + cause, e));

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.Blueprint;
+import ringwatch.base.config.ClusterFolder;
 import ringwatch.client.ClientSettings;
 import ringwatch.tools.cli.LocalCluster;
 import ringwatch.tools.cli.SteadyLoad;
@@ -114,6 +115,19 @@ class BackupIT {
         }
     }
 
+    /** One process writes for all nodes, whose edges together may be many times its machine's memory. */
+    @Test
+    void aRestoreKeepsNoEdgesInItsOwnMemory() throws Exception {
+        long before = privateCopyKib();
+
+        Restore.into(
+                new ClusterFolder(scratch.resolve("new")),
+                Blueprint.loopback(5, Blueprint.DEFAULT_BASE_PORT),
+                Backup.open(backup));
+
+        assertThat(privateCopyKib()).isLessThanOrEqualTo(before);
+    }
+
     @Test
     void aDamagedOrUnfinishedBackupLeavesNothingBehind() throws Exception {
         var copy = Files.createDirectory(scratch.resolve("copy"));
@@ -143,6 +157,20 @@ class BackupIT {
         assertThat(count).isPositive();
         assertThat(cluster.feed("alerts").subList(0, count)).isEqualTo(alerts.subList(0, count));
         assertThat(cluster.feed("cases").subList(0, count)).isEqualTo(cases.subList(0, count));
+    }
+
+    /** Copies of files are the mappings that ask for huge pages, and, unlike the JVM's own, reserve their memory. */
+    private static long privateCopyKib() throws IOException {
+        long total = 0;
+        long size = 0;
+        for (var line : Files.readAllLines(Path.of("/proc/self/smaps"))) {
+            if (line.startsWith("Size:")) {
+                size = Long.parseLong(line.replaceAll("[^0-9]", ""));
+            } else if (line.startsWith("VmFlags:") && line.contains(" hg") && !line.contains(" nr")) {
+                total += size;
+            }
+        }
+        return total;
     }
 
     private static void submit(LocalCluster cluster, String id, String payer, String payee) {
