@@ -6,8 +6,8 @@
 
 **Cause.** The leader judged a node by silence alone. Each answer to a ping restarted both `--rebuild-after` and the bound of 2 GiB, and the trim point waited for every node that answered.
 
-**Fix.** Every node keeps track of whose checkpoints rise (`Standstills`). One that has answered for two minutes without a checkpoint, while most other graph nodes took theirs,
-is unready and passes on the lead. Both bounds then count from its last checkpoint.
+**Fix.** Every node keeps track of whose checkpoints rise (`Standstills`). One that takes none for two minutes, while most other graph nodes take four, is unready and passes on the lead.
+`--rebuild-after` and the 2 GiB then count from its last checkpoint. If the log behind it reaches a quarter of another disk's room, three are enough and it is given up at once.
 
 | Option | Verdict |
 | --- | --- |
@@ -16,9 +16,14 @@ is unready and passes on the lead. Both bounds then count from its last checkpoi
 | Compare with all other nodes | Five nodes that only keep the log would outvote three graph nodes in a long merge |
 | Count the time that a node is silent too | One that has just come back would stand still until its first checkpoint |
 
-Two minutes is more than a node can gather when all stop at once: 45 s since its own checkpoint, and the 60 s for which another's counts as recent.
+**A first try that failed.** It added up the time for which most others had had a checkpoint in the last minute, with a fixed limit of two minutes. One tester's script passed.
+In the other's, the small disks were full after 100 s. And by our own reading, an outage of the log added up to a minute to a sound node's sum, so the limit could not simply be lowered.
+Counting the others' checkpoints has no such tail: a sound node misses two at most, however long all stand still.
 
-**Test.** `HungDisksTest`, whose two stories of one hung node failed before the fix. Its third holds that nodes which hang alike keep their places.
+**Test.** `HungDisksTest`. Its two stories of one hung node failed before the fix, and that of a filling disk failed with the first try. Two more hold that an outage, or disks that hang alike, single out nobody.
 
-**Cost.** A hung disk is noticed only after two minutes, in which the log grows. A sound node that takes no checkpoint for as long, such as one far behind the others in an upgrade's search,
+**Cost.** A hung disk is noticed only after about 80 s to two minutes, in which the log grows. A sound node that takes no checkpoint for as long, such as one far behind the others in an upgrade's search,
 is treated alike, and loses its shards after `--rebuild-after`. No message changed, and nothing lies on a transfer's way.
+
+**Still open.** Where no graph node is left to take the copies, as with three graph nodes of which one is dead or hung, the log is not trimmed until one is added. Trimming at two disks would break the promise about losing any two.
+Lending the copies to log-only nodes was considered and not tried: they keep none of the checks' state up to date, yet would be asked the checks' questions. `LostNodesTest.aLostCopyDoesNotPinTheLogWhenNoGraphNodeIsSpare` shows it.

@@ -83,7 +83,7 @@ final class Readiness {
         if (stopping) {
             return "This node is stopping";
         } else if (placement.standsStill(id)) {
-            return "This node has taken no checkpoint for minutes, though the others have. Its disk may hang";
+            return "This node has taken no checkpoint while the others took several. Its disk may hang";
         } else if (!hasBeenReady && ledger.placement().seats().contains(id) && !seat.counts()) {
             return seat.waitingFor().isEmpty()
                     ? "This node's seat in the log is catching up"

@@ -43,6 +43,42 @@ class HungDisksTest {
         assertThat(cluster.alertsFor(ring.closingLeg())).hasSize(1);
     }
 
+    /** Three of the others' checkpoints take under 90 s, and the usual patience is ten minutes. */
+    @Test
+    void aHungNodeIsGivenUpSoonerIfItsLogWouldFillTheOtherDisks() {
+        var cluster = SimulatedCluster.withSeed(1, new Shape(5, 0, 8, ofSeconds(30), ofMinutes(10)));
+        var hung = cluster.followers().getFirst();
+        cluster.runFor(ofSeconds(30));
+
+        cluster.faults.hangUpkeep(hung);
+        cluster.flood(200, ofSeconds(10));
+        cluster.runFor(ofSeconds(11));
+        long pinned = cluster.log.lastIndex();
+        cluster.leader().drive.freeBytes = 1 << 18;
+        cluster.runFor(ofSeconds(20));
+        assertThat(hung.isReady()).isTrue();
+
+        cluster.runFor(ofSeconds(65));
+        assertThat(cluster.witness.placement().shardsOf(hung.id).isEmpty()).isTrue();
+        assertThat(cluster.witness.trimmedThrough).isGreaterThan(pinned);
+    }
+
+    @Test
+    void anOutageOfTheLogSinglesOutNobody() {
+        var cluster = SimulatedCluster.withSeed(1, new Shape(9, 3, 8, ofSeconds(30), ofMinutes(10)));
+        for (int outage : List.of(70, 100)) {
+            cluster.runFor(ofSeconds(35));
+            cluster.hosts.subList(0, 3).forEach(cluster.faults::kill);
+            cluster.runFor(ofSeconds(outage));
+            cluster.faults.healAll();
+            cluster.runUntilCalm();
+            for (int second = 0; second < 30; second++) {
+                assertThat(cluster.hosts).allMatch(Host::isReady);
+                cluster.runFor(ofSeconds(1));
+            }
+        }
+    }
+
     @Test
     void whenAllGraphNodesHangAlikeNoneIsGivenUp() {
         var cluster = SimulatedCluster.withSeed(1, new Shape(7, 4, 4, ofSeconds(30), ofSeconds(1)));

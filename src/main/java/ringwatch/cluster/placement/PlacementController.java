@@ -42,7 +42,7 @@ public final class PlacementController {
     private final long rebuildAfterNanos;
     private final Map<Integer, Long> logBytesWhenHeard = new HashMap<>();
     private final Set<Integer> declaredLost = ConcurrentHashMap.newKeySet();
-    private final Standstills standstills = new Standstills(ROUND_NANOS);
+    private final Standstills standstills;
     private long logBytes;
     private int roundsLed;
 
@@ -61,6 +61,7 @@ public final class PlacementController {
         this.propose = propose;
         this.handOver = handOver;
         this.rebuildAfterNanos = rebuildAfter.toNanos();
+        this.standstills = new Standstills(rebuildAfterNanos, MAX_PINNED_BYTES);
     }
 
     public void start() {
@@ -76,7 +77,7 @@ public final class PlacementController {
         declaredLost.add(node);
     }
 
-    /** Whether the node has answered for minutes without taking a checkpoint, while most others took theirs. */
+    /** Whether the node answers but has taken no checkpoint, while most others took several. */
     public boolean standsStill(int node) {
         return standstills.standsStill(node);
     }
@@ -143,17 +144,10 @@ public final class PlacementController {
         return presence.isUp(node) && !standsStill(node);
     }
 
-    /** A node that stands still has been away since its last checkpoint. */
     private boolean isGone(int node) {
         return declaredLost.contains(node)
-                || isOverdue(presence.awayNanos(node), logBytesWhenHeard.computeIfAbsent(node, _ -> logBytes))
-                || (standsStill(node)
-                        && isOverdue(
-                                standstills.nanosSinceCheckpoint(node, loop.nowNanos()),
-                                standstills.logBytesAtCheckpoint(node)));
-    }
-
-    private boolean isOverdue(long awayNanos, long logBytesThen) {
-        return awayNanos > rebuildAfterNanos || logBytes - logBytesThen > MAX_PINNED_BYTES;
+                || standstills.isOverdue(node)
+                || presence.awayNanos(node) > rebuildAfterNanos
+                || logBytes - logBytesWhenHeard.computeIfAbsent(node, _ -> logBytes) > MAX_PINNED_BYTES;
     }
 }

@@ -8,78 +8,108 @@ import java.util.function.IntPredicate;
 import ringwatch.cluster.mesh.NodeStatus;
 
 /**
- * Finds the nodes that answer but take no checkpoint, as when a disk hangs. It judges each against the others, so a
- * cause that holds up all of them singles out none. Owned by the front loop.
+ * Finds the nodes that answer but take no checkpoint, as when a disk hangs. It counts the checkpoints that the others
+ * take meanwhile, so a cause that holds up all of them singles out none. Owned by the front loop.
  */
 final class Standstills {
-    /** Sound nodes' checkpoints are up to 45 s apart. */
-    private static final long LATELY_NANOS = Duration.ofMinutes(1).toNanos();
+    /** Checkpoints that follow more closely, as in an import, count as one. The usual ones are 30 s apart. */
+    private static final long SPACING_NANOS = Duration.ofSeconds(25).toNanos();
 
-    /** More than those 45 s and {@link #LATELY_NANOS} together, which is what a node can gather when all stop at once. */
-    private static final long LIMIT_NANOS = Duration.ofMinutes(2).toNanos();
+    /** A sound node's checkpoints are up to 45 s apart, so it misses two of another's at most. */
+    private static final int MISSED_IF_PRESSED = 3;
 
-    /** A node's last checkpoint, and how things stood when it was first heard of. */
-    private static final class Progress {
-        long index;
-        long sinceNanos;
-        long logBytes;
-        boolean hasRisen;
+    private static final int MISSED = 4;
+    private static final long PATIENCE_NANOS = Duration.ofMinutes(2).toNanos();
 
-        /** How long it has answered since then, while most others took checkpoints. */
-        long stillNanos;
+    /** The log behind a node may grow to this part of the room that the fullest other disk has left. */
+    private static final int ROOM_DIVISOR = 4;
+
+    /** All that is known since a node's checkpoint last rose. */
+    private static final class Wait {
+        final long sinceNanos;
+        final long logBytes;
+
+        /** For each other node, the checkpoints that it took while this one answered. */
+        final Map<Integer, Integer> missed = new HashMap<>();
+
+        boolean standsStill;
+        boolean isOverdue;
+
+        Wait(long sinceNanos, long logBytes) {
+            this.sinceNanos = sinceNanos;
+            this.logBytes = logBytes;
+        }
     }
 
-    private static final Progress UNHEARD = new Progress();
+    private final long rebuildAfterNanos;
+    private final long maxPinnedBytes;
+    private final Map<Integer, Wait> waits = new HashMap<>();
+    private final Map<Integer, Long> indexes = new HashMap<>();
+    private final Map<Integer, Long> countedNanos = new HashMap<>();
 
-    private final Map<Integer, Progress> nodes = new HashMap<>();
-    private final long roundNanos;
-
-    Standstills(long roundNanos) {
-        this.roundNanos = roundNanos;
+    Standstills(long rebuildAfterNanos, long maxPinnedBytes) {
+        this.rebuildAfterNanos = rebuildAfterNanos;
+        this.maxPinnedBytes = maxPinnedBytes;
     }
 
-    /** Once a round. Only nodes that hold shards are a measure, since the others have next to nothing to write. */
+    /** Only nodes that hold shards are a measure, since the others have next to nothing to write. */
     void note(List<NodeStatus> heard, IntPredicate holdsShards, long logBytes, long nowNanos) {
-        heard.forEach(status -> noteIndex(status, logBytes, nowNanos));
         for (var status : heard) {
-            var others = heard.stream()
-                    .filter(other -> other.id() != status.id() && holdsShards.test(other.id()))
-                    .map(other -> of(other.id()))
-                    .toList();
-            long rising = others.stream()
-                    .filter(other -> other.hasRisen && nowNanos - other.sinceNanos < LATELY_NANOS)
-                    .count();
-            if (2 * rising > others.size()) {
-                of(status.id()).stillNanos += roundNanos;
+            var before = indexes.put(status.id(), status.checkpointIndex());
+            if (before != null && status.checkpointIndex() > before) {
+                waits.remove(status.id());
+                count(status.id(), heard, nowNanos);
+            }
+        }
+        for (var status : heard) {
+            var wait = waits.computeIfAbsent(status.id(), _ -> new Wait(nowNanos, logBytes));
+            var others =
+                    heard.stream().filter(other -> other.id() != status.id()).toList();
+            long room =
+                    others.stream().mapToLong(NodeStatus::freeDiskBytes).min().orElse(Long.MAX_VALUE);
+            long pinnedBytes = logBytes - wait.logBytes;
+            boolean isPressed = pinnedBytes > room / ROOM_DIVISOR;
+            long waitedNanos = nowNanos - wait.sinceNanos;
+            int missed = missedOfMost(wait, others, holdsShards);
+            wait.standsStill |=
+                    isPressed ? missed >= MISSED_IF_PRESSED : missed >= MISSED && waitedNanos >= PATIENCE_NANOS;
+            wait.isOverdue |=
+                    wait.standsStill && (isPressed || pinnedBytes > maxPinnedBytes || waitedNanos > rebuildAfterNanos);
+        }
+    }
+
+    /** Holds until the node's next checkpoint. */
+    boolean standsStill(int node) {
+        var wait = waits.get(node);
+        return wait != null && wait.standsStill;
+    }
+
+    /** It stands still, and is to be waited for no longer. */
+    boolean isOverdue(int node) {
+        var wait = waits.get(node);
+        return wait != null && wait.isOverdue;
+    }
+
+    private void count(int risen, List<NodeStatus> heard, long nowNanos) {
+        if (nowNanos - countedNanos.getOrDefault(risen, nowNanos - SPACING_NANOS) >= SPACING_NANOS) {
+            countedNanos.put(risen, nowNanos);
+            for (var status : heard) {
+                var wait = waits.get(status.id());
+                if (wait != null) {
+                    wait.missed.merge(risen, 1, Integer::sum);
+                }
             }
         }
     }
 
-    boolean standsStill(int node) {
-        return of(node).stillNanos >= LIMIT_NANOS;
-    }
-
-    long nanosSinceCheckpoint(int node, long nowNanos) {
-        return nowNanos - of(node).sinceNanos;
-    }
-
-    long logBytesAtCheckpoint(int node) {
-        return of(node).logBytes;
-    }
-
-    private void noteIndex(NodeStatus status, long logBytes, long nowNanos) {
-        boolean isFirst = !nodes.containsKey(status.id());
-        var progress = nodes.computeIfAbsent(status.id(), _ -> new Progress());
-        if (isFirst || status.checkpointIndex() > progress.index) {
-            progress.hasRisen = !isFirst;
-            progress.sinceNanos = nowNanos;
-            progress.logBytes = logBytes;
-            progress.stillNanos = 0;
-        }
-        progress.index = status.checkpointIndex();
-    }
-
-    private Progress of(int node) {
-        return nodes.getOrDefault(node, UNHEARD);
+    /** The number that more than half of the others have reached. */
+    private static int missedOfMost(Wait wait, List<NodeStatus> others, IntPredicate holdsShards) {
+        int[] counts = others.stream()
+                .mapToInt(NodeStatus::id)
+                .filter(holdsShards)
+                .map(other -> wait.missed.getOrDefault(other, 0))
+                .sorted()
+                .toArray();
+        return counts.length == 0 ? 0 : counts[(counts.length - 1) / 2];
     }
 }
