@@ -141,7 +141,8 @@ public final class NodeProcess {
 
     /** Comes before the machine, which takes the stores for itself. */
     private void respell(GraphFolder graph) {
-        var disk = new FolderDisk(graph.edges());
+        // Its runs are only mapped, since the machine is about to copy them all.
+        var disk = new FolderDisk(graph.edges(), 0);
         if (Respelling.prepare(disk)) {
             try (var facts = GraphFiles.openFacts(graph, Runtime.getRuntime().maxMemory() / 4)) {
                 Respelling.run(config, self.id(), disk, facts);
