@@ -44,7 +44,7 @@ class PagesTest {
                 .hasSize(ALERTS)
                 .isSorted()
                 .doesNotHaveDuplicates();
-        var cases = pages(Results::cases);
+        var cases = pages((results, after, limit) -> results.cases(after, Long.MAX_VALUE, limit));
         assertThat(cases).hasSize(2);
         assertThat(cases.stream().flatMap(List::stream))
                 .hasSize(MULES)

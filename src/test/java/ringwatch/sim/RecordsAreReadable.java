@@ -103,7 +103,7 @@ final class RecordsAreReadable implements Checker {
     private void readCases(
             long cursor, List<Map.Entry<String, List<String>>> found, List<Map.Entry<String, List<String>>> due) {
         int limit = scheduler.pick(List.of(2, 50));
-        read(results -> results.cases(cursor, limit), page -> {
+        read(results -> results.cases(cursor, Long.MAX_VALUE, limit), page -> {
             page.items().forEach(item -> found.add(Map.entry(item.id(), item.alerts())));
             if (page.items().isEmpty()) {
                 require(found.equals(due), "Each case is listed once, with its alerts", found, due);

@@ -21,6 +21,7 @@ import ringwatch.serve.backup.Horizon;
 import ringwatch.serve.casework.CaseQueue;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Sentence;
+import ringwatch.serve.query.Results;
 import ringwatch.store.FactKey;
 import ringwatch.store.Table;
 
@@ -157,6 +158,24 @@ class RetentionTest {
         return cluster.ask(node -> node.casework().resolutions("", 0, 100)).items().stream()
                 .map(History.Entry::position)
                 .toList();
+    }
+
+    @Test
+    void theCursorOfAnEmptyFeedHasMissedWhatIsForgottenSinceAndCasesCanBeHeldToACursorOfAlerts() {
+        for (int ring = 0; ring < 2; ring++) {
+            cluster.decide(cluster.leader(), cluster.openRing(3).closingLeg());
+        }
+        var first = cluster.ask(node -> node.results().cases(Results.BEFORE_FIRST, 1, 10));
+        assertThat(first.items()).hasSize(1);
+        assertThat(first.next()).isEqualTo(1);
+
+        cluster.retain(TWO_SECONDS);
+        cluster.runUntil("both are forgotten", () -> cluster.witness.cutoff.alerts() == 2);
+
+        assertThat(cluster.ask(node -> node.results().alerts(Results.BEFORE_FIRST, 10))
+                        .missed())
+                .isTrue();
+        assertThat(cluster.ask(node -> node.results().alerts(0, 10)).missed()).isFalse();
     }
 
     @Test

@@ -13,6 +13,9 @@ final class Paging {
     private static final int BYTES_PER_ITEM = 128;
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
 
+    /** The {@code next} of a feed that has had no item yet. A plain 0 is where programs begin: at the oldest that is kept. */
+    private static final String BEFORE_FIRST = "00";
+
     /** Fetches one page. */
     @FunctionalInterface
     interface Feed<T> {
@@ -23,7 +26,7 @@ final class Paging {
 
     static <T> Routes.Handler of(Feed<T> feed, Function<T, Json.Members> view) {
         return call -> {
-            long after = after(call);
+            long after = BEFORE_FIRST.equals(call.query("after")) ? Results.BEFORE_FIRST : after(call);
             int limit = limit(call);
             call.reserve((long) limit * BYTES_PER_ITEM);
             return call.read(feed.page(after, limit), () -> badCursor(Long.toString(after)), page -> reply(page, view));
@@ -39,7 +42,7 @@ final class Paging {
         }
         return Reply.ok(json -> {
             Json.objects(json, "items", page.items(), view);
-            json.writeStringProperty("next", Long.toString(page.next()));
+            json.writeStringProperty("next", page.next() == 0 ? BEFORE_FIRST : Long.toString(page.next()));
         });
     }
 

@@ -16,10 +16,16 @@ final class ResultRoutes {
     void addTo(Routes routes) {
         routes.add("GET", "/v1/decisions", Access.ANALYST, Paging.of(results::decisions, Views::rowWithId));
         routes.add("GET", "/v1/alerts", Access.ANALYST, Paging.of(results::alerts, Views::alert));
-        routes.add("GET", "/v1/cases", Access.ANALYST, Paging.of(results::cases, Views::oneCase));
+        routes.add("GET", "/v1/cases", Access.ANALYST, this::cases);
         routes.add("GET", "/v1/cases/{id}", Access.ANALYST, this::oneCase);
         routes.add("GET", "/v1/committed", Access.ANY_TOKEN, this::committed);
         routes.add("GET", "/v1/totals", Access.ANALYST, this::totals);
+    }
+
+    private CompletionStage<Reply> cases(Call call) {
+        long through = CaseRoutes.number("through", call.query("through"), Long.MAX_VALUE);
+        return Paging.of((after, limit) -> results.cases(after, through, limit), Views::oneCase)
+                .handle(call);
     }
 
     private CompletionStage<Reply> totals(Call call) {

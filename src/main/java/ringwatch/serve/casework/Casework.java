@@ -107,7 +107,7 @@ public final class Casework {
             if (after > moment.lastPosition()) {
                 done.accept(new Read.Missing<>());
             } else {
-                readers.resolutions.page(reads, bank, after, moment.lastPosition(), limit, found(done));
+                readers.resolutions.page(reads, bank, Math.max(0, after), moment.lastPosition(), limit, found(done));
             }
         });
     }

@@ -23,34 +23,36 @@ final class CaseFeed {
     private final Keys keys;
     private final Reads reads;
     private final Inquiries.Moment moment;
+    private final long through;
     private final int limit;
     private final Consumer<Results.Page<StoredCase>> done;
     private final List<StoredCase> cases = new ArrayList<>();
     private long bytes;
     private int steps;
 
-    CaseFeed(Keys keys, Reads reads, Inquiries.Moment moment, int limit, Consumer<Results.Page<StoredCase>> done) {
+    CaseFeed(
+            Keys keys,
+            Reads reads,
+            Inquiries.Moment moment,
+            long through,
+            int limit,
+            Consumer<Results.Page<StoredCase>> done) {
         this.keys = keys;
         this.reads = reads;
         this.moment = moment;
+        this.through = Math.min(through, moment.alerts());
         this.limit = limit;
         this.done = done;
     }
 
     void gatherAfter(long after) {
-        if (after == moment.alerts()
-                || cases.size() == limit
-                || isFull()
-                || (++steps > USUAL_STEPS && !cases.isEmpty())) {
+        if (after >= through || cases.size() == limit || isFull() || (++steps > USUAL_STEPS && !cases.isEmpty())) {
             done.accept(new Results.Page<>(cases, after));
             return;
         }
         int wanted = Math.min(CASES_PER_STEP, limit - cases.size());
         var opened = new AlertSink.Opened(
-                after,
-                moment.alerts(),
-                2 * wanted / keys.shards() + 4,
-                moment.cutoff().alerts() > 0);
+                after, through, 2 * wanted / keys.shards() + 4, moment.cutoff().alerts() > 0);
         reads.askEveryShard(keys.shards(), opened, shards -> {
             long complete = shards.stream()
                     .mapToLong(AlertSink.Openings::completeThrough)

@@ -90,12 +90,12 @@ final class Feeds {
         return numbered(ALERTS, after, limit, null);
     }
 
-    CompletableFuture<Read<Page<StoredCase>>> cases(long after, int limit) {
+    CompletableFuture<Read<Page<StoredCase>>> cases(long after, long through, int limit) {
         return page(
                 after,
                 Extent::ofAlerts,
                 (moment, reads, from, done) -> new CaseFeed(
-                                keys, reads, moment, limit, page -> done.accept(new Read.Found<>(page)))
+                                keys, reads, moment, through, limit, page -> done.accept(new Read.Found<>(page)))
                         .gatherAfter(from));
     }
 
@@ -104,9 +104,9 @@ final class Feeds {
             long after, Function<Moment, Extent> extentAt, Gatherer<T> gatherer) {
         return inquiries.ofShards((moment, reads, done) -> {
             var extent = extentAt.apply(moment);
-            if (after < 0 || after > extent.length) {
+            if (after < Results.BEFORE_FIRST || after > extent.length) {
                 done.accept(new Read.Missing<>());
-            } else if (after > 0 && after < extent.forgotten) {
+            } else if (after != 0 && Math.max(0, after) < extent.forgotten) {
                 done.accept(new Read.Found<>(new Page<>(List.of(), extent.forgotten, true)));
             } else if (extent.hasUnnumbered && Math.max(after, extent.forgotten) == extent.length) {
                 done.accept(new Read.Unavailable<>("Newer rows wait for every shard to catch up"));

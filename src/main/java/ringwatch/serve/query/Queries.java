@@ -60,8 +60,8 @@ public final class Queries implements Results {
     }
 
     @Override
-    public CompletableFuture<Read<Page<StoredCase>>> cases(long after, int limit) {
-        return feeds.cases(after, limit);
+    public CompletableFuture<Read<Page<StoredCase>>> cases(long after, long through, int limit) {
+        return feeds.cases(after, through, limit);
     }
 
     @Override

@@ -11,9 +11,12 @@ import ringwatch.pipeline.sink.StoredCase;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.store.AccountView;
 
-/** The way out. Any thread may call. Every future completes, and normally. A feed's cursor is a number, 0 for its start. */
+/** The way out. Any thread may call. Every future completes, and normally. A feed's cursor is a number, 0 for the oldest kept. */
 public interface Results {
     int MAX_PAGE = 10_000;
+
+    /** The cursor of someone who has seen a feed empty. Unlike 0, it has missed something once anything is forgotten. */
+    long BEFORE_FIRST = -1;
 
     /** A page ends early once the ids and names in it take this many bytes. */
     int FULL_PAGE_BYTES = 4 << 20;
@@ -40,7 +43,8 @@ public interface Results {
 
     CompletableFuture<Read<Page<Alert>>> alerts(long after, int limit);
 
-    CompletableFuture<Read<Page<StoredCase>>> cases(long after, int limit);
+    /** Those that alerts up to the cursor {@code through} opened, or all. */
+    CompletableFuture<Read<Page<StoredCase>>> cases(long after, long through, int limit);
 
     CompletableFuture<Read<StoredCase>> oneCase(String id, long alertsAfter);
 

@@ -12,7 +12,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * How far a target has come in each feed. A feed of which it holds nothing has no mark.
+ * How far a target has come in each feed. A feed that it has not begun has no mark.
  *
  * @param format 2 for tables with transfers and resolutions, to which an exporter of format 1 must not write
  * @param backfillThrough the cursor of decisions through which rows were written without their transfers
@@ -28,8 +28,8 @@ record Bookmark(
     /**
      * @param next the cursor to go on from
      * @param written how many items the target has been given in all
-     * @param pageAfter with {@code pageItems}, says where to find the last of them again, since a cursor cannot step back
-     * @param last that item's fingerprint
+     * @param pageAfter with {@code pageItems}, says where to find the last of them again in the feed of cases
+     * @param last that item's fingerprint, or empty if there has been none
      */
     record Mark(String next, long written, @Nullable String pageAfter, int pageItems, String last) {}
 
@@ -59,9 +59,7 @@ record Bookmark(
     }
 
     boolean needsBackfill() {
-        return backfillThrough != null
-                && Long.parseLong(Objects.requireNonNullElse(cursor(Feed.BACKFILL), "0"))
-                        < Long.parseLong(backfillThrough);
+        return backfillThrough != null && reach(Feed.BACKFILL) < Long.parseLong(backfillThrough);
     }
 
     Optional<Mark> mark(Feed feed) {
@@ -73,19 +71,37 @@ record Bookmark(
         return mark(feed).map(Mark::next).orElse(null);
     }
 
+    /** The cursor as a number. */
+    long reach(Feed feed) {
+        return Long.parseLong(Objects.requireNonNullElse(cursor(feed), "0"));
+    }
+
     long written(Feed feed) {
         return mark(feed).map(Mark::written).orElse(0L);
     }
 
-    /** None of the pages is empty. */
+    /** An empty page counts too: it says where a feed began, or that some alerts opened no case. */
     Bookmark after(List<Page> pages) {
         var marks = new TreeMap<>(feeds);
         for (var page : pages) {
             var feed = page.feed();
+            var old = mark(feed).orElse(new Mark(page.next(), 0, null, 0, ""));
             int items = page.items().size();
-            var last = feed.fingerprint(page.items().getLast());
-            marks.put(feed.label(), new Mark(page.next(), written(feed) + items, page.after(), items, last));
+            marks.put(
+                    feed.label(),
+                    items == 0
+                            ? new Mark(page.next(), old.written, old.pageAfter, old.pageItems, old.last)
+                            : new Mark(
+                                    page.next(),
+                                    old.written + items,
+                                    page.after(),
+                                    items,
+                                    feed.fingerprint(page.items().getLast())));
         }
         return new Bookmark(format, marks, backfillThrough);
+    }
+
+    Bookmark withCursor(Feed feed, String cursor) {
+        return after(List.of(new Page(feed, null, List.of(), cursor)));
     }
 }

@@ -18,7 +18,7 @@ import ringwatch.client.RingwatchClient;
 
 /** What the exports have in common: the cluster to follow, and for how long. */
 final class ExportOptions {
-    /** Enough to try the other nodes. After a longer outage the exporter confirms that it is still the same cluster. */
+    /** Enough to try the other nodes. A longer outage is a setback, which the log shows. */
     private static final Duration RETRY_FOR = Duration.ofSeconds(3);
 
     @Spec(Spec.Target.MIXEE)

@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Moves pages from the cluster to a target, one transaction for a page of each feed. Runs on its caller's thread. */
 final class Exporter {
@@ -27,13 +27,15 @@ final class Exporter {
         this.log = log;
     }
 
-    /** Returns only if {@code once}, when the target has all that the feeds held as its session began. */
+    /** Returns only if {@code once}, when the target has all that the feeds held at the start. */
     void run(boolean once) throws InterruptedException {
+        Goal goal = null;
         while (true) {
             try (var session = target.open()) {
-                source.confirm(target.feeds(), session.bookmark());
-                report("Starting after", session.bookmark());
-                report("Caught up with", follow(session, once ? source.reachesThePresent() : _ -> false));
+                goal = once && goal == null ? source.present() : goal;
+                var bookmark = source.withCasesProven(session.bookmark());
+                report("Starting after", bookmark);
+                report("Caught up with", follow(session, bookmark, goal));
                 return;
             } catch (Setback setback) {
                 say(setback.getMessage() + " (trying again)");
@@ -42,50 +44,54 @@ final class Exporter {
         }
     }
 
-    private Bookmark follow(Target.Session session, Predicate<Page> isLast) throws InterruptedException {
-        var bookmark = session.bookmark();
+    private Bookmark follow(Target.Session session, Bookmark first, @Nullable Goal goal) throws InterruptedException {
+        var bookmark = first;
         var asked = askAfter(bookmark);
         while (true) {
             long startNanos = System.nanoTime();
-            var read = asked.stream().map(Source.Pending::await).toList();
-            var pages = read.stream().filter(page -> !page.items().isEmpty()).toList();
-            bookmark = bookmark.after(pages);
-            if (read.stream().allMatch(isDone(isLast, bookmark))) {
-                write(session, pages, bookmark);
+            var pages = asked.await();
+            if (goal != null) {
+                goal.onRead(pages);
+            }
+            if (isMet(goal, bookmark)) {
                 return bookmark;
             }
-            if (pages.stream().anyMatch(Page::isFull)) {
+            var before = bookmark;
+            bookmark = before.after(pages);
+            if (isMet(goal, bookmark)) {
+                write(session, before, pages);
+                return bookmark;
+            } else if (pages.stream().anyMatch(Page::isFull)) {
                 // Behind: the cluster gathers the next pages while the target takes these.
                 asked = askAfter(bookmark);
-                write(session, pages, bookmark);
+                write(session, before, pages);
             } else {
-                write(session, pages, bookmark);
+                write(session, before, pages);
                 Thread.sleep(ROUND.minusNanos(System.nanoTime() - startNanos));
                 asked = askAfter(bookmark);
             }
         }
     }
 
-    private static Predicate<Page> isDone(Predicate<Page> isLast, Bookmark after) {
-        return page ->
-                page.feed() == Feed.BACKFILL ? page.items().isEmpty() || !after.needsBackfill() : isLast.test(page);
+    private boolean isMet(@Nullable Goal goal, Bookmark bookmark) {
+        return goal != null && goal.isMetBy(bookmark, target.feeds());
     }
 
-    private List<Source.Pending> askAfter(Bookmark bookmark) {
-        return feedsOf(bookmark)
-                .map(feed -> source.ask(feed, bookmark.cursor(feed)))
-                .toList();
+    private Source.Pending askAfter(Bookmark bookmark) {
+        return source.ask(feedsOf(bookmark).toList(), bookmark);
     }
 
     private Stream<Feed> feedsOf(Bookmark bookmark) {
         return Stream.concat(target.feeds().stream(), Stream.of(Feed.BACKFILL).filter(_ -> bookmark.needsBackfill()));
     }
 
-    private void write(Target.Session session, List<Page> pages, Bookmark after) {
-        if (pages.isEmpty()) {
+    private void write(Target.Session session, Bookmark before, List<Page> pages) {
+        var after = before.after(pages);
+        if (after.equals(before)) {
+            session.checkBookmark();
             return;
         }
-        session.write(pages, after);
+        session.write(pages.stream().filter(page -> !page.items().isEmpty()).toList(), after);
         if (System.nanoTime() - reportedNanos > REPORT_EVERY.toNanos()) {
             report("Written", after);
         }

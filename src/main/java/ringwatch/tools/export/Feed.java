@@ -39,10 +39,6 @@ enum Feed {
         return pageSize;
     }
 
-    boolean countsAlerts() {
-        return this == ALERTS || this == CASES;
-    }
-
     /** Tells an item from any of another cluster, which would have to record the same id in the same microsecond. */
     String fingerprint(JsonNode item) {
         return item.required("id").asString() + " at "

@@ -127,6 +127,10 @@ final class KafkaSession implements Target.Session {
         }
     }
 
+    /** Kafka must not lose acknowledged records, since results and bookmark lie in separate partitions. */
+    @Override
+    public void checkBookmark() {}
+
     /** Leaves an open transaction for the next session to abort, since the broker may be out of reach. */
     @Override
     public void close() {

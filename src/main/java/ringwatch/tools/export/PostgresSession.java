@@ -4,6 +4,8 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import ringwatch.tools.command.Failure;
 import tools.jackson.databind.json.JsonMapper;
@@ -65,6 +67,23 @@ final class PostgresSession implements Target.Session {
             SELECT * FROM json_to_recordset(?::json) AS item(id text, kind text, accounts text[], opened_at timestamptz)
             ON CONFLICT DO NOTHING""";
 
+    /**
+     * The server has no limit for a statement that has arrived in part. So a new session ends any exporter of this schema
+     * that holds its locks and has kept the server waiting for long. The keepalives do so for one of another role.
+     */
+    private static final String END_SILENT_RIVALS = """
+            SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+            WHERE datname = current_database() AND usename = current_user
+                AND application_name = current_setting('application_name') AND wait_event_type = 'Client'
+                AND greatest(query_start, state_change) < now() - interval '20 s'
+                AND pid IN (SELECT pid FROM pg_locks WHERE granted AND (relation = to_regclass('bookmark')
+                    OR (locktype = 'advisory' AND objid::bigint = hashtext(?) & 4294967295)))""";
+
+    /** An exporter that is lost in a transaction must not lock out the others, nor theirs pile up behind it. */
+    private static final String LIMITS = """
+            SET idle_in_transaction_session_timeout = '30s'; SET lock_timeout = '5s'; SET tcp_keepalives_idle = 10;
+            SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4""";
+
     private final Connection connection;
     private Bookmark first = Bookmark.START;
     private String stored = "";
@@ -88,12 +107,13 @@ final class PostgresSession implements Target.Session {
     private void begin(String schema) throws SQLException {
         connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
         connection.setAutoCommit(false);
-        // An exporter that freezes in a transaction must not lock out the others for good.
-        execute("SET idle_in_transaction_session_timeout = '30s'; SET search_path = " + schema);
+        execute(LIMITS + "; SET search_path = " + schema);
         if (!"UTF8".equals(query("SHOW server_encoding"))) {
             throw new Failure("PostgreSQL: the database's encoding must be UTF8, or some ids could not be stored");
         }
-        var _ = query("SELECT pg_advisory_xact_lock(hashtext(?))", "ringwatch " + schema);
+        var lock = "ringwatch " + schema;
+        var _ = query(END_SILENT_RIVALS, lock);
+        var _ = query("SELECT pg_advisory_xact_lock(hashtext(?))", lock);
         if (query("SELECT to_regnamespace(?)", schema) == null) {
             execute("CREATE SCHEMA " + schema);
         }
@@ -138,6 +158,20 @@ final class PostgresSession implements Target.Session {
         }
     }
 
+    /** A standby that lacks the last commits may have taken the server's place. */
+    @Override
+    public void checkBookmark() {
+        try {
+            var found = query("SELECT min(value) FROM bookmark");
+            connection.commit();
+            if (!stored.equals(found)) {
+                throw Setback.byRival("Another exporter is writing to this schema, or it has lost commits");
+            }
+        } catch (SQLException e) {
+            throw PostgresTarget.explain(e);
+        }
+    }
+
     @Override
     public void close() {
         try {
@@ -173,9 +207,29 @@ final class PostgresSession implements Target.Session {
         }
     }
 
+    /** The driver's own limit covers only reads, so it would wait for ever to send a page to a server that stands still. */
     private int update(String sql, String... parameters) throws SQLException {
+        var ended = new CompletableFuture<Boolean>();
+        if (connection.getNetworkTimeout() > 0) {
+            ended.completeOnTimeout(false, connection.getNetworkTimeout(), TimeUnit.MILLISECONDS);
+        }
+        var _ = ended.thenAccept(inTime -> {
+            if (!inTime) {
+                abort();
+            }
+        });
         try (var statement = prepare(sql, parameters)) {
             return statement.executeUpdate();
+        } finally {
+            ended.complete(true);
+        }
+    }
+
+    private void abort() {
+        try {
+            connection.abort(Thread.ofVirtual()::start);
+        } catch (SQLException _) {
+            // It is closed already.
         }
     }
 

@@ -17,6 +17,9 @@ interface Target {
         /** Writes the pages and the bookmark, all or nothing. Fails if anyone else has written since the session began. */
         void write(List<Page> pages, Bookmark after);
 
+        /** For when there is nothing to write. Fails if the target has lost what this session wrote. */
+        void checkBookmark();
+
         @Override
         void close();
     }

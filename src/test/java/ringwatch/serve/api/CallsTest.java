@@ -116,7 +116,7 @@ class CallsTest {
                 List.of("after=x", "after=-1", "after=99999999999999999999", "after=5", "limit=0", "limit=10001")) {
             admin.get("/v1/alerts?" + query).isProblem(400, query.substring(0, 5) + ": ");
         }
-        assertThat(admin.get("/v1/alerts?limit=10000").ok()).isEqualTo(tree("{'items':[],'next':'0'}"));
+        assertThat(admin.get("/v1/alerts?limit=10000").ok()).isEqualTo(tree("{'items':[],'next':'00'}"));
         admin.get("/v1/decisions").isProblem(503, "behind");
     }
 

@@ -186,7 +186,7 @@ class FakeService implements Service, Intake, Results {
     }
 
     @Override
-    public CompletableFuture<Read<Page<StoredCase>>> cases(long after, int limit) {
+    public CompletableFuture<Read<Page<StoredCase>>> cases(long after, long through, int limit) {
         return found(new Page<>(List.of(), after));
     }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -231,6 +233,35 @@ class ExportIT {
     }
 
     @Test
+    @Timeout(120)
+    void anExporterThatIsCutOffInTheMiddleOfAPageGivesUpAndLocksNobodyOut() throws Exception {
+        var pages = List.of(firstPage(Feed.DECISIONS, 5));
+        ((ObjectNode) pages.getFirst().items().getFirst()).put("padding", "x".repeat(16 << 20));
+        var url = postgres.server.url();
+        int port = URI.create(url.substring("jdbc:".length())).getPort();
+        try (var relay = new SilentRelay(port, 100_000)) {
+            var relayed = url.replace(":" + port, ":" + relay.port()) + "&socketTimeout=5";
+            try (var lost = new PostgresTarget(relayed, Optional.of(postgres.server.password()), "lost").open()) {
+                assertThatThrownBy(() -> lost.write(pages, lost.bookmark().after(pages)))
+                        .isInstanceOf(Setback.class);
+            }
+
+            exportOnce(postgres.arguments("lost")).succeeded();
+        }
+        assertHoldsTheFeeds(postgres, "lost");
+    }
+
+    @Test
+    void aSessionThatHasNothingToWriteNoticesThatItsBookmarkHasChanged() throws Exception {
+        try (var idle = open(postgres, "idle")) {
+            idle.checkBookmark();
+            exportOnce(postgres.arguments("idle")).succeeded();
+
+            assertThatThrownBy(idle::checkBookmark).isInstanceOf(Setback.class);
+        }
+    }
+
+    @Test
     void aReasonWithACharacterThatPostgresLacksDoesNotStopTheExport() throws Exception {
         var page = firstPage(Feed.RESOLUTIONS, 1);
         ((ObjectNode) page.items().getFirst()).put("why", "a\0b");
@@ -335,7 +366,8 @@ class ExportIT {
     }
 
     private Page firstPage(Feed feed, int items) {
-        return new Source(cluster.client()).read(feed, null, items);
+        var source = new Source(cluster.client());
+        return feed == Feed.CASES ? source.readCases(null, null, items) : source.read(feed, null, "", items);
     }
 
     private static Target.Session open(Store store, String place) throws InterruptedException {

@@ -1,0 +1,193 @@
+package ringwatch.tools.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.vertx.core.http.HttpVersion;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import ringwatch.client.ClientSettings;
+import ringwatch.client.RingwatchClient;
+
+/** The cursors, through retentions and restores. All targets share this code. */
+@Timeout(60)
+class ExporterTest {
+    private final CannedCluster cluster = new CannedCluster();
+    private final RingwatchClient client = new RingwatchClient(
+            new ClientSettings(List.of(cluster.url()), "token", Optional.empty()), HttpVersion.HTTP_1_1);
+    private final MemoryTarget target = new MemoryTarget();
+
+    ExporterTest() throws IOException {}
+
+    @AfterEach
+    void stop() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void oneThatKeepsUpOutlivesARetentionInWhichNoCaseOpens() throws Exception {
+        for (int round = 0; round < 3; round++) {
+            cluster.alert("mule", 10);
+            export(true);
+            cluster.forgetThrough(10 * round + 5);
+        }
+
+        assertThat(target.ids(Feed.ALERTS)).hasSize(30);
+        assertThat(target.ids(Feed.CASES)).containsExactly("mule");
+    }
+
+    @Test
+    void oneThatHasSeenOnlyEmptyFeedsIsToldWhatItMissed() throws Exception {
+        export(true);
+        cluster.alert("mule", 3);
+        cluster.forgetThrough(2);
+
+        assertThatThrownBy(() -> export(true)).hasMessageContaining("has forgotten");
+    }
+
+    @Test
+    void noCaseIsSkippedAfterARestoreThatTheTargetIsBehind() throws Exception {
+        cluster.alert("old", Feed.ALERTS.pageSize() + 300);
+        target.feeds = List.of(Feed.ALERTS, Feed.CASES);
+        target.afterWrite = () -> {
+            throw new CancellationException();
+        };
+        assertThatThrownBy(() -> export(false)).isInstanceOf(CancellationException.class);
+        target.afterWrite = () -> {};
+        cluster.restore(Feed.ALERTS.pageSize() + 100, 0);
+        cluster.alert("new", 300);
+
+        export(true);
+
+        assertThat(target.ids(Feed.CASES)).containsExactly("old", "new");
+    }
+
+    @Test
+    void aCursorOfCasesThatAnOlderExporterLeftAheadIsTakenBack() throws Exception {
+        cluster.alert("old", 5);
+        export(true);
+        target.stored = target.stored.withCursor(Feed.CASES, "20");
+        cluster.alert("new", 30);
+
+        export(true);
+
+        assertThat(target.ids(Feed.CASES)).containsExactly("old", "new");
+    }
+
+    @Test
+    void aTargetThatIsAheadOfARestoreIsRefusedUnderARetentionToo() throws Exception {
+        cluster.alert("mule", 5);
+        cluster.resolve();
+        export(true);
+        cluster.forgetThrough(1);
+
+        cluster.restore(5, 0);
+        cluster.resolve();
+        assertThatThrownBy(() -> export(true)).hasMessageContaining("resolutions that this cluster never made");
+        cluster.restore(4, 0);
+        cluster.alert("mule", 3);
+        assertThatThrownBy(() -> export(true)).hasMessageContaining("decisions that this cluster never made");
+    }
+
+    @Test
+    void aRestoreUnderARunningExporterIsNoticed() {
+        cluster.alert("mule", 5);
+        target.afterWrite = () -> {
+            assertThat(target.ids(Feed.DECISIONS)).hasSize(5);
+            cluster.restore(3, 0);
+            cluster.alert("mule", 10);
+        };
+
+        assertThatThrownBy(() -> export(false)).hasMessageContaining("never made");
+    }
+
+    @Test
+    void aSingleRunEndsOnceARivalHasWrittenAllThatThereWasAtItsStart() throws Exception {
+        cluster.alert("mule", 5);
+        target.afterWrite = () -> {
+            assertThat(target.ids(Feed.DECISIONS)).hasSize(5);
+            cluster.alert("mule", 5);
+            throw new Setback("It was a rival that wrote this");
+        };
+
+        export(true);
+
+        assertThat(target.ids(Feed.DECISIONS)).hasSize(5);
+    }
+
+    @Test
+    void commitsThatTheTargetLosesWhileAllIsQuietAreWrittenAgain() {
+        cluster.alert("mule", 5);
+        target.afterWrite = () -> {
+            target.stored = Bookmark.START;
+            target.afterWrite = () -> {
+                throw new CancellationException("written again");
+            };
+        };
+
+        assertThatThrownBy(() -> export(false)).hasMessage("written again");
+    }
+
+    private void export(boolean once) throws InterruptedException {
+        new Exporter(new Source(client), target, new PrintWriter(Writer.nullWriter())).run(once);
+    }
+
+    private static final class MemoryTarget implements Target, Target.Session {
+        List<Feed> feeds = List.of(Feed.DECISIONS, Feed.ALERTS, Feed.CASES, Feed.RESOLUTIONS);
+        Bookmark stored = Bookmark.START;
+        Runnable afterWrite = () -> {};
+
+        private final Map<Feed, List<String>> ids = new EnumMap<>(Feed.class);
+        private Bookmark known = Bookmark.START;
+
+        List<String> ids(Feed feed) {
+            return ids.computeIfAbsent(feed, _ -> new ArrayList<>());
+        }
+
+        @Override
+        public List<Feed> feeds() {
+            return feeds;
+        }
+
+        @Override
+        public Session open() {
+            known = Bookmark.parse(stored.json());
+            return this;
+        }
+
+        @Override
+        public Bookmark bookmark() {
+            return known;
+        }
+
+        @Override
+        public void write(List<Page> pages, Bookmark after) {
+            pages.forEach(page -> page.items()
+                    .forEach(item -> ids(page.feed()).add(item.required("id").asString())));
+            stored = after;
+            known = after;
+            afterWrite.run();
+        }
+
+        @Override
+        public void checkBookmark() {
+            if (!stored.equals(known)) {
+                throw new Setback("Commits are lost");
+            }
+        }
+
+        @Override
+        public void close() {}
+    }
+}
