@@ -15,6 +15,7 @@
 | Bursts of timeouts between idle seconds were invisible | One point makes no line | It gets a dot | `aBusySecondBetweenIdleOnesIsDrawn` |
 | Behind 2,880 clean timeouts, the list of flagged ones showed none of its three | Each shard gave seven rows a round, and the rounds are bounded | Later rounds ask for 125 | `StandingsTest.aFewWithAnObjectionAreFoundBehindThousandsOfCleanOnes` |
 | Ids with trailing spaces were not found, and `.` and `..` could not be opened | Search stripped its text. Browsers drop those two from a path | Search tries both forms. The console sends ids in the query | `oddIdsAreFoundAndOpened` |
+| After a bank's only token was revoked, its transfers were found only with their prefix | Search tried the names of the tokens in force | A revocation saves the bank's name, as a note on a subject that no account can be, so no format changes. Of a bank that an older release revoked, no stored list has the name | `aTransferIsFoundByItsBanksOwnIdAfterThatBanksOnlyTokenIsRevoked` |
 | Refusals showed `false_alarm` and positions | They were the API's own words | The console rewords them | `aTransfersOwnPageKnowsWhatColleaguesDidToItsCase` |
 
 **Cost.** `/v1/overview` may have fewer than 300 seconds, and a case's `status` can be `confirmed` where it was `false_alarm`.

@@ -8,9 +8,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.FormerBanks;
 import ringwatch.serve.casework.Surroundings;
 import ringwatch.serve.casework.Surroundings.Kind;
 import ringwatch.serve.casework.Surroundings.Thing;
@@ -37,16 +39,29 @@ final class LookRoutes {
 
     private CompletionStage<Reply> search(Call call) {
         var text = required(call, "q");
-        return call.read(
-                        service.results().grants(),
-                        grants -> Stream.of(text, text.strip())
-                                .flatMap(form -> candidates(form, grants))
-                                .distinct()
-                                .toList())
+        return banks(call)
+                .thenApply(banks -> Stream.of(text, text.strip())
+                        .flatMap(form -> candidates(form, banks))
+                        .distinct()
+                        .toList())
                 .thenCompose(candidates -> asStored(call, candidates))
                 .thenCompose(candidates -> call.read(
                         service.casework().existing(candidates),
                         found -> Reply.ok(json -> Json.objects(json, "items", found, LookRoutes::thing))));
+    }
+
+    /** In this order, a bank whose token is revoked in between is among the former ones. */
+    private CompletionStage<List<String>> banks(Call call) {
+        return call.read(
+                        service.results().grants(),
+                        grants -> grants.stream()
+                                .filter(grant -> grant.role() == Grant.Role.BANK)
+                                .map(Grant::name))
+                .thenCompose(present -> call.read(
+                        service.casework().histories(Action.Target.ACCOUNT, List.of(FormerBanks.SUBJECT)),
+                        former -> Stream.concat(present, FormerBanks.namesIn(former.getFirst()))
+                                .distinct()
+                                .toList()));
     }
 
     private CompletionStage<Reply> neighbours(Call call) {
@@ -90,10 +105,8 @@ final class LookRoutes {
     }
 
     /** Every way to read the text. A transfer's id may be the one that its bank knows it by. */
-    private static Stream<Thing> candidates(String text, List<Grant> grants) {
-        var bankIds = grants.stream()
-                .filter(grant -> grant.role() == Grant.Role.BANK)
-                .flatMap(bank -> reading(Kind.TRANSFER, bank.name() + ":" + text));
+    private static Stream<Thing> candidates(String text, List<String> banks) {
+        var bankIds = banks.stream().flatMap(bank -> reading(Kind.TRANSFER, bank + ":" + text));
         var plain =
                 Stream.of(Kind.TRANSFER, Kind.CASE, Kind.ACCOUNT, Kind.CUSTOMER).flatMap(kind -> reading(kind, text));
         var identifiers = IDENTIFIER_PREFIXES.stream().flatMap(prefix -> reading(Kind.IDENTIFIER, prefix + text));

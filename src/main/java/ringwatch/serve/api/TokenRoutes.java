@@ -16,6 +16,7 @@ import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.FormerBanks;
 
 /** Creates, lists and revokes tokens. Tokens of one name share an id space, so a bank can change its token. */
 final class TokenRoutes {
@@ -60,7 +61,9 @@ final class TokenRoutes {
     }
 
     private CompletionStage<Reply> revoke(Call call, Grant grant) {
-        return save(call, new Event.TokenRevoked(grant.tokenHash()))
+        var revoked = new Event.TokenRevoked(grant.tokenHash());
+        var note = FormerBanks.note(grant.name(), call.caller().name(), CaseRoutes.nowMicros());
+        return (grant.role() == Grant.Role.BANK ? save(call, revoked, note) : save(call, revoked))
                 .thenCompose(position -> peersPass(position, System.nanoTime(), call))
                 .thenApply(_ -> Reply.ok(view(grant)));
     }
@@ -75,9 +78,9 @@ final class TokenRoutes {
         });
     }
 
-    private CompletionStage<Long> save(Call call, Event event) {
+    private CompletionStage<Long> save(Call call, Event... events) {
         return call.after(
-                service.intake().save(new Amendment(List.of(event), call.author())), OutcomeViews::firstPosition);
+                service.intake().save(new Amendment(List.of(events), call.author())), OutcomeViews::firstPosition);
     }
 
     /**

@@ -328,6 +328,19 @@ class ConsoleIT {
     }
 
     @Test
+    void aTransferIsFoundByItsBanksOwnIdAfterThatBanksOnlyTokenIsRevoked() {
+        var token = admin.post("/v1/tokens", "{'name':'gone','role':'bank'}").ok();
+        admin.with(token.get("token").asString())
+                .submit(transfer("left", "XA", "XB", "1"))
+                .ok();
+        admin.delete("/v1/tokens/" + token.get("id").asString()).ok();
+
+        browser.enter("[type=search]", "left");
+
+        browser.sees("gone:left");
+    }
+
+    @Test
     void aRevokedTokenIsToldSo() {
         var token = admin.post("/v1/tokens", "{'name':'cleo','role':'analyst'}").ok();
         browser.open(ana.node() + "/#token=" + token.get("token").asString());
