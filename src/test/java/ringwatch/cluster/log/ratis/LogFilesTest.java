@@ -94,6 +94,10 @@ class LogFilesTest extends OnMembers {
         members.stop(c);
         asOfEarlierReleases(c);
         Files.write(members.file(c, SEATS), new byte[0]);
+        // Any election would have left the seats in them.
+        for (var segment : members.segments(c)) {
+            Files.delete(segment);
+        }
         members.start(c);
 
         assertLogHolds(FIVE, "saved");
