@@ -7,6 +7,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Name;
 import ringwatch.cluster.ledger.Premise;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
@@ -20,10 +21,12 @@ final class ActionRoutes {
     private static final int MAX_TRIES = 10;
 
     private final Service service;
+    private final FormerNames names;
     private final Actions actions;
 
-    ActionRoutes(Service service) {
+    ActionRoutes(Service service, FormerNames names) {
         this.service = service;
+        this.names = names;
         this.actions = new Actions(service);
     }
 
@@ -75,7 +78,11 @@ final class ActionRoutes {
     }
 
     private CompletionStage<Reply> onAccount(Call call) {
-        var id = Names.anyAccount("id", call.parameter("id"));
+        var given = Name.of(Names.anyAccount("id", call.parameter("id")));
+        return names.ofAccount(call, given, stored -> onAccount(call, stored.toString()));
+    }
+
+    private CompletionStage<Reply> onAccount(Call call, String id) {
         var row = call.json();
         var action = Actions.parse(call, row, Action.Target.ACCOUNT, id);
         if (action.verb() == Action.Verb.FLAG_MULE) {

@@ -100,7 +100,7 @@ public final class ApiServer implements AutoCloseable {
         var names = new FormerNames(config, service);
         var routes = new Routes();
         new TransferRoutes(service, parser, names, config.currency()).addTo(routes);
-        new ReferenceRoutes(service, parser).addTo(routes);
+        new ReferenceRoutes(service, parser, names).addTo(routes);
         new ResultRoutes(service).addTo(routes);
         new RuleRoutes(service).addTo(routes);
         new RetentionRoutes(service).addTo(routes);
@@ -108,7 +108,7 @@ public final class ApiServer implements AutoCloseable {
         new TokenRoutes(service).addTo(routes);
         new ImportRoutes(service, names).addTo(routes);
         new CaseRoutes(service, config.currency()).addTo(routes);
-        new ActionRoutes(service).addTo(routes);
+        new ActionRoutes(service, names).addTo(routes);
         new LookRoutes(service, names, config.currency()).addTo(routes);
         new ConsoleRoutes(service, config.currency()).addTo(routes);
         new BackupRoutes(service).addTo(routes);

@@ -25,10 +25,12 @@ final class ReferenceRoutes {
     private static final Codec<Event> CODEC = Codec.of(Event.class);
 
     private final Service service;
+    private final FormerNames names;
     private final EventParser parser;
 
-    ReferenceRoutes(Service service, EventParser parser) {
+    ReferenceRoutes(Service service, EventParser parser, FormerNames names) {
         this.service = service;
+        this.names = names;
         this.parser = parser;
     }
 
@@ -42,7 +44,8 @@ final class ReferenceRoutes {
 
     private CompletionStage<Reply> save(Call call, Function<Fields, Event> parse) {
         var batch = RequestRows.read(call.body().type(), call.body().take(), parse);
-        return saveRest(call, batch.values(), new ArrayList<>()).thenApply(batch::reply);
+        return names.ofEvents(call, batch.values(), events -> saveRest(call, events, new ArrayList<>()))
+                .thenApply(batch::reply);
     }
 
     /**
@@ -86,9 +89,12 @@ final class ReferenceRoutes {
 
     private CompletionStage<Reply> show(Call call) {
         var account = Names.anyAccount("id", call.parameter("id"));
-        return call.read(
-                service.results().account(Name.of(account)),
-                () -> new Problem(404, "id: nothing is saved of the account " + BadInput.shown(account)),
-                view -> Reply.ok(Views.account(view)));
+        return names.ofAccount(
+                call,
+                Name.of(account),
+                stored -> call.read(
+                        service.results().account(stored),
+                        () -> new Problem(404, "id: nothing is saved of the account " + BadInput.shown(account)),
+                        view -> Reply.ok(Views.account(view))));
     }
 }

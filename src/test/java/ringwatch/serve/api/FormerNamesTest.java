@@ -11,6 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import ringwatch.KnownBug;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.serve.query.Read;
 import ringwatch.store.AccountView;
@@ -41,6 +43,16 @@ class FormerNamesTest {
         known.add(NUMBER);
 
         assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(NUMBER);
+        restored.admin
+                .post("/v1/flags", "{\"subject\":\"" + AT_ONE_BANK + "\",\"flag\":\"mule\"}")
+                .ok();
+        assertThat(node.saved).last().isEqualTo(new Event.Flagged(Name.of(NUMBER), Flag.MULE, false));
+        assertThat(restored.admin
+                        .get("/v1/accounts/" + AT_ONE_BANK)
+                        .ok()
+                        .path("account")
+                        .asString())
+                .isEqualTo(NUMBER);
     }
 
     @Test
