@@ -28,6 +28,7 @@ final class Lane extends VerticleBase {
     private static final long SPREAD_MILLIS = 1000;
     private static final int MOST_SPREAD = 2;
     private static final int MAX_DOUBLINGS = 5;
+    private static final Duration MOVED_PATIENCE = Duration.ofMillis(500);
 
     /** More would make a queue of checks at the node that takes them. */
     private static final int MOST_TOGETHER = 8;
@@ -193,6 +194,7 @@ final class Lane extends VerticleBase {
         private int node;
         private int refusals;
         private int retries;
+        private int moves;
         private boolean maybeSaved;
 
         Exchange(Call call) {
@@ -233,6 +235,7 @@ final class Lane extends VerticleBase {
         @Override
         public void lost(Link link, boolean sent, String cause) {
             maybeSaved |= sent;
+            moves += sent ? 1 : 0;
             if (sent && !call.repeatable()) {
                 fail(link.url() + " did not answer (" + cause + "), so the change may or may not be saved");
             } else if (inTime()) {
@@ -245,6 +248,14 @@ final class Lane extends VerticleBase {
         @Override
         public boolean mayMove(boolean sent) {
             return (!sent || call.repeatable()) && inTime() && anyTrusted();
+        }
+
+        /** A copy that was left behind still takes its part of a slow network, so each move makes a large call more patient. */
+        @Override
+        public long patienceNanos() {
+            return moves == 0 || call.isSmallTransfer()
+                    ? 0
+                    : MOVED_PATIENCE.toNanos() << Math.min(moves, MAX_DOUBLINGS);
         }
 
         private boolean inTime() {

@@ -5,7 +5,6 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.RequestOptions;
 import java.net.URI;
@@ -53,6 +52,9 @@ final class Link {
 
         /** Whether the call may go to another node while this one seems frozen. */
         boolean mayMove(boolean sent);
+
+        /** How long a call that was sent bears silence at least. */
+        long patienceNanos();
     }
 
     private final HttpClient http;
@@ -63,14 +65,13 @@ final class Link {
     private long askedReadinessNanos;
     private boolean isKnownReady;
     private boolean everHeard;
+    private boolean hasDeadLines;
     private boolean shunned;
     private @Nullable Future<Integer> probe;
 
     /** The one that the last call got, unless it has been given up since. */
-    private @Nullable HttpConnection connection;
+    private @Nullable Line line;
 
-    private boolean wasConnectionHeard;
-    private boolean mayHaveStranded;
     private long heardNanos;
     private long probedNanos;
     private long shunnedNanos = System.nanoTime() - SLOW_START_NANOS;
@@ -138,6 +139,9 @@ final class Link {
         while (!attempts.isEmpty() && nowNanos - attempts.getFirst().startNanos > ATTEMPT_LIMIT_NANOS) {
             attempts.getFirst().expire();
         }
+        if (hasDeadLines && !shunned) {
+            moveStranded(nowNanos);
+        }
         boolean silent = !attempts.isEmpty() && nowNanos - heardNanos > SILENCE_NANOS;
         shunnedNanos = shunned ? nowNanos : shunnedNanos;
         trust = silent
@@ -150,40 +154,41 @@ final class Link {
         if (silent && probe != null && nowNanos - Math.max(probedNanos, heardNanos) > patience) {
             shunned = true;
             List.copyOf(attempts).stream()
-                    .filter(attempt -> attempt.listener.mayMove(attempt.request != null))
+                    .filter(attempt -> attempt.mayMove(nowNanos))
                     .forEach(attempt -> attempt.lose("it is silent"));
-            if (wasConnectionHeard) {
-                giveUpConnection();
+            if (line != null && line.wasHeard()) {
+                giveUpLine();
             }
-        }
-        if (mayHaveStranded && !shunned) {
-            moveStranded();
         }
     }
 
     /** The calls that must wait for their answer keep it open for as long as they do. */
-    private void giveUpConnection() {
-        if (connection != null) {
-            var _ = connection.shutdown(Duration.ofNanos(ATTEMPT_LIMIT_NANOS));
-            attempts.forEach(attempt -> attempt.isStranded |= attempt.request != null);
-            mayHaveStranded = true;
+    private void giveUpLine() {
+        if (line != null) {
+            var _ = line.connection.shutdown(Duration.ofNanos(ATTEMPT_LIMIT_NANOS));
+            line.onGivenUp();
+            hasDeadLines = true;
         }
-        connection = null;
-        wasConnectionHeard = false;
+        line = null;
         readiness = null;
         probe = null;
     }
 
-    /** Those that had nowhere to go while every node was silent. */
-    private void moveStranded() {
-        mayHaveStranded = false;
-        List.copyOf(attempts).stream()
-                .filter(attempt -> attempt.isStranded && attempt.listener.mayMove(true))
+    /** The node answers again, but not on the connection of calls that could not be moved before. */
+    private void moveStranded(long nowNanos) {
+        var stranded = attempts.stream()
+                .filter(attempt -> attempt.sentOn != null && attempt.sentOn.isDead())
+                .toList();
+        hasDeadLines = !stranded.isEmpty();
+        stranded.stream()
+                .filter(attempt -> attempt.mayMove(nowNanos))
                 .forEach(attempt -> attempt.end("its connection is dead"));
     }
 
     private HttpClientRequest noted(HttpClientRequest request) {
-        connection = request.connection();
+        if (line == null || !line.connection.equals(request.connection())) {
+            line = Line.of(request.connection(), this::heard);
+        }
         return request;
     }
 
@@ -203,14 +208,13 @@ final class Link {
                 shunned &= !(forReadiness && answer.result() == 200);
             } else {
                 shunned = true;
-                giveUpConnection();
+                giveUpLine();
             }
         });
     }
 
     private void heard() {
         everHeard = true;
-        wasConnectionHeard = true;
         heardNanos = System.nanoTime();
     }
 
@@ -226,10 +230,15 @@ final class Link {
         private final Listener listener;
         private final long startNanos = System.nanoTime();
         private @Nullable HttpClientRequest request;
-        private boolean isStranded;
+        private @Nullable Line sentOn;
 
         Attempt(Listener listener) {
             this.listener = listener;
+        }
+
+        boolean mayMove(long nowNanos) {
+            return listener.mayMove(request != null)
+                    && (request == null || nowNanos - startNanos >= listener.patienceNanos());
         }
 
         /** If no node is ready, the caller had better hear why from this one. */
@@ -257,6 +266,7 @@ final class Link {
                 stream.putHeader(
                         HttpHeaders.AUTHORIZATION, call.token() == null ? authorization : "Bearer " + call.token());
                 request = stream;
+                sentOn = line;
                 if (call.contentType() != null) {
                     stream.putHeader(HttpHeaders.CONTENT_TYPE, call.contentType());
                 }

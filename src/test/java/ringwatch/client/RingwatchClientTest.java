@@ -173,6 +173,30 @@ class RingwatchClientTest {
         }
     }
 
+    /** As on a slow network, where no probe gets past the call. */
+    @Test
+    void anAnswerThatKeepsTricklingInIsWaitedFor() {
+        var self = new CompletableFuture<FakeNode>();
+        try (var slow = new FakeNode(call -> {
+                    self.join().frozen = true;
+                    var response = call.request().response().setChunked(true);
+                    self.join().vertx.setPeriodic(20, _ -> {
+                        var _ = response.ended()
+                                ? null
+                                : response.bytesWritten() < 75 ? response.write("x") : response.end();
+                    });
+                });
+                var other = new FakeNode(call -> call.answer(200, "other"));
+                var client = new RingwatchClient(FakeNode.settings(slow, other))) {
+            self.complete(slow);
+
+            while (slow.seen.isEmpty()) {
+                var text = client.submit(TRANSFER).join().text();
+                assertThat(text).isEqualTo(slow.seen.isEmpty() ? "other" : "x".repeat(75));
+            }
+        }
+    }
+
     @Test
     void connectsAnewWhenEveryConnectionHasDiedInSilence() {
         try (var one = new FakeNode(call -> call.answer(200, "{}"));
