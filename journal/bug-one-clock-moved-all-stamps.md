@@ -15,6 +15,9 @@ The leader's own clock stands if it lies inside, and else the nearer end does. T
 wrong is outvoted like one that is a year wrong, ahead or behind. A member that has died goes on voting with its last reading.
 The ledger's rule is unchanged, so old logs give the same stamps.
 
+Analysts' actions and the console's overview go by the same clock. The tester had read in the code that a resent note is recognised by comparing
+two nodes' dates, so a skew of over a minute would have saved it twice.
+
 **What stays.** If most seats' clocks are ahead at once, nothing can tell that from a correction, and stamps still may not go back.
 The same holds for stamps that an older release has already moved.
 

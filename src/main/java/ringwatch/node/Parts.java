@@ -97,6 +97,7 @@ final class Parts {
     final GraphWriter writer;
     final Checkpointer checkpointer;
     final Upgrade upgrade;
+    final ClusterClock clock;
     final Sequencer sequencer;
     final HandOver handOver;
     final PlacementController placementController;
@@ -180,7 +181,7 @@ final class Parts {
         outbox.setOwner(dispatcher);
         worker.setListener(dispatcher);
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
-        var clock = new ClusterClock(
+        clock = new ClusterClock(
                 id, machine::wallMicros, () -> ledger.placement().seats());
         sequencer = new Sequencer(
                 front, mesh, machine.log(), ledger, clock, presence, pace.entryGapNanos(), pace.entriesUnderWay());

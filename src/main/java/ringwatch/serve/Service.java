@@ -27,6 +27,9 @@ public interface Service {
 
     Outlook outlook();
 
+    /** The time of day, which this node's own clock cannot make wrong. */
+    long nowMicros();
+
     /** As far as this node has followed the log. Does not wait. */
     Placement placement();
 

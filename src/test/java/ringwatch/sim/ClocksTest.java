@@ -2,10 +2,12 @@ package ringwatch.sim;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +53,18 @@ class ClocksTest {
 
         assertThat(cluster.leader()).isSameAs(leader);
         assertNextStampIsTrue();
+    }
+
+    @Test
+    void aNodeWhoseClockIsWrongDatesActionsTruly() {
+        var host = cluster.followers().getFirst();
+        faults.jumpClock(host, HOUR_MICROS);
+        var dates = new ArrayList<Long>();
+
+        host.call(node -> completedFuture(node.nowMicros()), answer -> dates.add(answer.orElseThrow()));
+        cluster.runUntil("it is answered", () -> !dates.isEmpty());
+
+        assertThat(dates.getFirst()).isCloseTo(cluster.leader().wallMicros(), within(100_000L));
     }
 
     @Test

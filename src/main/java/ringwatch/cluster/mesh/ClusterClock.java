@@ -3,9 +3,9 @@ package ringwatch.cluster.mesh;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 
 /**
  * The time of day by the median of the seats' wall clocks, so that no one or two wrong clocks can move it. Stamps never go
- * back, so a single wrong reading would last for as long as it was ahead. Owned by the front loop.
+ * back, so a single wrong reading would last for as long as it was ahead. Any thread may call.
  */
 public final class ClusterClock {
     /** A member read its clock at some moment between these two of this node's. */
@@ -22,7 +22,7 @@ public final class ClusterClock {
     private final int self;
     private final LongSupplier wallMicros;
     private final Supplier<List<Integer>> seats;
-    private final Map<Integer, Reading> readings = new HashMap<>();
+    private final Map<Integer, Reading> readings = new ConcurrentHashMap<>();
 
     public ClusterClock(int self, LongSupplier wallMicros, Supplier<List<Integer>> seats) {
         this.self = self;

@@ -39,7 +39,7 @@ final class ActionRoutes {
     private CompletionStage<Reply> onCase(Call call) {
         var id = call.parameter("id");
         var row = call.json();
-        var action = Actions.parse(call, row, Action.Target.CASE, id);
+        var action = actions.parse(call, row, Action.Target.CASE, id);
         long readAt = CaseRoutes.number("read_at", row.get("read_at"), Long.MAX_VALUE);
         return untilSaved(() -> tryOnCase(call, id, action, readAt), MAX_TRIES)
                 .thenCompose(entry -> action.verb().closesCase()
@@ -84,7 +84,7 @@ final class ActionRoutes {
 
     private CompletionStage<Reply> onAccount(Call call, String id) {
         var row = call.json();
-        var action = Actions.parse(call, row, Action.Target.ACCOUNT, id);
+        var action = actions.parse(call, row, Action.Target.ACCOUNT, id);
         if (action.verb() == Action.Verb.FLAG_MULE) {
             var _ = Names.account("id", call.parameter("id"));
         }

@@ -120,14 +120,14 @@ final class Actions {
         });
     }
 
-    static Action parse(Call call, JsonRow row, Action.Target target, String subject) {
+    Action parse(Call call, JsonRow row, Action.Target target, String subject) {
         var verb = Choices.one("action", row.get("action"), target.verbs());
         return new Action(
                 target,
                 Name.of(subject),
                 verb,
                 call.caller().name(),
-                CaseRoutes.nowMicros(),
+                service.nowMicros(),
                 why(row, verb, MAX_WHY_CHARS),
                 CaseRoutes.number("seen", row.get("seen"), 0),
                 verb.closesCase() ? alertsThrough(row) : 0);

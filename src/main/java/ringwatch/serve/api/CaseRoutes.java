@@ -1,7 +1,5 @@
 package ringwatch.serve.api;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Currency;
 import java.util.List;
 import java.util.Map;
@@ -62,10 +60,6 @@ final class CaseRoutes {
 
     static Problem missing(String kind, String id) {
         return new Problem(404, "id: there is no " + kind + " " + BadInput.shown(id));
-    }
-
-    static long nowMicros() {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 
     static long number(String field, @Nullable String text, long absent) {

@@ -95,7 +95,7 @@ final class ConsoleRoutes {
         service.peers().forEach(peer -> statuses.put(peer.id(), peer));
         var own = service.status();
         statuses.put(own.id(), own);
-        long nowMicros = CaseRoutes.nowMicros();
+        long nowMicros = service.nowMicros();
         boolean isKnown = call.token() != null;
         return call.after(
                 service.casework().overview(nowMicros),

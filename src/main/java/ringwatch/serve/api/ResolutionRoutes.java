@@ -60,7 +60,7 @@ final class ResolutionRoutes {
     private CompletionStage<Reply> onTransfer(Call call) {
         var row = call.json();
         var request = new Request(
-                Actions.parse(call, row, Action.Target.TRANSFER, call.parameter("id")),
+                actions.parse(call, row, Action.Target.TRANSFER, call.parameter("id")),
                 CaseRoutes.number("position", row.get("position"), 0),
                 Actions.seenIfGiven(row),
                 Actions.alertsThrough(row),
@@ -325,8 +325,7 @@ final class ResolutionRoutes {
         private Actions.Attempt attempt(Standing standing) {
             var id = standing.file().transfer().id();
             return ResolutionRoutes.attempt(
-                    new Action(
-                            Action.Target.TRANSFER, id, verb, call.caller().name(), CaseRoutes.nowMicros(), why, 0, 0),
+                    new Action(Action.Target.TRANSFER, id, verb, call.caller().name(), service.nowMicros(), why, 0, 0),
                     standing);
         }
     }

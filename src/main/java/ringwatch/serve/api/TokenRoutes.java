@@ -62,7 +62,7 @@ final class TokenRoutes {
 
     private CompletionStage<Reply> revoke(Call call, Grant grant) {
         var revoked = new Event.TokenRevoked(grant.tokenHash());
-        var note = FormerBanks.note(grant.name(), call.caller().name(), CaseRoutes.nowMicros());
+        var note = FormerBanks.note(grant.name(), call.caller().name(), service.nowMicros());
         return (grant.role() == Grant.Role.BANK ? save(call, revoked, note) : save(call, revoked))
                 .thenCompose(position -> peersPass(position, System.nanoTime(), call))
                 .thenApply(_ -> Reply.ok(view(grant)));

@@ -121,6 +121,11 @@ class FakeService implements Service, Intake, Results {
     }
 
     @Override
+    public long nowMicros() {
+        return 1_799_143_200_000_000L;
+    }
+
+    @Override
     public Outlook outlook() {
         return new Outlook(1, 2.5, Double.POSITIVE_INFINITY);
     }
