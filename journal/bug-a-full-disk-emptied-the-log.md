@@ -15,7 +15,9 @@ vote, and `raft-meta.conf` at each new leader, where it only logs the failure. O
   which the guard covers. It also mends what an earlier release left.
 - `raft-meta.conf` is [no longer believed](bug-a-flipped-bit-in-the-seats.md).
 
-**Tests.** `VoteFileTest.aWriteThatFailsLeavesTheLastVote` writes to `/dev/full`. `LogFilesTest.aSmallFileThatIsSpoiltOnAllMembersAtOnceCostsNoLog`
+**Tests.** `VoteFileTest.aWriteThatFailsLeavesTheLastVote` votes in a process whose files may not grow, and fails with Ratis's stream. Its first version wrote
+to `/dev/full` and passed without the fix, since there the sync fails too and Ratis then renames nothing.
+`LogFilesTest.aSmallFileThatIsSpoiltOnAllMembersAtOnceCostsNoLog`
 spoils one kind of file on all five members, in five ways. Its three cases fail on the old code.
 
 **Cost.** None on a transfer's way. A vote still takes one sync: forcing the folder too would lengthen each election, for a loss that the guard covers.

@@ -23,8 +23,14 @@ final class VoteFile implements RaftStorageMetadataFile {
     private RaftStorageMetadata stored;
 
     VoteFile(RaftStorage storage) throws IOException {
-        file = in(storage.getStorageDir().getCurrentDir().toPath());
-        stored = storage.getMetadataFile().getMetadata();
+        this(
+                in(storage.getStorageDir().getCurrentDir().toPath()),
+                storage.getMetadataFile().getMetadata());
+    }
+
+    VoteFile(Path file, RaftStorageMetadata stored) {
+        this.file = file;
+        this.stored = stored;
     }
 
     static Path in(Path segments) {

@@ -1,11 +1,10 @@
 package ringwatch.cluster.log.ratis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -33,18 +32,41 @@ class VoteFileTest {
         }
     }
 
+    /** A process whose files may not grow finds, as on a full disk, that it can make and force a file but not write to it. */
     @Test
-    void aWriteThatFailsLeavesTheLastVote(@TempDir Path folder) throws IOException {
+    void aWriteThatFailsLeavesTheLastVote(@TempDir Path folder) throws IOException, InterruptedException {
         try (var storage = open(folder, RaftStorage.StartupOption.FORMAT)) {
-            var votes = new VoteFile(storage);
-            vote(votes, 7);
-            Files.createSymbolicLink(folder.resolve("current/raft-meta.tmp"), Path.of("/dev/full"));
-
-            assertThatThrownBy(() -> vote(votes, 8)).hasMessageContaining("No space left");
-            assertThat(folder.resolve("current/raft-meta")).isRegularFile();
+            vote(new VoteFile(storage), 7);
         }
+
+        var voter = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "ulimit -f 0; exec \"$@\"",
+                        "sh",
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-XX:-UsePerfData",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Voter.class.getName(),
+                        folder.toString())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(voter.getInputStream()).asString(UTF_8).contains("File too large", "VoteFile.persist");
+        assertThat(voter.waitFor()).isNotZero();
+        assertThat(folder.resolve("current/raft-meta")).isNotEmptyFile();
         try (var storage = open(folder, RaftStorage.StartupOption.RECOVER)) {
             assertThat(storage.getMetadataFile().getMetadata()).isEqualTo(RaftStorageMetadata.valueOf(7, CANDIDATE));
+        }
+    }
+
+    static final class Voter {
+        private Voter() {}
+
+        static void main(String[] arguments) throws IOException {
+            var folder = Path.of(arguments[0]);
+            vote(new VoteFile(VoteFile.in(folder.resolve("current")), RaftStorageMetadata.valueOf(7, CANDIDATE)), 8);
         }
     }
 
