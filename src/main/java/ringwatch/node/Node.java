@@ -125,6 +125,14 @@ public final class Node implements Service {
     }
 
     @Override
+    public NodeStatus statusForClients() {
+        var last = status();
+        return last.ready() && !last.reachesEveryShard() && parts.presence.anyCanCheck()
+                ? last.withProblem("This node reaches no copy of some shard, while other nodes do")
+                : last;
+    }
+
+    @Override
     public List<NodeStatus> peers() {
         return parts.presence
                 .statuses()

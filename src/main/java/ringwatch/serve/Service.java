@@ -25,6 +25,14 @@ public interface Service {
 
     NodeStatus status();
 
+    /**
+     * The same, but not ready either while it can show no feed and another node can. To the other nodes it stays up, so it keeps its
+     * shards, and transfers that still come to it are decided.
+     */
+    default NodeStatus statusForClients() {
+        return status();
+    }
+
     Outlook outlook();
 
     /** The time of day, which this node's own clock cannot make wrong. */

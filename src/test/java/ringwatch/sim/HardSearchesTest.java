@@ -162,6 +162,25 @@ class HardSearchesTest {
         assertThat(cluster.alertsFor(easy)).hasSize(1);
     }
 
+    @Test
+    void nodesThatAreBusyWithASendersHardSearchesDoNotRunEachOthersAgain() {
+        loadCrowds("F", OTHER_SIZE);
+        loadBridge("F", OTHER_SIZE, 1000);
+        cluster.runUntilCalm();
+        cluster.flood(1, ofSeconds(10));
+
+        for (var host : cluster.hosts) {
+            var request = Stream.generate(() -> closing("flood", "F", OTHER_SIZE))
+                    .limit(60)
+                    .toList();
+            cluster.clients.submitOnce("flood", host, request, 0, _ -> {});
+        }
+        cluster.runFor(ofSeconds(4));
+
+        var searched = hardChecks().flatMap(hard -> hard.positions().stream()).toList();
+        assertThat(searched).hasSizeGreaterThan(100).doesNotHaveDuplicates();
+    }
+
     private void anotherBankIsServed() {
         var ring = cluster.openRing(4);
         assertThat(cluster.decide(cluster.leader(), ring.closingLeg()).reasons())

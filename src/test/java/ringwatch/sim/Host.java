@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -191,6 +192,11 @@ final class Host {
 
     long failures(FailureLog.Work work) {
         return service == null ? 0 : service.failureLog().count(work);
+    }
+
+    /** Empty if {@code /readyz} would say yes. */
+    String problemForClients() {
+        return Objects.requireNonNull(service).statusForClients().problem();
     }
 
     boolean isReady() {

@@ -22,7 +22,7 @@ import ringwatch.pipeline.ingest.Outcome;
 
 /** The lead goes to the member under which the nodes' batches come back soonest, and stays there. */
 class LeadTest {
-    private static final Shape FIVE_FOR_THE_LOG_AND_THREE = new Shape(8, 5, 3, ofMillis(500), ofMinutes(10));
+    static final Shape FIVE_FOR_THE_LOG_AND_THREE = new Shape(8, 5, 3, ofMillis(500), ofMinutes(10));
 
     private SimulatedCluster cluster;
     private Host first;

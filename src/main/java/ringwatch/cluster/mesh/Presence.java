@@ -121,6 +121,10 @@ public final class Presence {
         return isUp(node) && lastStatus(node).orElseThrow().reachesEveryShard();
     }
 
+    public boolean anyCanCheck() {
+        return peers.keySet().stream().anyMatch(this::canCheck);
+    }
+
     /** Whether this node hears some copy of each. */
     public boolean reachesEveryShard() {
         int silent = 0;

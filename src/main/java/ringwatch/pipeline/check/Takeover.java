@@ -1,13 +1,13 @@
 package ringwatch.pipeline.check;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import ringwatch.base.loop.Nanos;
-import ringwatch.base.model.Subject;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.RecentPast;
-import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.mesh.Presence;
 
 /**
@@ -21,10 +21,10 @@ public final class Takeover {
     private static final int IN_LINE = 3;
 
     /**
-     * A sender with this many hard checks under way mostly has old checks for that reason, and more runs would slow them. But
-     * one may be lost all the same, so one node still takes each over, last of all.
+     * A check that a node reports as hard is not lost, and a second run would take the time of the sender's other searches. So
+     * only a node with fewer of those than this takes it over, which also rescues it if its node is stuck.
      */
-    private static final int BACKED_UP_HARD_CHECKS = 64;
+    private static final int FEW_HARD_CHECKS = 8;
 
     private final int self;
     private final Ledger ledger;
@@ -72,18 +72,17 @@ public final class Takeover {
             dueThrough[rank] = announced.at(nowNanos - (rank + 1 + extraSteps) * STEP_NANOS);
         }
         dueThrough[0] = Math.max(dueThrough[0], inheritedThrough);
-        var hard = hardChecksBySender();
+        var searched = searchedPositions();
+        var busy = ownHardChecks();
         var mine = new LongArrayList();
         ledger.owed().through(dueThrough[0]).forEach(subject -> {
             long position = subject.position();
             int rank = Math.floorMod(place - position, up.size());
-            if (rank >= IN_LINE) {
-                return;
-            }
-            boolean isDue = isBackedUp(subject, hard)
-                    ? rank == 0 && position <= dueThrough[IN_LINE - 1]
-                    : position <= dueThrough[rank];
-            if (isDue && !worker.isRunningForItself(position)) {
+            if (rank < IN_LINE
+                    && position <= dueThrough[rank]
+                    && !worker.isRunningForItself(position)
+                    && (!searched.contains(position)
+                            || busy.merge(subject.sender(), 1, Integer::sum) <= FEW_HARD_CHECKS)) {
                 mine.add(position);
             }
         });
@@ -92,14 +91,18 @@ public final class Takeover {
         }
     }
 
-    private Map<String, Integer> hardChecksBySender() {
+    /** This node's own are left out: it may be running them for an owner that has died. */
+    private Set<Long> searchedPositions() {
         return presence.statuses()
-                .filter(status -> presence.isUp(status.id()))
+                .filter(status -> status.id() != self && presence.canCheck(status.id()))
                 .flatMap(status -> status.hardChecks().stream())
-                .collect(Collectors.toMap(HardChecks::sender, HardChecks::count, Integer::sum));
+                .flatMap(hard -> hard.positions().stream())
+                .collect(Collectors.toSet());
     }
 
-    private static boolean isBackedUp(Subject subject, Map<String, Integer> hard) {
-        return !hard.isEmpty() && hard.getOrDefault(subject.sender(), 0) >= BACKED_UP_HARD_CHECKS;
+    private Map<String, Integer> ownHardChecks() {
+        var counts = new HashMap<String, Integer>();
+        presence.lastStatus(self).orElseThrow().hardChecks().forEach(hard -> counts.put(hard.sender(), hard.count()));
+        return counts;
     }
 }

@@ -41,7 +41,7 @@ final class NodeRoutes {
     }
 
     private Reply readiness() {
-        var status = service.status();
+        var status = service.statusForClients();
         return status.ready()
                 ? Reply.ok(json -> json.writeBooleanProperty("ready", true))
                 : Problem.unavailable(status.problem()).reply();
@@ -59,7 +59,7 @@ final class NodeRoutes {
 
     private Reply status() {
         return Reply.ok(json -> {
-            var status = service.status();
+            var status = service.statusForClients();
             view(status).write(json);
             var toFetch = service.placement().shardsOf(status.id());
             Arrays.stream(status.wholeShards()).forEach(toFetch::clear);

@@ -38,6 +38,7 @@ public final class OneProcessReads implements Reads {
     private final SplittableRandom random;
     private List<Runnable> waiting = new ArrayList<>();
     private long questions;
+    private long quickQuestions;
     private long rounds;
     private long bytes;
 
@@ -50,6 +51,7 @@ public final class OneProcessReads implements Reads {
     @SuppressWarnings("unchecked") // The question's kind was served with this kind of answer.
     public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
         questions++;
+        quickQuestions += question.lane() == Question.Lane.QUICK ? 1 : 0;
         waiting.add(() -> {
             var served = nodes.get(random.nextInt(nodes.size())).kinds.get(question.getClass());
             var asked = served.questions().encode(question);
@@ -84,6 +86,11 @@ public final class OneProcessReads implements Reads {
 
     public long questions() {
         return questions;
+    }
+
+    /** Those of them that were for the lane of checks with a deadline. */
+    public long quickQuestions() {
+        return quickQuestions;
     }
 
     public long rounds() {

@@ -23,8 +23,9 @@ import ringwatch.cluster.reads.Reads;
  * <p>A search that outgrows the checks' loops forgets its trails, and waits for a <em>lease</em> at the lowest <em>level</em>
  * that allows it more work. Only searches with a lease hold trails, so leases bound the memory. One that outgrows its level moves
  * up, and forgets again unless a lease is free there. It never loses a lease in any other way, so every search ends. Leased
- * searches take one step at a time at a fixed pace: first the sender that has had least, and of its searches the one that
- * has done least. A sender's {@link Prover} gets more of its share the more searches it has.
+ * searches take one step at a time at a fixed pace: first the sender that has had least, and of its searches the one at the lowest level that
+ * has done least. The first levels are <em>cheap</em>: they allow what a search may do alone beside the ordinary checks. So a ring that is cheap to find
+ * waits for no search that has proved large. A sender's {@link Prover} gets more of its share the more searches it has.
  *
  * <p>For any thread. Steps run outside the lock, on the loop that {@link Reads#slowly} leads to.
  */
@@ -59,10 +60,18 @@ public final class HardSearches {
      * @param maxTrails how many one search may remember, at 120 bytes each. One that reaches it may hold twice as many
      */
     record Limits(long freeWork, long quickWork, List<Level> levels, long maxTrails) {
+        boolean isCheap(int level) {
+            return levels.get(level).mostWork <= quickWork;
+        }
+
         /** All leases together hold at most what eight of the largest searches do, and get a quarter of the heap. */
         static Limits forHeap(long heapBytes) {
             var levels = List.of(
-                    new Level(16_384, 8), new Level(262_144, 4), new Level(2_097_152, 2), new Level(Long.MAX_VALUE, 2));
+                    new Level(16_384, 8),
+                    new Level(65_536, 4),
+                    new Level(262_144, 4),
+                    new Level(2_097_152, 2),
+                    new Level(Long.MAX_VALUE, 2));
             return new Limits(2048, 65_536, levels, Math.min(500_000, heapBytes / 4 / 8 / 240));
         }
     }
@@ -117,7 +126,7 @@ public final class HardSearches {
     /** For a search that has done its {@code freeWork}. Neither of its two ways on may refer to its trails. */
     synchronized HardSearch open(String sender, Reader reader, @Nullable Ends ends, Runnable afresh, Runnable nothing) {
         var share = shares.computeIfAbsent(
-                nameIn(shares, sender, HardChecks.MOST_SENDERS), name -> new SenderShare(name, limits.levels.size()));
+                nameIn(shares, sender, HardChecks.MOST_SENDERS), name -> new SenderShare(name, limits));
         var claim = new HardSearch(share, reader, ends, afresh, nothing);
         share.claims.add(claim);
         quickClaims++;
@@ -202,7 +211,7 @@ public final class HardSearches {
         share.endLease(claim);
         do {
             claim.level++;
-        } while (mostWork(claim) / 2 < claim.work);
+        } while (!isWorthAStart(claim));
         int level = claim.level;
         if (wasLeased && nextToLease(level) == null && hasLease(share, level)) {
             claim.leased = share.leased.add(claim);
@@ -211,6 +220,11 @@ public final class HardSearches {
         }
         stepping.request();
         return claim.leased;
+    }
+
+    /** A level must allow twice what was done, but the last cheap one takes all that fit, so that none of those is missed. */
+    private boolean isWorthAStart(HardSearch claim) {
+        return mostWork(claim) / (mostWork(claim) == limits.quickWork ? 1 : 2) >= claim.work;
     }
 
     private void onProvedHard(HardSearch claim) {
@@ -295,7 +309,10 @@ public final class HardSearches {
     }
 
     private boolean canProve(SenderShare share) {
-        return share.prover != null && latest != null && share.prover.hasWork(share, latest.through());
+        return share.prover != null
+                && latest != null
+                && (share.isProversTurn() || !share.hasCheapQueue())
+                && share.prover.hasWork(share, latest.through());
     }
 
     private void stepOf(SenderShare share) {
@@ -313,6 +330,7 @@ public final class HardSearches {
 
     private void run(HardSearch claim) {
         var step = Objects.requireNonNull(claim.nextStep);
+        int level = claim.level;
         claim.nextStep = null;
         claim.reader.slowly(() -> {
             long beganNanos = loop.nowNanos();
@@ -320,7 +338,7 @@ public final class HardSearches {
             synchronized (this) {
                 long work = Math.max(0, claim.work - claim.chargedWork);
                 claim.chargedWork += work;
-                claim.share.onSearchStepped(charge(claim.share, work, loop.nowNanos() - beganNanos));
+                claim.share.onSearchStepped(level, charge(claim.share, work, loop.nowNanos() - beganNanos));
             }
         });
     }

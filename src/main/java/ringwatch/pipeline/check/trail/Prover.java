@@ -26,6 +26,7 @@ final class Prover {
     private final List<Region> growing = new ArrayList<>();
 
     private boolean asking;
+    private boolean hasFailed;
     private long announced;
 
     Prover(Keys keys, long maxAccounts) {
@@ -35,6 +36,11 @@ final class Prover {
 
     boolean isAsking() {
         return asking;
+    }
+
+    /** Whether its last try came to nothing, as all do once some path leads back. */
+    boolean hasFailed() {
+        return hasFailed;
     }
 
     boolean hasProofs() {
@@ -124,8 +130,10 @@ final class Prover {
         }
         var opposite = growing.get(growing.size() - 1 - growing.indexOf(region));
         if (region.absorb(round, slices, growing.size() == 1 ? _ -> false : opposite::hasReached)) {
+            hasFailed = true;
             growing.clear();
         } else if (region.isListed()) {
+            hasFailed = false;
             growing.clear();
             proven.put(region.heading, region.withBase(announced));
         }
@@ -134,6 +142,7 @@ final class Prover {
 
     private void forgetIfTooLarge() {
         if (regions().stream().mapToLong(Region::size).sum() > maxAccounts) {
+            hasFailed = true;
             proven.clear();
             growing.clear();
         }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
@@ -17,6 +18,10 @@ final class SenderShare {
     /** Or with this many that have been hard for so long that their alerts are at risk. */
     private static final int MOST_OLD = 64;
 
+    /** Or with this many at the last cheap level, which are about two seconds' work. A ring that is cheap to find waits for them. It stays over until none is left, so that its larger searches get their turn. */
+    private static final int MOST_CHEAP = 24;
+
+    private static final int MOST_POSITIONS = 4 * MOST_HARD;
     private static final long OLD_NANOS = Nanos.seconds(2);
 
     /** One proof may end all of a sender's searches, so its prover gets as much as each of them, up to this many. */
@@ -42,11 +47,13 @@ final class SenderShare {
 
     long lastHardNanos;
     private boolean overQuota;
+    private final HardSearches.Limits limits;
 
-    SenderShare(String sender, int levels) {
+    SenderShare(String sender, HardSearches.Limits limits) {
+        this.limits = limits;
         this.sender = sender;
         this.waiting = Stream.<SequencedSet<HardSearch>>generate(LinkedHashSet::new)
-                .limit(levels)
+                .limit(limits.levels().size())
                 .toList();
     }
 
@@ -58,7 +65,7 @@ final class SenderShare {
         return count;
     }
 
-    /** Of the searches that can take a step, the one that has done least. */
+    /** Of the searches that can take a step, the one at the lowest level that has done least. */
     @Nullable
     HardSearch nextReady() {
         if (prover != null && prover.isAsking() && isProversTurn()) {
@@ -66,11 +73,20 @@ final class SenderShare {
         }
         HardSearch least = null;
         for (var claim : leased) {
-            if (claim.nextStep != null && (least == null || claim.work < least.work)) {
+            if (claim.nextStep != null
+                    && (least == null
+                            || claim.level < least.level
+                            || (claim.level == least.level && claim.work < least.work))) {
                 least = claim;
             }
         }
-        return least;
+        return least == null || (!limits.isCheap(least.level) && hasCheapQueue()) ? null : least;
+    }
+
+    /** While it has, its larger searches rest and its prover gets only what it has earned, even between the steps of the others. */
+    boolean hasCheapQueue() {
+        return IntStream.range(0, waiting.size())
+                .anyMatch(level -> limits.isCheap(level) && !waiting.get(level).isEmpty());
     }
 
     boolean isProversTurn() {
@@ -81,8 +97,10 @@ final class SenderShare {
         proverCreditNanos -= costNanos;
     }
 
-    void onSearchStepped(long costNanos) {
-        long earned = costNanos * Math.min(claims.size(), MOST_PROVER_WEIGHT);
+    /** The prover takes at most half of the time from the cheap levels, where alerts are due, and from all once it has failed. */
+    void onSearchStepped(int level, long costNanos) {
+        boolean getsHalf = limits.isCheap(level) || (prover != null && prover.hasFailed());
+        long earned = costNanos * (getsHalf ? 1 : Math.min(claims.size(), MOST_PROVER_WEIGHT));
         proverCreditNanos = Math.min(proverCreditNanos + earned, MOST_PROVER_CREDIT_NANOS);
     }
 
@@ -106,14 +124,21 @@ final class SenderShare {
     }
 
     HardChecks review(long nowNanos) {
-        int hard = 0;
-        int old = 0;
-        for (var claim : claims) {
-            hard += claim.isHard() ? 1 : 0;
-            old += claim.isHard() && nowNanos - claim.hardSinceNanos >= OLD_NANOS ? 1 : 0;
-        }
+        var hard = claims.stream().filter(HardSearch::isHard).toList();
+        long old = hard.stream()
+                .filter(claim -> nowNanos - claim.hardSinceNanos >= OLD_NANOS)
+                .count();
+        long cheap = hard.stream()
+                .filter(claim -> limits.levels().get(claim.level).mostWork() == limits.quickWork())
+                .count();
         int strictness = overQuota ? 2 : 1;
-        overQuota = hard * strictness >= MOST_HARD || old * strictness >= MOST_OLD;
-        return new HardChecks(sender, hard, overQuota);
+        overQuota = hard.size() * strictness >= MOST_HARD
+                || old * strictness >= MOST_OLD
+                || cheap >= (overQuota ? 1 : MOST_CHEAP);
+        var positions = hard.stream()
+                .limit(MOST_POSITIONS)
+                .map(claim -> claim.reader.judged())
+                .toList();
+        return new HardChecks(sender, hard.size(), overQuota, positions);
     }
 }

@@ -176,6 +176,17 @@ class MuleCheckTest {
     }
 
     @Test
+    void aHubThatIsTooLargeToReadInTimeIsReadInTheSlowLane() {
+        manyPay("BUSY");
+        graph.settle();
+        long before = graph.reads().quickQuestions();
+
+        assertThat(judge(pay("A", "BUSY"))).isEmpty();
+
+        assertThat(graph.reads().quickQuestions() - before).isOne();
+    }
+
+    @Test
     void aHubWithManyWaysToAMuleIsReadOnlyAsFarAsTheFirst() {
         var stores = new CountedStores(graph.edges(), graph.facts());
         graph.stop(check);

@@ -137,6 +137,33 @@ final class HardSearchesTest {
     }
 
     @Test
+    void aRingThatIsCheapToFindWaitsForNoSearchThatHasProvedLarge() {
+        assertThat(bank.ring(crowds("ALONE", 1500, true))).isPresent();
+        assertThat(bank.hard.totals()).as("alone it is not hard").isEmpty();
+        assertThat(bank.work()).isGreaterThan(16_384);
+        crowds("L", 40_000, false);
+        var cheap = crowds("C", 1500, true);
+        begin(Stream.generate(() -> closing("L", 40_000)).limit(40).toList());
+        runWhile(() -> bank.work() < 1_000_000);
+        begin(List.of(cheap));
+
+        runWhile(() -> !ended.contains(cheap));
+
+        assertThat(inRings).containsExactly(cheap);
+        assertThat(ended).containsExactly(cheap);
+    }
+
+    @Test
+    void aSenderIsOverItsQuotaBeforeItsCheapRingsWouldWaitTooLong() {
+        crowds("L", 40_000, false);
+        begin(Stream.generate(() -> closing("L", 40_000)).limit(50).toList());
+
+        runWhile(() -> bank.work() < 2_000_000 && bank.hard.status().stream().noneMatch(HardChecks::overQuota));
+
+        assertThat(bank.hard.status()).singleElement().matches(HardChecks::overQuota);
+    }
+
+    @Test
     void onlyTheSenderWhoseSearchesBackUpIsOverItsQuotaAndOnlyWhileTheyDo() {
         bank.sendAs("flood");
         crowds("F", 3000, false);

@@ -6,7 +6,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.pipeline.check.mule.filter.EntryLog;
 import ringwatch.pipeline.check.mule.filter.WantedKeys;
@@ -30,8 +33,11 @@ final class KeptEdges {
     private final EntryLog log;
 
     private final Map<WantedKeys, Selection> selections = new HashMap<>();
-    private EdgePage.@Nullable Cursor unread;
-    private boolean isBeingRead;
+    /** Fair, so that a check loop or the writer waits for one slice of the slow lane's, and not for all of them. */
+    private final ReentrantLock lock = new ReentrantLock(true);
+
+    private final AtomicBoolean isBeingRead = new AtomicBoolean();
+    private volatile EdgePage.@Nullable Cursor unread;
     private AtomicLong total;
     private long size;
 
@@ -45,36 +51,47 @@ final class KeptEdges {
         this.log = new EntryLog(1, chunkBits);
     }
 
-    synchronized void add(long other, long ref) {
-        log.add(0, other, ref);
-        size++;
-        total.incrementAndGet();
+    void add(long other, long ref) {
+        change(() -> keep(other, ref));
     }
 
-    synchronized void stopCounting() {
-        total.addAndGet(-size);
-        total = new AtomicLong();
+    void stopCounting() {
+        change(() -> {
+            total.addAndGet(-size);
+            total = new AtomicLong();
+        });
     }
 
-    synchronized boolean isWhole() {
+    boolean isWhole() {
         return unread == null;
     }
 
     /** Reads a slice of the earlier edges, unless another thread is doing so. */
     void readOn(Edges edges, int limit) {
-        var from = beginReading();
-        if (from == null) {
+        if (!isBeingRead.compareAndSet(false, true)) {
             return;
         }
-        EdgePage page = null;
         try {
-            page = EdgePage.read(edges, from, limit, readAt);
+            var from = unread;
+            if (from != null) {
+                var page = EdgePage.read(edges, from, limit, readAt);
+                change(() -> {
+                    for (int i = 0; i < page.refs().length; i++) {
+                        keep(page.others()[i], page.refs()[i]);
+                    }
+                    unread = page.next();
+                });
+            }
         } finally {
-            endReading(page);
+            isBeingRead.set(false);
         }
     }
 
-    synchronized Probe.Leads leads(Probe probe, WantedKeys wanted, int steps) {
+    Probe.Leads leads(Probe probe, WantedKeys wanted, int steps) {
+        return locked(() -> select(probe, wanted, steps));
+    }
+
+    private Probe.Leads select(Probe probe, WantedKeys wanted, int steps) {
         var selection = selections.get(wanted);
         if (selection == null) {
             selections.keySet().removeIf(WantedKeys::isClosed);
@@ -93,21 +110,25 @@ final class KeptEdges {
         return probe.answer(refs, isSure);
     }
 
-    private synchronized EdgePage.@Nullable Cursor beginReading() {
-        if (isBeingRead || unread == null) {
-            return null;
-        }
-        isBeingRead = true;
-        return unread;
+    private void keep(long other, long ref) {
+        log.add(0, other, ref);
+        size++;
+        total.incrementAndGet();
     }
 
-    private synchronized void endReading(@Nullable EdgePage page) {
-        isBeingRead = false;
-        if (page != null) {
-            for (int i = 0; i < page.refs().length; i++) {
-                add(page.others()[i], page.refs()[i]);
-            }
-            unread = page.next();
+    private void change(Runnable change) {
+        var _ = locked(() -> {
+            change.run();
+            return true;
+        });
+    }
+
+    private <T> T locked(Supplier<T> work) {
+        lock.lock();
+        try {
+            return work.get();
+        } finally {
+            lock.unlock();
         }
     }
 

@@ -50,7 +50,7 @@ public record Probe(
     public static final int MOST_SPENT = 1024;
 
     private static final long[] NO_KEYS = {};
-    private static final int QUICK_ATTEMPTS = 16;
+    static final int QUICK_ATTEMPTS = 16;
     private static final int LATER_LEADS = 256;
     private static final int LONGEST_PAUSE_MILLIS = 20;
 
@@ -98,6 +98,10 @@ public record Probe(
 
     boolean leadsTo(long key, WantedKeys wanted) {
         return Arrays.binarySearch(spent, key) < 0 && wanted.has(key, forgottenThrough, position);
+    }
+
+    boolean isSettledBy(Leads leads) {
+        return leads.beforeRef != beforeRef || (leads.refs.length > 0 && attempt == 0);
     }
 
     /** From no more than {@code maxLeads} refs, newest first. */

@@ -86,18 +86,30 @@ public final class Prober {
         var hub = kept(probe.account());
         hub.lastUsedNotice = notices;
         boolean isSlow = probe.lane() == Question.Lane.SLOW;
-        int steps = isSlow ? Thresholds.LONG_STEP * limits.sliceEdges() : limits.sliceEdges();
-        var leads = hub.leads(probe, wanted, steps);
+        var leads = hub.leads(probe, wanted, limits.sliceEdges());
         // Only a search that has run out of leads reads on, so a hub that is near a mule is seldom read whole.
-        if (hub.isWhole() || (leads.refs().length > 0 && probe.attempt() == 0)) {
+        if (probe.isSettledBy(leads)) {
             return leads;
-        } else if (isFull()) {
+        } else if (isFull() && !hub.isWhole()) {
             return isSlow
                     ? Objects.requireNonNull(scan(probe, wanted, Long.MAX_VALUE))
                     : probe.unanswered(Probe.Retry.SLOWLY);
         }
-        hub.readOn(edges, steps);
-        return hub.leads(probe, wanted, steps);
+        boolean isLong = isLongWork(probe.account());
+        int slices = isSlow ? Thresholds.LONG_STEP : isLong ? 0 : 1;
+        for (; slices > 0 && !probe.isSettledBy(leads); slices--) {
+            hub.readOn(edges, limits.sliceEdges());
+            leads = hub.leads(probe, wanted, limits.sliceEdges());
+        }
+        return isLong && !probe.isSettledBy(leads)
+                ? new Probe.Leads(leads.refs(), leads.beforeRef(), Probe.Retry.SLOWLY)
+                : leads;
+    }
+
+    /** No check could read so large a hub in time, and all that tried would fill the loops that other banks' checks need. */
+    private boolean isLongWork(long account) {
+        return edges.degree(account, Direction.IN) + edges.degree(account, Direction.OUT)
+                > (long) Probe.QUICK_ATTEMPTS * limits.sliceEdges();
     }
 
     /** Null if the account has more edges than that, unless a first attempt has found a lead among them. */
