@@ -9,6 +9,6 @@
 My first form changed the one status that the simulator's banks steer by too. A story then failed that demands that such a node still decides what is sent to it. It does, so the clients' view is now a method of its own, and the story is unchanged.
 Relaying reads through another node was the other option. It would be a new path for every kind of read.
 
-**Test.** `OutOfReachTest`.
+**Test.** `OutOfReachTest`. On real nodes `/readyz` gave 503 in all 72 calls during three cuts.
 
 **Cost.** Balancers and the Java client leave a node that could still have decided transfers.
