@@ -21,6 +21,7 @@ In the other's, the small disks were full after 100 s. And by our own reading, a
 Counting the others' checkpoints has no such tail: a sound node misses two at most, however long all stand still.
 
 **Test.** `HungDisksTest`. Its two stories of one hung node failed before the fix, and that of a filling disk failed with the first try. Two more hold that an outage, or disks that hang alike, single out nobody.
+Both testers' scripts now pass, each once and narrowly: the small disks were about 2 MiB from refusing, and the shards had moved only in the other script's last 10 s.
 
 **Cost.** A hung disk is noticed only after about 80 s to two minutes, in which the log grows. A sound node that takes no checkpoint for as long, such as one far behind the others in an upgrade's search,
 is treated alike, and loses its shards after `--rebuild-after`. No message changed, and nothing lies on a transfer's way.
