@@ -28,6 +28,7 @@ final class Storage {
 
         var disk = machine.disk();
         restoredFrom = Checkpoint.open(disk, machine.facts(), config, id);
+        restoredFrom.requireOwnedBy(id);
         // The log waits for this, and loading the edges may take minutes.
         var ledger = restoredFrom.ledger();
         machine.log().remember(ledger.term(), ledger.index(), ledger.placement().staying());

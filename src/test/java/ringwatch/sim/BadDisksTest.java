@@ -2,6 +2,7 @@ package ringwatch.sim;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +130,21 @@ class BadDisksTest {
 
         assertTheRingCloses(ring);
         assertThat(first.wipes).isOne();
+    }
+
+    @Test
+    void aNodeThatIsGivenAnothersFolderStopsInsteadOfDroppingItsShards() {
+        cluster.openRing(8);
+        cluster.awaitTrim();
+        var theirs = faults.backUp(second);
+
+        var restart = faults.rollBack(first, theirs);
+
+        assertThatThrownBy(() -> {
+                    restart.run();
+                    cluster.runFor(ofSeconds(1));
+                })
+                .hasMessageContaining("belongs to another node");
     }
 
     static Stream<Arguments> everyHarmToEveryFile() {

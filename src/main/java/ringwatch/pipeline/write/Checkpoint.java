@@ -40,6 +40,16 @@ public record Checkpoint(String cluster, LedgerState ledger, byte[] manifest, in
         return checkpoint;
     }
 
+    /** A node drops the shards that are not its own, so folders that were mixed up would cost copies on every machine. */
+    public void requireOwnedBy(int node) {
+        var foreign = whole();
+        foreign.andNot(ledger.placement().shardsOf(node));
+        if (!foreign.isEmpty()) {
+            throw new IllegalStateException(
+                    "The data folder belongs to another node: node " + node + " did not hold its shards " + foreign);
+        }
+    }
+
     public BitSet whole() {
         var whole = new BitSet();
         Arrays.stream(wholeShards).forEach(whole::set);
