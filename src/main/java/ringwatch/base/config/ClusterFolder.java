@@ -18,6 +18,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
 import ringwatch.base.model.Member;
@@ -129,6 +130,22 @@ public final class ClusterFolder {
 
     public void setMembers(List<Member> members) throws IOException {
         write(rosterFile(), ConfigFile.encode(new ConfigFile.Roster(members)), PUBLIC);
+    }
+
+    /** What a node's host needs of this folder, by their paths in it. No other node's key is among them, nor the authority's. */
+    public List<String> filesOf(int node) {
+        var tls = tlsFiles(node);
+        return Stream.of(
+                        configFile(),
+                        rosterFile(),
+                        tls.authority(),
+                        tls.certificate(),
+                        tls.key(),
+                        foundingMarker(node),
+                        dataFolder(node))
+                .filter(Files::exists)
+                .map(file -> dir.relativize(file).toString())
+                .toList();
     }
 
     /** Gives a further node its certificate. Needs the authority's key. */

@@ -34,13 +34,8 @@ final class InitCommand extends Printing implements Callable<Integer> {
         var folder = dir.folder();
         var config = creation.create(
                 folder, creation.blueprint(hosts.stream().map(String::strip).toList(), true, logOnly), err());
-        out().println("Created " + folder.dir() + ". Copy it to each host, once, and run there:");
-        for (var member : config.members()) {
-            out().printf("  %s: ringwatch node --dir %s --id %d%n", member.host(), folder.dir(), member.id());
-        }
-        if (config.restoredFrom() != null) {
-            out().println("Of the restored data, the host of node I needs only data/node-I.");
-        }
+        out().println("Created " + folder.dir() + ".");
+        HostSteps.print(folder, config.members(), out());
         out().println("Clients need authority.pem and a token.");
         return 0;
     }

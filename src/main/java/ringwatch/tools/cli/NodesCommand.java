@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.base.config.Blueprint;
+import ringwatch.base.model.Member;
 import ringwatch.client.Call;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
@@ -80,18 +82,19 @@ final class NodesCommand extends Printing {
         if (wanted < 1 || wanted > room) {
             throw new Failure("This cluster can take 1 to " + room + " more nodes, not " + wanted);
         }
+        var added = new ArrayList<Member>();
         try (var roster = new Roster(dir, err())) {
             for (int i = 0; i < wanted; i++) {
                 var member = roster.add(
                         hosts == null ? Blueprint.LOOPBACK : hosts.get(i).strip());
+                added.add(member);
                 out().println("Added node " + member.id() + " at " + folder.url(member));
             }
         }
         if (isLocal) {
             new LocalNodes(folder, err()).up(START_PATIENCE);
         } else {
-            out().println("Copy " + folder.dir()
-                    + " to each new host, without founding/ and data/, and start its node with `node --id`.");
+            HostSteps.print(folder, added, out());
         }
         out().println("Shards move once all nodes are ready. `status` shows the progress.");
     }

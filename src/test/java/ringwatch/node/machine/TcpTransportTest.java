@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.KnownBug;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Member;
@@ -177,6 +178,23 @@ class TcpTransportTest {
                     echo.send(lower.id(), frames.getLast(), way);
                 } while (echoed.poll(10, MILLISECONDS) == null);
             }
+        }
+    }
+
+    @Test
+    @KnownBug("A removed node's certificate still opens the other nodes' ports")
+    void aNodeThatHasLeftIsHeardNoMore(@TempDir Path dir) throws InterruptedException {
+        var folder = new ClusterFolder(dir);
+        folder.create(new Blueprint(
+                Blueprint.loopbackHosts(5), 1, true, false, Blueprint.DEFAULT_CURRENCY, UTC, Duration.ofHours(1)));
+        try (var removed = new TcpTransport(CLUSTER, lower, folder.credentials(0));
+                var staying = new TcpTransport(CLUSTER, higher, folder.credentials(1))) {
+            staying.meet(List.of(lower, higher));
+            staying.meet(List.of(higher));
+
+            removed.meet(List.of(higher));
+
+            assertThat(reaches(removed, higher, staying)).isFalse();
         }
     }
 
