@@ -18,8 +18,9 @@ import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.RecentLegs;
 
-/** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} spends the time that it takes. */
-record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil, Consumer<Seen> observer)
+/** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} and {@code answering} spend its time. */
+record BuggyCheck(
+        Check real, Supplier<@Nullable Bug> planted, Runnable toil, Runnable answering, Consumer<Seen> observer)
         implements Check {
     enum Place {
         AT_THE_START,
@@ -35,7 +36,15 @@ record BuggyCheck(Check real, Supplier<@Nullable Bug> planted, Runnable toil, Co
 
     @Override
     public void serve(Answers answers) {
-        real.serve(answers);
+        real.serve(new Answers() {
+            @Override
+            public <A, Q extends Question<A>> void serve(Class<Q> kind, Class<A> answerKind, Handler<Q, A> handler) {
+                answers.serve(kind, answerKind, (shard, question) -> {
+                    answering.run();
+                    return handler.answer(shard, question);
+                });
+            }
+        });
         answers.serve(Probe.class, Boolean.class, (_, probe) -> {
             var bug = planted.get();
             if (probe.fails && bug != null) {

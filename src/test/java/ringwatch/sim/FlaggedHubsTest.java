@@ -8,10 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
@@ -104,6 +107,46 @@ class FlaggedHubsTest {
         assertThat(outcomesOf(sent.subList(sent.size() * 5 / 7, sent.size())))
                 .noneMatch(outcome -> ((Outcome.Decided) outcome).row().timedOut());
         cluster.healAndCheck();
+    }
+
+    /** As above, a stall stands for the reading at full size. No payee here has anything to do with the flagged account. */
+    @ParameterizedTest
+    @ValueSource(strings = {"HUB", "HOLDER0"})
+    @KnownBug("Flagging a hub, or a holder of a wide identifier, times out other banks' transfers")
+    void aFlagTimesOutNoTransferBetweenStrangers(String mule) {
+        var banks = new Banks(cluster);
+        banks.send(300, ofSeconds(1));
+
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.millis(300)));
+        flag(mule, true);
+        banks.send(300, ofSeconds(1));
+
+        assertThat(banks.all().timeouts()).isZero();
+    }
+
+    /** While a hub is flagged, each payment to one of 400 holders of a phone has the accounts of all of them listed. */
+    @Test
+    @KnownBug("One bank's costly mule checks time out another bank's cheap transfers, and get some refused")
+    void costlyMuleChecksCostOnlyTheirSender() {
+        var lodgers = IntStream.range(0, 400)
+                .boxed()
+                .<Event>flatMap(i -> Stream.of(
+                        new Event.Account(Name.of("LODGER" + i), Name.of("lodger" + i), null, null),
+                        new Event.Identifier(Name.of("lodger" + i), Name.of("phone:hostel"), false)));
+        save(new Chunk("hubs", chunks++), lodgers.toList());
+        flag("HUB", true);
+        cluster.hosts.forEach(host -> host.answerNanos = Nanos.micros(200));
+        var cheap = new Banks(cluster);
+        cheap.begin(Banks.ALL.subList(0, 1), 400, ofSeconds(4));
+        cluster.runFor(ofSeconds(2));
+
+        for (int i = 0; i < 200; i++) {
+            var costly = List.of(transfer("S" + transfers, "LODGER" + i));
+            cluster.clients.submitOnce("costly", cluster.scheduler.pick(cluster.hosts), costly, 0, _ -> {});
+            cluster.runFor(ofMillis(10));
+        }
+
+        assertThat(cheap.all().timeouts() + cheap.all().refused()).isZero();
     }
 
     private List<Outcome> outcomesOf(List<Transfer> sent) {

@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
@@ -179,6 +181,23 @@ class HardSearchesTest {
 
         var searched = hardChecks().flatMap(hard -> hard.positions().stream()).toList();
         assertThat(searched).hasSizeGreaterThan(100).doesNotHaveDuplicates();
+    }
+
+    /** A stall of the loops for long work stands for a search that takes that long. */
+    @Test
+    @KnownBug("A payment to a mule gets no mule alert until its own ring search has ended")
+    void aMuleAlertDoesNotWaitForItsTransfersRingSearch() {
+        loadCrowds("F", OTHER_SIZE);
+        loadBridge("F", OTHER_SIZE, 1000);
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of("FV"), Flag.MULE, false)));
+        cluster.runFor(ofSeconds(2));
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(8)));
+
+        var toMule = closing("bank", "F", OTHER_SIZE);
+        cluster.save(List.of(toMule));
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(cluster.alertsFor(toMule)).hasSize(1);
     }
 
     private void anotherBankIsServed() {

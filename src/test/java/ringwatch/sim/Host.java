@@ -51,6 +51,9 @@ final class Host {
     /** What it costs to begin one of a transfer's three checks. */
     long checkNanos;
 
+    /** What it costs to answer one of a check's questions. */
+    long answerNanos;
+
     /** Told when a check ends here. */
     Consumer<Seen> observer = _ -> {};
 
@@ -107,7 +110,11 @@ final class Host {
                         id,
                         machine,
                         check -> new BuggyCheck(
-                                check, () -> bug, () -> machine.spend(checkNanos), seen -> observer.accept(seen)));
+                                check,
+                                () -> bug,
+                                () -> machine.spend(checkNanos),
+                                this::spendOnAnswer,
+                                seen -> observer.accept(seen)));
                 node.introduce(shape.added());
                 node.start();
                 service = node;
@@ -209,6 +216,12 @@ final class Host {
 
     long wallMicros() {
         return EPOCH_MICROS + scheduler.now() / 1000 + wallSkewMicros;
+    }
+
+    private void spendOnAnswer() {
+        if (answerNanos > 0) {
+            machine.spend(answerNanos);
+        }
     }
 
     private void killAndRestartSoon() {

@@ -17,20 +17,25 @@ class InitCommandTest {
     @Test
     void aHostIsGivenWhatItsNodeNeedsAndNoOtherSecret(@TempDir Path hub, @TempDir Path host) throws IOException {
         var out = new StringWriter();
-        Main.commandLine().setOut(new PrintWriter(out)).execute("init", "--dir", hub.toString(), "--hosts", "a,b,c,d,e");
+        Main.commandLine()
+                .setOut(new PrintWriter(out))
+                .execute("init", "--dir", hub.toString(), "--hosts", "a,b,c,d,e");
 
         var listed = out.toString().lines().filter(line -> line.startsWith("  b: "));
-        var files = List.of(listed.findFirst().orElseThrow().substring("  b: ".length()).split(" ", -1));
+        var files = List.of(
+                listed.findFirst().orElseThrow().substring("  b: ".length()).split(" ", -1));
 
         assertThat(files)
-                .containsExactly("cluster.json", "authority.pem", "tls/node-1.pem", "tls/node-1.key", "founding/node-1");
+                .containsExactly(
+                        "cluster.json", "authority.pem", "tls/node-1.pem", "tls/node-1.key", "founding/node-1");
         for (var file : files) {
             Files.createDirectories(host.resolve(file).getParent());
             Files.copy(hub.resolve(file), host.resolve(file));
         }
         var there = new ClusterFolder(host);
         assertThat(there.member(1).host()).isEqualTo("b");
-        assertThat(MutualTls.of(there.credentials(1).orElseThrow()).accepting().isServer()).isTrue();
+        assertThat(MutualTls.of(there.credentials(1).orElseThrow()).accepting().isServer())
+                .isTrue();
         assertThat(there.foundingMarker(1)).exists();
     }
 }

@@ -34,7 +34,7 @@ public final class HardSearches {
     static final int STEP_WORK = 8192;
 
     /** So all steps together list at most two million edges a second, and take at most half of their loop's time. */
-    private static final long NANOS_PER_WORK = 500;
+    static final long NANOS_PER_WORK = 500;
 
     private static final int REST_FACTOR = 2;
     private static final long BURST_NANOS = Nanos.millis(5);

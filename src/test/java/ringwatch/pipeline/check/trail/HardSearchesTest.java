@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.trail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.reads.Question;
@@ -52,6 +54,15 @@ final class HardSearchesTest {
 
         assertThat(bank.ring(subject).isPresent()).isEqualTo(hasRing);
         assertThat(bank.hard.totals()).containsEntry(Subject.HUB, 1L);
+    }
+
+    @Test
+    @KnownBug(
+            "A ring between two accounts with 600,000 partners each alerts after more than 5 s, even on an idle cluster")
+    void aLargeSearchFitsFiveSecondsAtThePaceOfHardSearches() {
+        var _ = bank.ring(crowds("", 600_000, true)).orElseThrow();
+
+        assertThat(Duration.ofNanos(bank.work() * HardSearches.NANOS_PER_WORK)).isLessThan(Duration.ofSeconds(5));
     }
 
     @Test

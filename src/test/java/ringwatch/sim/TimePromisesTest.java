@@ -1,0 +1,94 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import ringwatch.KnownBug;
+import ringwatch.base.loop.Nanos;
+
+/** The promises of time at their own limits, where other stories allow for what the cluster misses. */
+class TimePromisesTest {
+    /** At most 0.1 percent may time out, counted over the minute around a fault. */
+    private static final double MOST_TIMEOUTS_PER_RATE = 0.001 * 60;
+
+    @ParameterizedTest
+    @EnumSource
+    @KnownBug("While one bank floods the cluster, some transfers of a bank within its share time out")
+    void aFloodOfFullRequestsTimesOutNoCalmBank(Bottleneck bottleneck) {
+        var cluster = bottleneck.cluster(13);
+        var calm = new Banks(cluster);
+        var flood = new Banks(cluster);
+        flood.linesPerRequest = 100;
+        calm.begin(Banks.ALL.subList(1, 2), 100, ofSeconds(5));
+        cluster.runFor(ofSeconds(1));
+
+        flood.begin(Banks.ALL.subList(0, 1), 3 * bottleneck.capacity, ofSeconds(4));
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(calm.all().timeouts()).as("%s", calm.all()).isZero();
+    }
+
+    @Test
+    @KnownBug("Near capacity, refusals go on for seconds after a stall of all writers, fed by the resends")
+    void refusalsEndWithinTwoSecondsOfAStallOfAllWriters() {
+        var cluster = Bottleneck.WRITERS.cluster(17);
+        var banks = new Banks(cluster);
+        int rate = Bottleneck.WRITERS.percent(90);
+        banks.send(rate, ofSeconds(2));
+
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "write", Nanos.seconds(2)));
+        banks.send(rate, ofSeconds(6));
+
+        assertThat(banks.between(6, 8).refused()).isZero();
+    }
+
+    @Test
+    @KnownBug("A cluster that starts under load times transfers out in its first second")
+    void aStartOfAllUnderLoadTimesNothingOut() {
+        var cluster = Bottleneck.CHECKS.cluster(17);
+        var banks = new Banks(cluster);
+        var starts = cluster.hosts.stream().map(cluster.faults::kill).toList();
+
+        starts.forEach(Runnable::run);
+        banks.send(Bottleneck.CHECKS.percent(70), ofSeconds(3));
+
+        assertThat(banks.all().timeouts()).as("%s", banks.all()).isZero();
+    }
+
+    @Test
+    @KnownBug("A planned restart of the leader times transfers out if the lead takes a deadline to pass")
+    void aSlowHandOverOfTheLeadKeepsWithinTheShareOfTimeouts() {
+        var cluster = Bottleneck.CHECKS.cluster(17);
+        var banks = new Banks(cluster);
+        int rate = Bottleneck.CHECKS.percent(50);
+        cluster.log.handOverNanos = Nanos.millis(150);
+        banks.nodes = cluster.followers();
+        banks.send(rate, ofSeconds(1));
+
+        cluster.faults.restartGently(cluster.leader());
+        banks.send(rate, ofSeconds(2));
+
+        assertThat((double) banks.all().timeouts()).isLessThanOrEqualTo(MOST_TIMEOUTS_PER_RATE * rate);
+    }
+
+    /** The leader keeps its majority through two members, and loses the five other nodes. */
+    @Test
+    @KnownBug("A bridged partition times transfers out")
+    void aBridgedPartitionKeepsWithinTheShareOfTimeouts() {
+        var cluster = SimulatedCluster.withSeed(1, new Shape(8, 0, 12, ofMillis(500), ofMinutes(10)));
+        var banks = new Banks(cluster);
+        int rate = 300;
+        banks.send(rate, ofSeconds(1));
+
+        cluster.faults.cutOff(List.of(cluster.leader()), cluster.followers().subList(2, 7), Faults.Way.BOTH);
+        banks.send(rate, ofSeconds(3));
+
+        assertThat((double) banks.all().timeouts()).isLessThanOrEqualTo(MOST_TIMEOUTS_PER_RATE * rate);
+    }
+}
