@@ -24,6 +24,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.tools.cli.LocalCluster;
 import ringwatch.tools.command.NodeReport;
+import tools.jackson.databind.node.ObjectNode;
 
 /** An analyst's main flows, in a real browser on a real cluster. A busy machine may turn a hold into a timeout. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -353,9 +354,14 @@ class ConsoleIT {
 
     @Test
     void aBusySecondBetweenIdleOnesIsDrawn() {
-        browser.pretend("v1/overview", Caller.quoted("""
-                {'owed_checks':0,'nodes':[{'id':0,'problem':''}],'end_second':1000,'seconds':[
-                {'epoch_second':900,'approve':0,'review':9,'hold':0,'timeouts':9,'p50_micros':1,'p99_micros':1}]}"""));
+        var overview = (ObjectNode) Caller.tree("{'owed_checks':0,'nodes':[{'id':0,'problem':''}],'end_second':1000}");
+        var seconds = overview.putArray("seconds");
+        for (int at = 700; at < 1000; at++) {
+            int busy = at == 900 ? 9 : 0;
+            var second = (ObjectNode) Caller.tree("{'approve':0,'hold':0,'p50_micros':1,'p99_micros':1}");
+            seconds.add(second.put("epoch_second", at).put("review", busy).put("timeouts", busy));
+        }
+        browser.pretend("v1/overview", overview.toString());
         browser.sees("1 of 1");
 
         browser.until("a red dot", () -> browser.chartHas("Timeouts, % of decisions", 0xc0, 0x34, 0x2b));
