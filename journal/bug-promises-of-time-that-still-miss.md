@@ -18,7 +18,7 @@ Every figure here is from the simulator or from counted work. Nothing was timed 
 ## What did not show
 
 - **Timeouts for as long as a bridged partition lasts.** In 14 stories of five and eight nodes, with the leader, a follower or two nodes cut off, none came after the first second.
-- **Late alerts after three nodes were killed.** In six stories at 70 percent load, the last alert was read 1.9 to 3.9 s after the restart. A quarter of the processors' speed during the start made none late either.
+- **Late alerts after three nodes were killed.** In six stories at 70 percent load, the last alert was read 1.9 to 3.9 s after the restart. One more story, with a quarter of the processors' speed during the start, had none late either.
 - **Refusals that never end.** At 95 percent load they ended within 5 s of the stall's end.
 
 ## Tried: going on without a hub's sketch

@@ -1,0 +1,16 @@
+# Some overload stories fail on other seeds (open)
+
+**Found by** the developer (a model) of [rationing](rationing.md#in-the-simulator). Another developer (a model) shifted the seeds of 64 stories of overload and stalls six ways, and traced admission in a failure of each kind.
+8 of the 384 runs failed. The committed seeds pass, and no limit was changed. There are four causes, all in the product.
+
+| Story | Failures | Cause |
+| --- | ---: | --- |
+| `aStallOfASecondOnAllNodes`, with slow writers | 4 | A timeout writes one more fact, for the index of timeouts. So writers that are behind have more to do for each transfer, and stay behind. The backlog took 5.1 s to drain, at the story's limit. With that fact left out it took 2.1 s |
+| `aLoadThatStaysAFifthAboveTheCapacity…` | 2 | The window shrinks to about one request of 20, and a node takes a request if half of it fits. So the delay stays above the window's target, and chance decides whether 0.1 percent time out |
+| `slowAnswersAndStalls…`, requests of 100 | 1 | A chance cluster of requests used up the budget of timeouts, which at that rate is less than two requests. The test for a surge allows for the size of requests, and the budget does not |
+| `slowAnswersAndStalls…`, single lines | 1 | The stall came 1.1 s into the load. `Offers` looks for the usual rate in spans half a second apart, counted back from now, and each either held the stall or began before the load. The steady rate then passed for a surge |
+
+**Not mended.** The first needs the index to hold many timeouts in one fact, which changes the stored format. It also lengthens the refusals after a long stall, we suppose.
+For the last, looking at every period would do, but a wave that straddles two spans would then pass for the usual rate for seconds. We reasoned that and did not run it.
+
+**Test.** `OffersTest.aRateThatHasJustBecomeUsualStaysSoThroughAStall` shows the last, and is marked as expected to fail. The other three have none of their own.
