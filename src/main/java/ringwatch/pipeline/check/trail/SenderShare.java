@@ -18,8 +18,11 @@ final class SenderShare {
     /** Or with this many that have been hard for so long that their alerts are at risk. */
     private static final int MOST_OLD = 64;
 
-    /** Or with this many at the last cheap level, which are about two seconds' work. A ring that is cheap to find waits for them. It stays over until none is left, so that its larger searches get their turn. */
-    private static final int MOST_CHEAP = 24;
+    /**
+     * Or with about this much work queued at the last cheap level, which takes 2.5 s beside a prover. A ring that is cheap to find waits
+     * for it. The sender stays over until none is left, so that its larger searches get their turn.
+     */
+    private static final long MOST_CHEAP_WORK = 2_500_000;
 
     private static final int MOST_POSITIONS = 4 * MOST_HARD;
     private static final long OLD_NANOS = Nanos.seconds(2);
@@ -47,6 +50,10 @@ final class SenderShare {
 
     long lastHardNanos;
     private boolean overQuota;
+
+    /** What its latest searches have taken at the last cheap level, or 0 before the first. */
+    private long usualCheapWork;
+
     private final HardSearches.Limits limits;
 
     SenderShare(String sender, HardSearches.Limits limits) {
@@ -110,6 +117,10 @@ final class SenderShare {
 
     /** Takes a hard search from its lease or its queue. */
     void endLease(HardSearch claim) {
+        if (claim.leased && claim.work > 0 && isAtLastCheapLevel(claim)) {
+            long work = Math.min(claim.work, limits.quickWork());
+            usualCheapWork = usualCheapWork == 0 ? work : (3 * usualCheapWork + work) / 4;
+        }
         if (claim.leased) {
             leased.remove(claim);
         } else if (claim.isHard()) {
@@ -117,6 +128,10 @@ final class SenderShare {
         }
         claim.leased = false;
         claim.nextStep = null;
+    }
+
+    private boolean isAtLastCheapLevel(HardSearch claim) {
+        return limits.levels().get(claim.level).mostWork() == limits.quickWork();
     }
 
     boolean rulesOut(@Nullable Ends ends) {
@@ -128,13 +143,11 @@ final class SenderShare {
         long old = hard.stream()
                 .filter(claim -> nowNanos - claim.hardSinceNanos >= OLD_NANOS)
                 .count();
-        long cheap = hard.stream()
-                .filter(claim -> limits.levels().get(claim.level).mostWork() == limits.quickWork())
-                .count();
+        long cheap = hard.stream().filter(this::isAtLastCheapLevel).count();
         int strictness = overQuota ? 2 : 1;
         overQuota = hard.size() * strictness >= MOST_HARD
                 || old * strictness >= MOST_OLD
-                || cheap >= (overQuota ? 1 : MOST_CHEAP);
+                || (overQuota ? cheap > 0 : cheap * usualCheapWork >= MOST_CHEAP_WORK);
         var positions = hard.stream()
                 .limit(MOST_POSITIONS)
                 .map(claim -> claim.reader.judged())
