@@ -98,8 +98,85 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 
 | Entry | Measures | Code |
 | --- | --- | --- |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | The main job before and after the fixes below | `9def077` |
 | [roofline](roofline.md) | What a transfer needs, and what it took | 0.1.0 |
 | [full-size](full-size.md) | 1.5 billion transfers on 37 machines | Up to 0.1.0 |
 | [one-machine-speed](one-machine-speed.md) | Batching and the collector | Up to 0.1.0 |
 | [an-hour-under-faults](an-hour-under-faults.md) | A soak with a retention | Before 0.1.0 |
 | [first-end-to-end](first-end-to-end.md) | The first version that worked | Before 0.1.0 |
+
+## Bugs
+
+Each says who found it, how it showed, its cause, its fix, its test and its cost. The README lists those that are [still open](../README.md#known-issues).
+
+- [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](bug-a-cheap-ring-behind-hard-searches.md)
+- [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
+- [A clock that stepped back and forth made a retention forget early](bug-a-flapping-clock-forgot-early.md)
+- [A flipped bit in the list of seats spread to other members](bug-a-flipped-bit-in-the-seats.md)
+- [Every payment to the partner of a mule's former account timed out](bug-a-former-link-read-for-ever.md)
+- [An election on a full disk cost a member its whole log](bug-a-full-disk-emptied-the-log.md)
+- [`init` took host names that no node could call](bug-a-host-that-no-node-could-call.md)
+- [A change that got 504 was saved however late, and undid newer ones](bug-a-late-copy-undid-newer-changes.md)
+- [A log that could not be read was deleted, and so was the copy of a damaged one](bug-a-log-that-was-out-of-reach-was-deleted.md)
+- [Under `ring_skips_exempt`, a search started again for each exempt account](bug-a-new-start-for-each-exempt-account.md)
+- [A node that the log had outrun gave up its data without looking for another copy](bug-a-node-gave-up-its-last-copy.md)
+- [A payroll run whose payments share one time stalled everybody's checks](bug-a-payroll-run-at-one-instant.md)
+- [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)
+- [The resend of a saved `unflag_mule` got 404](bug-a-resent-unflag-got-404.md)
+- [A restore brought back revoked tokens, and did not say so](bug-a-restore-revived-tokens-unsaid.md)
+- [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
+- [A start of all nodes waits for a dead member (open)](bug-a-start-waits-for-a-dead-member.md)
+- [During an import of flags, an analyst was told that a colleague had acted](bug-an-import-passed-for-a-colleague.md)
+- [An outage in which the log kept its leader counted as age](bug-an-outage-counted-as-age.md)
+- [After the upgrade, `audit` called a sound cluster broken](bug-audit-after-an-upgrade.md)
+- [One line with the payee `N/A` timed out the good lines of its request](bug-bad-line-timed-out-its-neighbours.md)
+- [One bank's malformed lines stalled a node's other banks](bug-bad-lines-stall-other-banks.md)
+- [A caller with no token could end a node, or keep everybody out](bug-callers-with-no-token.md)
+- [The console paid from stale pages, and paid a case that was not on screen](bug-console-paid-from-stale-pages.md)
+- [The console said untrue things](bug-console-said-untrue-things.md)
+- [Correcting a short `records` left `edges` short](bug-edges-stayed-short.md)
+- [A cursor from an empty feed never got 410](bug-empty-feed-cursor-missed-the-retention.md)
+- [The install recipe put every key on every host](bug-every-host-got-every-key.md)
+- [The exporter skipped cases after a restore, and died under a retention](bug-export-cursor-of-cases.md)
+- [The exporter went on with a restored cluster that was behind its target](bug-export-followed-a-cluster-that-was-behind.md)
+- [`export --once` never ended beside another exporter, and lost commits stayed lost](bug-export-waited-for-nothing.md)
+- [Former members started a second log](bug-former-members-started-a-second-log.md)
+- [A node whose disk hung stayed ready, and pinned the log](bug-hung-disk-pinned-the-log.md)
+- [After an upgrade, `import` called unsaved rows saved, and known files new](bug-import-counts-across-an-upgrade.md)
+- [*Release all clean* paid legs of a confirmed ring, and a mule's own payments](bug-known-fraud-was-called-clean.md)
+- [One local number in 97 was taken for an IBAN](bug-local-numbers-taken-for-ibans.md)
+- [Two lone quotes swallowed the rows between them](bug-lone-quotes-swallow-rows.md)
+- [Long text in a pacs.008 held a node's workers, or got the whole message refused](bug-long-text-in-a-pacs008.md)
+- [An exporter that was lost in the middle of a page locked out the others](bug-lost-exporter-locked-out-the-others.md)
+- [A command whose output could not be written exited 0](bug-lost-output-passed-for-success.md)
+- [Marks for none still linked strangers](bug-marks-for-none-that-linked.md)
+- [A node that was given another's data folder dropped its shards](bug-mixed-up-folders-lost-shards.md)
+- [A flag that a spreadsheet had rewritten landed on another account](bug-names-changed-by-spreadsheets.md)
+- [Names that are wrongly one or two, and flags that a changed file brings back](bug-names-that-cannot-be-mended.md)
+- [Nodes that joined together got too few shards](bug-nodes-that-joined-together-got-too-few-shards.md)
+- [One old `facts/` folder gave wrong answers, and made three copies delete themselves](bug-old-facts-wiped-three-copies.md)
+- [In a stall, the resend of a transfer that 0.1.0 saved got 400](bug-old-resend-called-invalid.md)
+- [One clock that was ahead for a moment moved all later stamps](bug-one-clock-moved-all-stamps.md)
+- [One `reopen` that reached two nodes at once counted twice](bug-one-reopen-counted-twice.md)
+- [Equal payments under one `TxId` all got `ACCP`, and a lone resend got `RJCT`](bug-one-txid-in-a-message.md)
+- [Some overload stories fail on other seeds (open)](bug-overload-stories-turn-on-their-seeds.md)
+- [A backup that no restore could load, and a rebuild that ended healthy nodes](bug-pages-from-unlike-copies.md)
+- [Promises of time that still miss (open)](bug-promises-of-time-that-still-miss.md)
+- [The first payments to a large hub got other banks refused](bug-reading-a-hub-fills-the-check-loops.md)
+- [*Release anyway* counted above a later confirmation of fraud](bug-release-counted-above-a-confirmation.md)
+- [Removing all five members of the log never ended](bug-removing-all-members-never-ended.md)
+- [A restore held every node's edges in its own memory](bug-restore-held-all-edges.md)
+- [Under a retention, a reused id took resolutions out of their feed](bug-reused-id-hid-resolutions.md)
+- [`token revoke` reported 404 for the token that it had revoked](bug-revoke-reported-404.md)
+- [`token rotate` as root left the old token working, and the nodes unable to start](bug-rotate-as-root-locked-nodes-out.md)
+- [`+3.000` was saved as 3.00, and `06.03.2026` ignored `--date-order`](bug-signed-amounts-and-dotted-dates.md)
+- [The simulator missed long rebuilds, and two planted bugs](bug-simulator-missed-rebuilds.md)
+- [A node deleted sound files on a suspicion](bug-sound-files-were-deleted.md)
+- [`submit` printed 429, "Not saved", for saved transfers](bug-submit-called-saved-transfers-refused.md)
+- [`submit` ignored its options for NDJSON and XML](bug-submit-ignored-its-options.md)
+- [Over a slow link the Java client took healthy nodes for frozen](bug-the-client-floods-a-slow-link.md)
+- [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
+- [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)
+- [Trails that met at one account were tried in pairs, in one step](bug-trails-joined-in-pairs.md)
+- [Two changes of the retention at once undid each other](bug-two-changes-of-retention-undid-each-other.md)
+- [`up` waited for a node that had left](bug-up-waited-for-a-node-that-had-left.md)

@@ -1,0 +1,18 @@
+# What the fixes cost the main job
+
+**Question.** Some of the fixes in the `bug-` entries lie on every transfer's path: a ref in each probe and slice, a walk over each request's headers, the client's handler for signs of life,
+stricter names and IBANs, the median of clocks and one more proposal in each entry, and a term in each span of the feed. Do they show?
+
+**Method.** `bench/costs 9307 0.003` on a virtual machine with 32 AMD EPYC cores that ran nothing else: five nodes and the client, `fd837d6` and `9def077` in turns, three times each. The runs are in their order.
+
+| | `fd837d6` | `9def077` |
+| --- | --- | --- |
+| Cores at 15,000 a second | 6.94, 6.14, 6.78 | 6.86, 6.68, 6.41 |
+| Cores at 3,000 a second | 3.27, 3.17, 3.44 | 3.25, 3.44, 3.31 |
+| p99 ms at 15,000 | 48.1, 46.6, 45.5 | 47.0, 46.2, 46.4 |
+| p99 ms at 3,000 | 40.4, 40.3, 41.2 | 40.6, 41.1, 41.1 |
+| Processor seconds of the whole run, with its start and import | 1,371, 1,256, 1,257 | 1,348, 1,357, 1,289 |
+
+No run had a timeout, a refusal or a wrong answer. Every median of the new code lies inside the old code's range. The whole run's median is 7 percent higher, which three runs cannot tell from noise.
+
+**Not measured:** each fix by itself, pacs.008, a cluster that was upgraded or restored and so looks up former names, and many machines.
