@@ -25,4 +25,7 @@
 On real nodes, the first case held 40 MiB of the budget and failed no transfer, the second left 2,202 files open, and the third got 200 for every call.
 
 **Cost.** Each request's headers are walked once. A stranger's connection can be closed while it is idle, if thousands of newer ones come. We now extend one more of Vert.x's internal classes, its epoll transport.
+
+**Still open.** Memory and files are bounded, but time is not. An independent tester (a model) of this fix asked for `/openapi.json` on 4,000 streams five times a second. Nobody lost a reply, but a bank's median went from 45 to 328 ms.
+Before the fix it went to 163 ms, since most of those calls were refused, along with the health checks. A pace for strangers' bytes would also have to let many analysts open the console at once, and is not built.
 One that holds a good token can still fill the limit on connections.

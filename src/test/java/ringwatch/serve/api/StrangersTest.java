@@ -16,10 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 
 /** Callers with no token cost a bounded amount, and keep neither banks nor health checks out. */
 class StrangersTest {
@@ -104,6 +106,18 @@ class StrangersTest {
         } finally {
             vertx.close().await();
         }
+    }
+
+    /** Each of these replies is sent by the thread that also reads the banks' transfers. */
+    @Test
+    @KnownBug("A caller with no token may fetch files as fast as it likes, which slows the node's banks")
+    void aStrangerIsNotServedFilesWithoutEnd() {
+        var stranger = served.admin.with("none");
+
+        var statuses = IntStream.range(0, 1000)
+                .mapToObj(_ -> stranger.get("/openapi.json").status());
+
+        assertThat(statuses.distinct()).contains(503);
     }
 
     private Socket connect() throws IOException {
