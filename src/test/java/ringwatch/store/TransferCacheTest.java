@@ -3,6 +3,7 @@ package ringwatch.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.NoSuchElementException;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,7 @@ class TransferCacheTest {
         facts.drop(SHARD);
 
         read(7);
-        assertThatThrownBy(() -> read(8)).isInstanceOf(Damaged.class);
+        assertThatThrownBy(() -> read(8)).isInstanceOf(NoSuchElementException.class);
     }
 
     @Test
@@ -38,7 +39,7 @@ class TransferCacheTest {
 
     @Test
     void missingTransferIsNotRemembered() {
-        assertThatThrownBy(() -> read(5)).isInstanceOf(Damaged.class);
+        assertThatThrownBy(() -> read(5)).isInstanceOf(NoSuchElementException.class);
 
         store(5);
 
