@@ -2,6 +2,8 @@ package ringwatch.node;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
+import java.util.List;
+import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Loop;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Transport;
@@ -24,6 +26,9 @@ public interface Machine {
     Disk disk();
 
     FactStore facts();
+
+    /** Where the facts and the log lie, which need not be where the edges do. */
+    List<Volume> otherVolumes();
 
     /** The wall clock, which may jump. It only dates things. */
     long wallMicros();
@@ -48,6 +53,11 @@ public interface Machine {
     }
 
     default boolean isHeapNearlyFull() {
+        return false;
+    }
+
+    /** From any thread: whether files that were set aside must go before any more is fetched. */
+    default boolean awaitsRoom() {
         return false;
     }
 

@@ -196,8 +196,8 @@ final class Parts {
         placementController = new PlacementController(
                 front, ledger, presence, sequencer::leads, sequencer::propose, handOver, config.rebuildAfter());
 
-        var writeLoops =
-                new Rebuilder.Loops(storage.writeLoop, storage.upkeepLoop, machine.loop("fetch"), shards.background());
+        var writeLoops = new Rebuilder.Loops(
+                storage.writeLoop, storage.upkeepLoop, machine.loop("fetch"), shards.background(), machine::awaitsRoom);
         var writerEvents = new WriterEvents(reporter, checks, shards.slow(), stores.cutoffs(), this::onHoldingsChanged);
         writer = new GraphWriter(id, stores, storage.copies, writeLoops, writerEvents);
         checkpointer = new Checkpointer(

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Row;
@@ -220,6 +221,40 @@ class BadDisksTest {
         cluster.runFor(ofSeconds(1));
 
         assertThat(cluster.submit(first, ring.closingLeg())).isInstanceOf(Outcome.Refused.class);
+        assertTheRingCloses(ring);
+    }
+
+    @Test
+    void aFullVolumeOfTheFactsOrOfTheLogRefusesToo() {
+        var ring = cluster.openRing(3);
+
+        first.drive.freeBytesForFacts = Volume.RESERVE_BYTES;
+        cluster.runFor(ofSeconds(1));
+        assertThat(cluster.submit(first, ring.closingLeg())).isInstanceOf(Outcome.Refused.class);
+
+        first.drive.freeBytesForFacts = Volume.RESERVE_BYTES + 1;
+        first.drive.freeBytesForLog = Volume.RESERVE_BYTES;
+        cluster.runFor(ofSeconds(1));
+        assertThat(cluster.submit(first, ring.closingLeg())).isInstanceOf(Outcome.Refused.class);
+
+        first.drive.freeBytesForLog = Volume.RESERVE_BYTES + 1;
+        cluster.runFor(ofSeconds(1));
+        assertThat(cluster.submit(first, cluster.world.harmless())).isNotInstanceOf(Outcome.Refused.class);
+        first.drive.mend();
+        assertTheRingCloses(ring);
+    }
+
+    @Test
+    void aNodeFetchesNothingWhileWhatItSetAsideIsInTheWay() {
+        var ring = cluster.openRing(8);
+        cluster.awaitTrim();
+
+        faults.emptyDisk(first).run();
+        first.drive.awaitsRoom = true;
+        cluster.runFor(ofSeconds(20));
+        assertThat(first.isReady()).isFalse();
+
+        first.drive.mend();
         assertTheRingCloses(ring);
     }
 

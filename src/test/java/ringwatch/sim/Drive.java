@@ -23,8 +23,13 @@ final class Drive {
     long factNanos = USUAL_FACT_NANOS;
 
     long freeBytes = USUAL_FREE_BYTES;
+    long freeBytesForFacts = USUAL_FREE_BYTES;
+    long freeBytesForLog = USUAL_FREE_BYTES;
 
     boolean hangs;
+
+    /** Files that were set aside leave no room for a fetch. */
+    boolean awaitsRoom;
 
     /** Each read or flush of the facts fails a checksum, until they are wiped. */
     boolean factsAreRotten;
@@ -75,14 +80,20 @@ final class Drive {
     boolean isImpaired() {
         return hangs
                 || lacksAFact
+                || awaitsRoom
                 || syncNanos != USUAL_SYNC_NANOS
                 || factNanos != USUAL_FACT_NANOS
-                || freeBytes != USUAL_FREE_BYTES;
+                || freeBytes != USUAL_FREE_BYTES
+                || freeBytesForFacts != USUAL_FREE_BYTES
+                || freeBytesForLog != USUAL_FREE_BYTES;
     }
 
     void mend() {
         syncNanos = USUAL_SYNC_NANOS;
         factNanos = USUAL_FACT_NANOS;
         freeBytes = USUAL_FREE_BYTES;
+        freeBytesForFacts = USUAL_FREE_BYTES;
+        freeBytesForLog = USUAL_FREE_BYTES;
+        awaitsRoom = false;
     }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -98,6 +99,16 @@ final class SimulatedMachine implements Machine, Transport {
     @Override
     public FactStore facts() {
         return storage;
+    }
+
+    @Override
+    public List<Volume> otherVolumes() {
+        return List.of(() -> host.drive.freeBytesForFacts, () -> host.drive.freeBytesForLog);
+    }
+
+    @Override
+    public boolean awaitsRoom() {
+        return host.drive.awaitsRoom;
     }
 
     @Override

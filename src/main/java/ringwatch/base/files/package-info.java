@@ -1,4 +1,4 @@
-/** What the file system needs to be told, so that a name survives a power cut. */
+/** What the file system needs to be told, so that a name survives a power cut, and how much room it has. */
 @NullMarked
 package ringwatch.base.files;
 

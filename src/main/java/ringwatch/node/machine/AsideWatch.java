@@ -1,11 +1,15 @@
 package ringwatch.node.machine;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.pipeline.ingest.Headroom;
@@ -20,15 +24,15 @@ final class AsideWatch {
 
     private final SetAside aside;
     private final int shards;
-    private final long bytes;
-    private boolean isOver;
+    private final Map<Volume, Long> bytes;
+    private volatile boolean isOver;
     private long lackedOneNanos;
     private long lackedTwoNanos;
 
-    AsideWatch(SetAside aside, int shards, long nowNanos) throws IOException {
+    AsideWatch(SetAside aside, Function<Path, Volume> volumeOf, int shards, long nowNanos) throws IOException {
         this.aside = aside;
         this.shards = shards;
-        bytes = aside.bytes();
+        bytes = aside.bytes(volumeOf);
         isOver = aside.numbers().isEmpty();
         lackedOneNanos = nowNanos;
         lackedTwoNanos = nowNanos;
@@ -48,14 +52,26 @@ final class AsideWatch {
                 .orElse(0);
         lackedOneNanos = fewest < 1 ? nowNanos : lackedOneNanos;
         lackedTwoNanos = fewest < 2 ? nowNanos : lackedTwoNanos;
+        boolean needsRoom =
+                bytes.entrySet().stream().anyMatch(taken -> taken.getKey().freeBytes() < taken.getValue());
         if (own.ready()) {
             delete("this node's shards are whole again");
-        } else if (own.freeDiskBytes() < bytes && nowNanos - lackedTwoNanos >= VOUCH_NANOS) {
+        } else if (needsRoom && nowNanos - lackedTwoNanos >= VOUCH_NANOS) {
             delete("their replacement needs the room, and two other nodes have each shard on disk");
-        } else if (own.shortage().equals(Headroom.DISKS_FULL) && nowNanos - lackedOneNanos >= VOUCH_NANOS) {
+        } else if (needsRoom
+                && own.shortage().equals(Headroom.DISKS_FULL)
+                && nowNanos - lackedOneNanos >= VOUCH_NANOS) {
             // Or two bad disks that share a shard, and are over half full, could never heal.
-            delete("the disk is nearly full, and another node has each shard on disk");
+            delete("their replacement needs the room, a disk is nearly full, and another node has each shard on disk");
         }
+    }
+
+    /** From any thread. A fetch could fill such a volume, and so end the node, before the others have vouched for long enough. */
+    boolean isInTheWay() {
+        return !isOver
+                && bytes.entrySet().stream()
+                        .anyMatch(
+                                taken -> taken.getKey().freeBytes() < Math.min(taken.getValue(), Volume.RESERVE_BYTES));
     }
 
     private void delete(String why) {

@@ -20,6 +20,7 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.files.Folders;
+import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -82,21 +83,30 @@ public final class NodeProcess {
             }
             var transport = new TcpTransport(config.id(), self, tls);
             var warming = Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
+            var logFolder = data.resolve("log").toAbsolutePath();
             var ratis = RatisLog.open(
                     config.knowing(added),
                     self.id(),
-                    data.resolve("log").toAbsolutePath(),
+                    logFolder,
                     tls,
                     Founding.marker(folder.foundingMarker(self.id())),
                     NodeProcess::halt);
             ReplicatedLog log = config.restoredFrom() == null ? ratis : new RestoredLog(ratis);
             var graph = new GraphFiles(data.resolve(GraphFolder.NAME));
             while (true) {
-                var end = serve(new AsideWatch(graph.aside, config.shards(), System.nanoTime()), onFailure -> {
+                var aside = new AsideWatch(graph.aside, Volume::of, config.shards(), System.nanoTime());
+                var end = serve(aside, onFailure -> {
                     if (folder.mayHaveOldNames()) {
                         respell(graph.folder);
                     }
-                    return new RealMachine(graph.folder.root(), transport, log, () -> !warming.isAlive(), onFailure);
+                    return new RealMachine(
+                            graph.folder.root(),
+                            transport,
+                            log,
+                            Volume.of(logFolder),
+                            aside::isInTheWay,
+                            () -> !warming.isAlive(),
+                            onFailure);
                 });
                 if (end instanceof Damaged damage) {
                     graph.onDamaged(damage);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Loop;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Transport;
@@ -51,17 +52,27 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     private final FolderDisk disk;
     private final RocksFactStore facts;
+    private final List<Volume> otherVolumes;
     private final Transport transport;
+    private final BooleanSupplier awaitsRoom;
     private final BooleanSupplier isWarm;
 
     public RealMachine(
-            Path graph, Transport transport, ReplicatedLog log, BooleanSupplier isWarm, Consumer<Throwable> onFailure) {
+            Path graph,
+            Transport transport,
+            ReplicatedLog log,
+            Volume logVolume,
+            BooleanSupplier awaitsRoom,
+            BooleanSupplier isWarm,
+            Consumer<Throwable> onFailure) {
         this.transport = transport;
+        this.awaitsRoom = awaitsRoom;
         this.isWarm = isWarm;
         this.onFailure = onFailure;
         this.log = log;
         disk = new FolderDisk(new GraphFolder(graph).edges(), EDGE_BYTES);
         facts = GraphFiles.openFacts(new GraphFolder(graph), FACT_BYTES);
+        otherVolumes = List.of(Volume.of(new GraphFolder(graph).facts()), logVolume);
     }
 
     @Override
@@ -93,6 +104,16 @@ public final class RealMachine implements Machine, AutoCloseable {
     @Override
     public FactStore facts() {
         return facts;
+    }
+
+    @Override
+    public List<Volume> otherVolumes() {
+        return otherVolumes;
+    }
+
+    @Override
+    public boolean awaitsRoom() {
+        return awaitsRoom.getAsBoolean();
     }
 
     @Override

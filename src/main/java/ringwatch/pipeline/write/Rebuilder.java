@@ -3,6 +3,7 @@ package ringwatch.pipeline.write;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +18,8 @@ public final class Rebuilder {
     /** Two for each of a group's other copies, so that one page is read while another travels. */
     private static final int AT_ONCE = 4;
 
-    /** Pages are asked for through the router, and edges are stored on the upkeep loop. Facts have a loop of their own, since that one waits for each checkpoint. */
-    public record Loops(Loop write, Loop upkeep, Loop fetch, Router background) {}
+    /** Pages are asked for through the router, and edges are stored on the upkeep loop. Facts have a loop of their own, since that one waits for each checkpoint. No page is asked for while {@code awaitsRoom}. */
+    public record Loops(Loop write, Loop upkeep, Loop fetch, Router background, BooleanSupplier awaitsRoom) {}
 
     private final GraphWriter.Stores stores;
     private final Loops loops;

@@ -3,6 +3,7 @@ package ringwatch.pipeline.write;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Question;
 import ringwatch.store.EdgeStore;
@@ -14,6 +15,8 @@ import ringwatch.store.Table;
  * time, which spares live traffic, and it travels while the one before is stored. Facts that came from the log meanwhile are the same, so the union is the whole shard.
  */
 final class ShardFetch {
+    private static final long ROOM_RETRY_NANOS = Nanos.millis(100);
+
     private final GraphWriter.Stores stores;
     private final Rebuilder.Loops loops;
     private final int shard;
@@ -83,6 +86,10 @@ final class ShardFetch {
     }
 
     private <A> void fetch(Question<A> question, Executor where, Consumer<A> store) {
+        if (!job.isCalledOff() && loops.awaitsRoom().getAsBoolean()) {
+            loops.fetch().execute(() -> loops.fetch().after(ROOM_RETRY_NANOS, () -> fetch(question, where, store)));
+            return;
+        }
         loops.background()
                 .run(
                         job,

@@ -39,7 +39,10 @@ public final class Gauges {
         add("ready", "1 if this node serves", () -> own().ready() ? 1 : 0);
         add("owed_checks", "Saved transfers whose checks have not finished", () -> books.owed);
         add("late_checks", "Of those, the ones saved over 5 s ago, whose alerts are overdue", () -> books.late);
-        add("disk_free_bytes", "Free on the data folder's disk", () -> own().freeDiskBytes());
+        add(
+                "disk_free_bytes",
+                "Free on the fullest of the volumes of edges, facts and log",
+                () -> own().freeDiskBytes());
         add("memory_free_bytes", "Memory left for edges", () -> outlook.get().freeMemoryBytes());
         add(
                 "disk_hours_left",

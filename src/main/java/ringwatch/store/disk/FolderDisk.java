@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import ringwatch.base.files.Folders;
+import ringwatch.base.files.Volume;
 import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 
@@ -164,7 +165,7 @@ public final class FolderDisk implements Disk {
 
     @Override
     public long freeBytes() {
-        return io(() -> Files.getFileStore(folder).getUsableSpace());
+        return Volume.of(folder).freeBytes();
     }
 
     private void close(String name) throws IOException {

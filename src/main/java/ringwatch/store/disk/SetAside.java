@@ -4,12 +4,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.ratis.util.FileUtils;
 import ringwatch.base.files.Folders;
+import ringwatch.base.files.Volume;
 
 /**
  * The files that a node no longer trusts. Those of the edges and of the facts each move into a numbered folder inside
@@ -75,11 +80,13 @@ public final class SetAside {
         return numbers;
     }
 
-    public long bytes() throws IOException {
-        long bytes = 0;
+    /** What the files take on each volume that has any. */
+    public Map<Volume, Long> bytes(Function<Path, Volume> volumeOf) throws IOException {
+        var bytes = new HashMap<Volume, Long>();
         for (var folder : folders()) {
+            var volume = volumeOf.apply(Objects.requireNonNull(folder.getParent()));
             for (var name : new FolderDisk(folder).list()) {
-                bytes += Files.size(folder.resolve(name));
+                bytes.merge(volume, Files.size(folder.resolve(name)), Long::sum);
             }
         }
         return bytes;

@@ -223,7 +223,14 @@ public final class Rehearsal {
 
     private RealMachine machine(int id) {
         Consumer<Throwable> onFailure = failure -> LOG.warn("The warm-up failed", failure);
+        // Its log is in memory, so no volume limits it.
         return new RealMachine(
-                folder.resolve("node-" + id), new InProcessTransport(id, receivers), log, () -> true, onFailure);
+                folder.resolve("node-" + id),
+                new InProcessTransport(id, receivers),
+                log,
+                () -> Long.MAX_VALUE,
+                () -> false,
+                () -> true,
+                onFailure);
     }
 }

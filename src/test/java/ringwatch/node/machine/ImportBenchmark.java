@@ -92,7 +92,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
         facts = RocksFactStore.open(folder.facts(), 1L << 30);
         var stores =
                 new GraphWriter.Stores(keys, RunEdgeStore.open(disk, keys, first.manifest()), facts, new Cutoffs());
-        var loops = new Rebuilder.Loops(write, loop("upkeep"), write, null);
+        var loops = new Rebuilder.Loops(write, loop("upkeep"), write, null, () -> false);
         ledger = new Ledger(first.ledger());
         mules = new MuleCheck(keys, stores.edges(), facts, () -> this);
         writer = new GraphWriter(NODE, stores, new Copies(), loops, this);

@@ -8,18 +8,21 @@ import java.util.List;
 import java.util.Objects;
 import org.apache.ratis.util.FileUtils;
 import ringwatch.base.files.Folders;
+import ringwatch.base.files.Volume;
 
 /**
  * What a member has taken out of its log as damaged, in the folders {@code damaged}, {@code damaged-2} and so on. It may be the
- * last copy of some entries, so it is never overwritten, and stays until the member has caught up.
+ * last copy of some entries, so it is never overwritten, and stays until the member has caught up or needs the room.
  */
 final class DamagedLogs {
     private static final String FIRST = "damaged";
 
     private final Path root;
+    private final Volume volume;
 
-    DamagedLogs(Path root) {
+    DamagedLogs(Path root, Volume volume) {
         this.root = root;
+        this.volume = volume;
     }
 
     /** Returns where the folder is now. */
@@ -45,6 +48,15 @@ final class DamagedLogs {
         for (var folder : all.subList(0, Math.max(0, all.size() - 1))) {
             FileUtils.deleteFully(folder);
         }
+    }
+
+    /** The log goes on without these, under a leader. Returns the folders that had to make room for it. */
+    List<Path> dropIfNearlyFull() throws IOException {
+        List<Path> inTheWay = volume.freeBytes() <= Volume.RESERVE_BYTES ? all() : List.of();
+        for (var folder : inTheWay) {
+            FileUtils.deleteFully(folder);
+        }
+        return inTheWay;
     }
 
     private Path next() throws IOException {

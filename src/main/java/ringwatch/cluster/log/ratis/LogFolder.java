@@ -13,11 +13,13 @@ import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
+import ringwatch.base.files.Volume;
 
 /** One member's files: Ratis's folder for the cluster, the {@link Witness}'s file, a lock, and whatever was found damaged. */
 final class LogFolder implements AutoCloseable {
     private final Path root;
     private final Path group;
+    private final DamagedLogs damaged;
     private final FileChannel lock;
 
     /** The segment being written when the folder was last synced. Owned by the thread that syncs entries. */
@@ -42,6 +44,7 @@ final class LogFolder implements AutoCloseable {
     LogFolder(Path folder, UUID cluster) throws IOException {
         root = Folders.create(folder.toAbsolutePath().normalize());
         group = root.resolve(cluster.toString());
+        damaged = new DamagedLogs(root, Volume.of(root));
         lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) {
             lock.close();
@@ -74,7 +77,7 @@ final class LogFolder implements AutoCloseable {
     }
 
     DamagedLogs damaged() {
-        return new DamagedLogs(root);
+        return damaged;
     }
 
     boolean holdsLog() throws IOException {

@@ -10,6 +10,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Invariant;
+import ringwatch.cluster.log.ReplicatedLog;
 
 /**
  * Keeps a {@link Replica} running while this node has a seat, guards it and trims it. Until then it answers the members' guards
@@ -133,6 +134,11 @@ final class ReplicaKeeper {
         if (!isWhole && gate.isReachedBy(running.log().getLastCommittedIndex())) {
             context.folder().damaged().dropAllButTheLast();
             isWhole = true;
+        }
+        if (gate.isOpen() && running.leader() != ReplicatedLog.NOBODY) {
+            for (var folder : context.folder().damaged().dropIfNearlyFull()) {
+                context.logger().warn("Deleted {}, since its volume is nearly full and the log has a leader", folder);
+            }
         }
     }
 
