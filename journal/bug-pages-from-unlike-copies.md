@@ -19,4 +19,7 @@ edges, and the next erasure removes them. The backup's bytes are unchanged, so t
 **Tests.** `RunEdgeStoreTest.pagesMayComeFromCopiesThatHaveErasedDifferently` failed for all 5 seeds before the fix. In the simulator's `RebuildingTest`,
 the rebuild failed for 3 seeds of 3 and the restore for 1 of 3. Both testers' scripts now pass.
 
+**A backup from before the fix,** on real processes, once. Five nodes of `fd837d6` backed up 1,402,000 transfers while a retention took its steps. That release's own restore
+ended with the broken invariant. The fixed code restored the same backup onto 5 nodes and onto 7. Each time the totals were the same, and so were 501 of 501 sampled transfers.
+
 **Cost.** A load that meets such a page writes its shard twice. Nothing changes on a transfer's way, in a format or in a message.
