@@ -65,9 +65,12 @@ public record Action(
         return new Action(target, subject, verb, by, atMicros, why + DESPITE + objections + ".", seen, alertsThrough);
     }
 
-    /** Whether its author gave this reason. */
-    public boolean hasReason(String given) {
-        return why.equals(given) || why.startsWith(given + DESPITE);
+    /** Whether one author asked for the same, with the same reason, in this and in a saved action on the same subject. */
+    public boolean repeats(Action saved) {
+        return verb == saved.verb
+                && by.equals(saved.by)
+                && (saved.why.equals(why) || saved.why.startsWith(why + DESPITE))
+                && alertsThrough == saved.alertsThrough;
     }
 
     /** Which of the transfers that have had its id a release or rejection is for. It is 0 in those of older releases. */

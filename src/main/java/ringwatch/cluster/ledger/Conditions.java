@@ -53,6 +53,14 @@ final class Conditions {
         return new SavedEvents(stretches);
     }
 
+    /** Whether one of the changes that are still kept is to this case or account, and came after the premise was read. */
+    boolean contradicts(Premise.Untouched premise) {
+        return changes.stream()
+                .filter(change -> change.position() > premise.readAt())
+                .flatMap(change -> changedBy(change.event()).stream())
+                .anyMatch(premise.subject()::equals);
+    }
+
     private boolean holds(Event.Condition condition) {
         for (var change : changes.reversed()) {
             if (change.position() <= condition.readAt()) {

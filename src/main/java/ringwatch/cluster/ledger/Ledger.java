@@ -194,7 +194,7 @@ public final class Ledger {
         return switch (premise) {
             case null -> true;
             case Premise.RetentionIs(var retention) -> retention.equals(aging.retention());
-            case Premise.Untouched untouched -> actions.holds(untouched);
+            case Premise.Untouched untouched -> actions.holds(untouched) && !conditions.contradicts(untouched);
         };
     }
 

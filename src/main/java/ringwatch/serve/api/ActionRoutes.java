@@ -11,6 +11,7 @@ import ringwatch.base.model.Name;
 import ringwatch.cluster.ledger.Premise;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.AccountChanges;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Surroundings;
@@ -41,13 +42,15 @@ final class ActionRoutes {
         var row = call.json();
         var action = actions.parse(call, row, Action.Target.CASE, id);
         long readAt = CaseRoutes.number("read_at", row.get("read_at"), Long.MAX_VALUE);
-        return untilSaved(() -> tryOnCase(call, id, action, readAt), MAX_TRIES)
+        long seen = seenBy(action, row);
+        return untilSaved(() -> tryOnCase(call, id, action, seen, readAt), MAX_TRIES)
                 .thenCompose(entry -> action.verb().closesCase()
                         ? withOpenAlerts(call, id, entry)
                         : reply(entry).now());
     }
 
-    private CompletionStage<Optional<History.Entry>> tryOnCase(Call call, String id, Action action, long readAt) {
+    private CompletionStage<Optional<History.Entry>> tryOnCase(
+            Call call, String id, Action action, long seen, long readAt) {
         return call.read(service.casework().caseFile(id, 0, 1), () -> CaseRoutes.missing("case", id), file -> file)
                 .thenCompose(file -> {
                     long through = Math.min(action.alertsThrough(), file.alertsThrough());
@@ -56,8 +59,11 @@ final class ActionRoutes {
                     var premise = action.verb() == Action.Verb.NOTE
                             ? null
                             : new Premise.Untouched(action.subject(), file.readAt());
-                    boolean isNewClosing = action.verb().closesCase()
-                            && history.originalOf(attempt.action()).isEmpty();
+                    boolean isNew = history.originalOf(attempt.action()).isEmpty();
+                    if (isNew) {
+                        Actions.refuse(history.unseenChange(action, seen));
+                    }
+                    boolean isNewClosing = isNew && action.verb().closesCase();
                     return ResolutionRoutes.refuseIfColleagueResolved(
                                     service, call, id, isNewClosing ? readAt : Long.MAX_VALUE)
                             .thenCompose(_ -> actions.act(call, attempt, premise, history));
@@ -88,35 +94,48 @@ final class ActionRoutes {
         if (action.verb() == Action.Verb.FLAG_MULE) {
             var _ = Names.account("id", call.parameter("id"));
         }
-        long seen = action.verb() == Action.Verb.NOTE ? Long.MAX_VALUE : Actions.seenIfGiven(row);
+        long seen = seenBy(action, row);
         return untilSaved(() -> tryOnAccount(call, action, seen), MAX_TRIES).thenApply(ActionRoutes::reply);
     }
 
     private CompletionStage<Optional<History.Entry>> tryOnAccount(Call call, Action action, long seen) {
-        return call.read(service.casework().lastPosition(), position -> position)
-                .thenCompose(readAt -> historyOfAccount(call, action).thenCompose(history -> {
-                    Actions.refuse(history.changeByColleague(action.by(), seen));
-                    var premise = seen == Long.MAX_VALUE ? null : new Premise.Untouched(action.subject(), readAt);
-                    return actions.act(call, new Actions.Attempt(action, null), premise, history);
-                }));
+        return changesOfAccount(call, action).thenCompose(changes -> {
+            if (changes.bareFlagAt() > seen) {
+                throw new Problem(
+                        409,
+                        "action: refused, because a flag of this account has been set or cleared since, as reference data");
+            }
+            var unseen = changes.history().unseenChange(action, seen);
+            if (unseen.filter(entry -> action.repeats(entry.action())).isPresent()) {
+                return CompletableFuture.completedFuture(unseen);
+            }
+            Actions.refuse(unseen);
+            var premise = seen == Long.MAX_VALUE ? null : new Premise.Untouched(action.subject(), changes.readAt());
+            return actions.act(call, new Actions.Attempt(action, null), premise, changes.history());
+        });
+    }
+
+    /** A note undoes nothing, so no view is too old for it. */
+    private static long seenBy(Action action, JsonRow row) {
+        return action.verb() == Action.Verb.NOTE ? Long.MAX_VALUE : Actions.seenIfGiven(row);
     }
 
     /**
      * A mule may be reported before its first transfer, and then clearing the flag leaves only the actions. Any other action
      * on an unknown account is taken for a slip.
      */
-    private CompletionStage<History> historyOfAccount(Call call, Action action) {
+    private CompletionStage<AccountChanges> changesOfAccount(Call call, Action action) {
         var account = action.subject();
         var thing = new Surroundings.Thing(Surroundings.Kind.ACCOUNT, account);
-        Supplier<CompletionStage<History>> history =
-                () -> call.read(service.casework().histories(Action.Target.ACCOUNT, List.of(account)), List::getFirst);
+        Supplier<CompletionStage<AccountChanges>> changes =
+                () -> call.read(service.casework().changesOf(account), found -> found);
         if (action.verb() == Action.Verb.FLAG_MULE) {
-            return history.get();
+            return changes.get();
         }
         // In this order, an action that takes the account's last flag away in between shows in the history.
         return call.read(service.casework().existing(List.of(thing)), existing -> existing)
-                .thenCompose(existing -> history.get().thenApply(found -> {
-                    if (existing.isEmpty() && found.entries().isEmpty()) {
+                .thenCompose(existing -> changes.get().thenApply(found -> {
+                    if (existing.isEmpty() && found.history().entries().isEmpty()) {
                         throw CaseRoutes.missing("account", account.toString());
                     }
                     return found;

@@ -8,11 +8,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
-import ringwatch.base.model.Action;
-import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.serve.Service;
-import ringwatch.serve.casework.FormerBanks;
 import ringwatch.serve.casework.Surroundings;
 import ringwatch.serve.casework.Surroundings.Kind;
 import ringwatch.serve.casework.Surroundings.Thing;
@@ -39,29 +36,16 @@ final class LookRoutes {
 
     private CompletionStage<Reply> search(Call call) {
         var text = required(call, "q");
-        return banks(call)
-                .thenApply(banks -> Stream.of(text, text.strip())
-                        .flatMap(form -> candidates(form, banks))
-                        .distinct()
-                        .toList())
+        return call.read(
+                        service.casework().banks(),
+                        banks -> Stream.of(text, text.strip())
+                                .flatMap(form -> candidates(form, banks))
+                                .distinct()
+                                .toList())
                 .thenCompose(candidates -> asStored(call, candidates))
                 .thenCompose(candidates -> call.read(
                         service.casework().existing(candidates),
                         found -> Reply.ok(json -> Json.objects(json, "items", found, LookRoutes::thing))));
-    }
-
-    /** In this order, a bank whose token is revoked in between is among the former ones. */
-    private CompletionStage<List<String>> banks(Call call) {
-        return call.read(
-                        service.results().grants(),
-                        grants -> grants.stream()
-                                .filter(grant -> grant.role() == Grant.Role.BANK)
-                                .map(Grant::name))
-                .thenCompose(present -> call.read(
-                        service.casework().histories(Action.Target.ACCOUNT, List.of(FormerBanks.SUBJECT)),
-                        former -> Stream.concat(present, FormerBanks.namesIn(former.getFirst()))
-                                .distinct()
-                                .toList()));
     }
 
     private CompletionStage<Reply> neighbours(Call call) {
@@ -98,7 +82,7 @@ final class LookRoutes {
                     if (account != null) {
                         CaseViews.object(json, "account", Views.account(account));
                     }
-                    json.writeNumberProperty("seen", around.history().lastPosition());
+                    json.writeNumberProperty("seen", around.seen());
                     Json.objects(json, "actions", around.history().entries(), CaseViews::action);
                     Json.objects(json, "groups", around.groups(), this::group);
                 }));

@@ -47,6 +47,10 @@ final class Archive {
     @WireId(711)
     record MuleFlagOf(Name account, long position) implements Question.Query<FlagState> {}
 
+    /** The later of an account's two flags. */
+    @WireId(717)
+    record LastFlagOf(Name account, long position) implements Question.Query<FlagState> {}
+
     final Keys keys;
     final Facts facts;
     final ReferenceData reference;
@@ -64,6 +68,10 @@ final class Archive {
                 FlagState.class,
                 (_, ask) ->
                         reference.account(ask.account, Span.at(ask.position)).mule());
+        answers.serve(LastFlagOf.class, FlagState.class, (_, ask) -> {
+            var account = reference.account(ask.account, Span.at(ask.position));
+            return account.mule().orNewer(account.exempt());
+        });
         answers.serve(TransferAt.class, TransferFile.class, (shard, ask) -> transfer(shard, ask.position));
         answers.serve(TransferNamed.class, MaybeTransfer.class, (shard, ask) -> {
             var position = Transfers.positionOf(facts, shard, ask.id);

@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
@@ -83,8 +85,9 @@ public final class Casework {
                         items -> done.accept(new Read.Found<>(new Results.Page<>(items, page.next(), page.missed())))));
     }
 
-    public CompletableFuture<Read<Long>> lastPosition() {
-        return inquiries.ofLedger(Ledger::lastPosition);
+    public CompletableFuture<Read<AccountChanges>> changesOf(Name account) {
+        return inquiries.ofShards((moment, reads, done) ->
+                AccountChanges.read(readers.archive, reads, account, moment.lastPosition(), found(done)));
     }
 
     public CompletableFuture<Read<CaseFile>> caseFile(String id, long after, int limit) {
@@ -120,6 +123,21 @@ public final class Casework {
                 moment,
                 reads,
                 around -> done.accept(around.isEmpty() ? new Read.Missing<>() : new Read.Found<>(around))));
+    }
+
+    /** All banks whose transfers a search must try. In this order, one whose token is revoked in between is among the former ones. */
+    public CompletableFuture<Read<List<String>>> banks() {
+        return next(
+                inquiries.ofLedger(Ledger::grants),
+                grants -> (_, reads, done) -> readers.archive.askHistories(
+                        reads, Action.Target.ACCOUNT, List.of(FormerBanks.SUBJECT), former -> {
+                            var present = grants.stream()
+                                    .filter(grant -> grant.role() == Grant.Role.BANK)
+                                    .map(Grant::name);
+                            done.accept(new Read.Found<>(Stream.concat(present, FormerBanks.namesIn(former.getFirst()))
+                                    .distinct()
+                                    .toList()));
+                        }));
     }
 
     /** Those of the candidates that exist, in the same order. */

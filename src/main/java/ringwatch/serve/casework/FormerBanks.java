@@ -8,7 +8,7 @@ import ringwatch.base.model.Name;
 /** The banks that have had a token revoked, whose prefixes a search must still try. They are kept as notes on one subject. */
 public final class FormerBanks {
     /** No account has a space in its name. */
-    public static final Name SUBJECT = Name.of("former banks");
+    static final Name SUBJECT = Name.of("former banks");
 
     private FormerBanks() {}
 
@@ -16,7 +16,7 @@ public final class FormerBanks {
         return new Event.Acted(new Action(Action.Target.ACCOUNT, SUBJECT, Action.Verb.NOTE, by, atMicros, bank, 0, 0));
     }
 
-    public static Stream<String> namesIn(History history) {
+    static Stream<String> namesIn(History history) {
         return history.entries().stream().map(entry -> entry.action().why());
     }
 }

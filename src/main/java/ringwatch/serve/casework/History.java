@@ -44,15 +44,30 @@ public record History(List<Entry> entries) {
     }
 
     /**
-     * The action of which this is a resend. A flag is never one, since other events change flags too. The same note is one
+     * The last change after {@code seen}, whoever made it, which the next action would undo or repeat. Only the author's own
+     * taking of a case leads on to closing it. This judges new actions only: what counts among saved ones is {@link #clashOf}.
+     */
+    public Optional<Entry> unseenChange(Action next, long seen) {
+        Predicate<Action> leadsOn = action -> action.verb() == Action.Verb.TAKE
+                && action.by().equals(next.by())
+                && next.verb().closesCase();
+        return last(action -> action.verb() != Action.Verb.NOTE && !leadsOn.test(action))
+                .filter(entry -> entry.position > seen);
+    }
+
+    /** Whether the flag at this position was set or cleared by one of these actions, which then lies just below it. */
+    public boolean explainsFlagAt(long position) {
+        return entries.stream()
+                .anyMatch(entry -> entry.position == position - 1 && entry.action.verb() != Action.Verb.NOTE);
+    }
+
+    /**
+     * The action of which this is a resend. A flag is not known for one here, since other events change flags too. The same note is one
      * only for a minute, and only if its author had not seen the first. Whoever has seen a reopening, and reopens
      * again, means the closing before.
      */
     public Optional<Entry> originalOf(Action next) {
-        Predicate<Action> isSame = action -> action.verb() == next.verb()
-                && action.by().equals(next.by())
-                && action.hasReason(next.why())
-                && action.alertsThrough() == next.alertsThrough();
+        Predicate<Action> isSame = next::repeats;
         if (next.verb() == Action.Verb.NOTE) {
             return last(isSame)
                     .filter(entry ->

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
@@ -85,7 +84,7 @@ final class Neighbours {
 
     void around(Thing centre, @Nullable Name via, Inquiries.Moment moment, Reads reads, Consumer<Surroundings> done) {
         var look = new Look(centre.name(), moment, reads);
-        Consumer<List<Group>> plain = groups -> done.accept(new Surroundings(centre, null, History.EMPTY, groups));
+        Consumer<List<Group>> plain = groups -> done.accept(new Surroundings(centre, null, History.EMPTY, 0, groups));
         switch (centre.kind()) {
             case ACCOUNT ->
                 archive.askTransfers(
@@ -134,15 +133,16 @@ final class Neighbours {
         }
 
         void aroundAccount(List<TransferFile> via, Consumer<Surroundings> done) {
-            var actions = new Archive.HistoryOf(Action.Target.ACCOUNT, centre);
             accounts.find(
                     centre,
                     moment.lastPosition(),
                     reads,
-                    view -> reads.ask(
-                            keys.shard(centre),
-                            actions,
-                            history -> payments(
+                    view -> AccountChanges.read(
+                            archive,
+                            reads,
+                            centre,
+                            moment.lastPosition(),
+                            changes -> payments(
                                     Direction.IN,
                                     via,
                                     in -> payments(
@@ -151,7 +151,8 @@ final class Neighbours {
                                             out -> done.accept(new Surroundings(
                                                     new Thing(Kind.ACCOUNT, centre),
                                                     view,
-                                                    history,
+                                                    changes.history(),
+                                                    changes.seen(),
                                                     List.of(customerOf(view), in, out)))))));
         }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Action.Target;
 import ringwatch.base.model.Action.Verb;
@@ -88,6 +89,42 @@ class ConditionsTest {
         IntStream.range(0, RecentActions.KEPT).forEach(i -> save(acted(Target.CASE, "other" + i, Verb.TAKE)));
 
         assertThat(ledger.holds(new Premise.Untouched(Name.of("case"), 0))).isFalse();
+    }
+
+    @Test
+    void aPremiseFailsIfItsAccountIsFlaggedAsReferenceDataAlsoAfterACheckpoint() {
+        save(flag("A"), flag("B"));
+        apply(new Proposal.Notice(0, 2, new long[0]));
+
+        for (var each : List.of(ledger, new Ledger(ledger.state()))) {
+            assertThat(each.holds(new Premise.Untouched(Name.of("A"), 0))).isFalse();
+            assertThat(each.holds(new Premise.Untouched(Name.of("A"), 1))).isTrue();
+        }
+    }
+
+    @Test
+    @KnownBug("An action that is being saved can undo an imported flag, if 256 more flags land before the action does")
+    void aPremiseFailsIfItsAccountIsAmongManyThatAreFlagged() {
+        save(IntStream.range(0, 1000).mapToObj(i -> flag("F" + i)).toArray(Event[]::new));
+
+        assertThat(ledger.holds(new Premise.Untouched(Name.of("F0"), 0))).isFalse();
+    }
+
+    @Test
+    @KnownBug("A colleague's resolution of one of a case's transfers does not stop a closing that is being saved")
+    void aClosingsPremiseFailsIfATransferOfItsCaseIsResolvedAfterItWasRead() {
+        save(condition(0), RELEASE);
+
+        assertThat(ledger.holds(new Premise.Untouched(Name.of("case"), 0))).isFalse();
+    }
+
+    @Test
+    @KnownBug("A colleague's resolution of one of a case's transfers does not stop a bulk action that is being saved")
+    void aBulkActionIsNotSavedIfAnotherTransferOfItsCaseIsResolvedAfterItWasRead() {
+        var rejection = new Action(Target.TRANSFER, Name.of("U"), Verb.REJECT, "ben", 1, "why", 0, 0);
+        save(condition(0), new Event.Acted(rejection));
+
+        assertThat(save(condition(0), RELEASE)).doesNotContain(RELEASE);
     }
 
     private List<Event> save(Event... events) {

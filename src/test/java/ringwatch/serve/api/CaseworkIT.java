@@ -9,12 +9,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.tools.cli.LocalCluster;
 import tools.jackson.databind.JsonNode;
 
@@ -263,6 +266,66 @@ class CaseworkIT {
                     .isEqualTo(twin.join().ok());
             assertThat(ana.get(path + "/file").ok().get("actions")).hasSize(2 * round);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false_alarm, reopen, confirm",
+        "confirm, reopen, take",
+        "take, false_alarm, reopen",
+        "take, false_alarm, confirm",
+        "note, take, put_back",
+        "take, put_back, take"
+    })
+    void aCopyOfAnActionUndoesNothingThatItsAuthorDidToTheCaseLater(String first, String copied, String later)
+            throws Exception {
+        var id = first + copied + later;
+        var path = "/v1/cases/" + muleCase("OWN" + id, id, "10");
+        Function<String, String> onFreshView =
+                verb -> action(verb, ana.get(path + "/file").ok().get("seen"));
+        ana.post(path + "/actions", onFreshView.apply(first)).ok();
+        var copy = onFreshView.apply(copied);
+        var saved = ana.post(path + "/actions", copy).ok();
+        assertThat(ana.post(path + "/actions", copy).ok()).isEqualTo(saved);
+        ana.post(path + "/actions", onFreshView.apply(later)).ok();
+
+        ana.post(path + "/actions", copy).isProblem(409, "ana chose " + later);
+        assertThat(ana.get(path + "/file").ok().get("actions")).hasSize(3);
+    }
+
+    @Test
+    void aCaseCanBeTakenAndClosedFromOneView() throws Exception {
+        var path = "/v1/cases/" + muleCase("ONEVIEW", "one-view", "10") + "/actions";
+
+        ana.post(path, action("take", 0)).ok();
+        ana.post(path, action("confirm", 0)).ok();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"mule, flag_mule, unflag_mule", "exempt, exempt, unexempt"})
+    void aStaleActionUndoesNoLaterFlagWhoeverSetItAndHowever(String flag, String set, String clear) {
+        var account = "STALE-" + flag;
+        var path = "/v1/accounts/" + account + "/actions";
+        var asReferenceData = "{'subject':'%s','flag':'%s'}".formatted(account, flag);
+        admin.post("/v1/accounts", "{'account':'" + account + "'}").ok();
+        admin.post("/v1/flags", asReferenceData).ok();
+        ana.post(path, action(clear, 0)).isProblem(409, "as reference data");
+
+        var copy = action(clear, neighbours("account", account).get("seen"));
+        var saved = ana.post(path, copy).ok();
+        assertThat(ana.post(path, copy).ok()).isEqualTo(saved);
+        ana.post(path, action(set, saved.get("position"))).ok();
+        ana.post(path, copy).isProblem(409, "ana chose " + set);
+
+        var second = action(clear, neighbours("account", account).get("seen"));
+        ana.post(path, second).ok();
+        admin.post("/v1/flags", asReferenceData).ok();
+        ana.post(path, second).isProblem(409, "as reference data");
+        assertThat(neighbours("account", account).at("/account/flags")).isEqualTo(tree("['" + flag + "']"));
+    }
+
+    private static String action(String verb, Object seen) {
+        return "{'action':'%s','why':'a reason','seen':%s}".formatted(verb, seen);
     }
 
     @Test

@@ -15,6 +15,7 @@ import ringwatch.client.ClientSettings;
 import ringwatch.client.Reply;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What was stored in each format must keep opening. A failure here asks for a migration, not for a new archive. */
 @ParameterizedClass
@@ -59,7 +60,15 @@ class StoredClusterIT {
         assertThat(answers.required("/v1/alerts").required("items"))
                 .map(alert -> alert.required("id").asString())
                 .containsExactlyInAnyOrder("R3/ring", "N1/mule", "N2/near_mule", "F2/high_risk_flow", "N3/mule");
-        answers.forEachEntry((path, then) -> assertHasAllOf(then, get(cluster, path), path));
+        answers.forEachEntry((path, then) -> {
+            var now = get(cluster, path);
+            // An account's `seen` has come to cover the flags that no action set.
+            if (then instanceof ObjectNode around && around.has("seen") && around.has("account")) {
+                assertThat(now.required("seen").asLong())
+                        .isGreaterThanOrEqualTo(around.remove("seen").asLong());
+            }
+            assertHasAllOf(then, now, path);
+        });
 
         assertThat(as("bank", cluster, "/v1/transfers/B1")
                         .json()
