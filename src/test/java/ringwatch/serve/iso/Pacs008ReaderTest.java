@@ -170,6 +170,16 @@ class Pacs008ReaderTest {
     }
 
     @Test
+    @KnownBug("equal payments in two pacs.008 messages with one TxId and one CreDtTm are taken for one")
+    void equalPaymentsUnderOneIdInTwoMessagesAreNoResendsOfEachOther() {
+        var payment = transaction("SHOP", "900");
+        var first = read(document("M1", payment.replace("NOTPROVIDED", "INVOICE-1")));
+        var second = read(document("M2", payment.replace("NOTPROVIDED", "INVOICE-2")));
+
+        assertThat(second.getFirst().repeats(first.getFirst())).isFalse();
+    }
+
+    @Test
     void aTransactionMayBeSentAgainAtAnyPlaceButNotUnderALaterHeader() {
         var all = IntStream.range(0, 10_000)
                 .mapToObj(i -> transaction("T" + i, "5"))
