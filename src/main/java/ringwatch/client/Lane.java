@@ -86,6 +86,8 @@ final class Lane extends VerticleBase {
                 .setHttp2ClearTextUpgrade(false)
                 .setHttp2ConnectionWindowSize(WINDOW_BYTES)
                 .setConnectTimeout(CONNECT_LIMIT_MILLIS)
+                // Closing drops what is unsent, so that no change that was given up arrives after a newer one.
+                .setSoLinger(0)
                 .setSsl("https".equals(settings.nodes().getFirst().getScheme()))
                 .setSslEngineOptions(new OpenSSLEngineOptions())
                 .setUseAlpn(true);

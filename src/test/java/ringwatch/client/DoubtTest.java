@@ -2,10 +2,17 @@ package ringwatch.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.vertx.core.Handler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +44,24 @@ class DoubtTest {
         try (var node = new FakeNode(call -> call.answer(calls.getAndIncrement() == 0 ? 504 : 404, "{}"));
                 var client = new RingwatchClient(FakeNode.settings(node))) {
             assertThat(client.call(Call.delete("/v1/tokens/1")).join().status()).isEqualTo(504);
+        }
+    }
+
+    /** After a plain close, the kernel would go on trying to deliver a change that was given up, also after the program's end. */
+    @Test
+    void closingTheClientResetsItsConnections() throws IOException {
+        try (var door = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            var url = URI.create("http://127.0.0.1:" + door.getLocalPort());
+            var client = new RingwatchClient(new ClientSettings(List.of(url), "secret", Optional.empty()));
+            var _ = client.post("/v1/retention", "{}");
+            try (var connection = door.accept()) {
+                var bytes = connection.getInputStream();
+                assertThat(bytes.read()).isNotNegative();
+
+                client.close();
+
+                assertThatThrownBy(bytes::readAllBytes).isInstanceOf(SocketException.class);
+            }
         }
     }
 

@@ -1,16 +1,20 @@
 package ringwatch.serve.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import ringwatch.KnownBug;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Receipt;
@@ -49,5 +53,23 @@ class HangUpTest {
 
         Served.await(() -> !author.join().isWaiting().getAsBoolean());
         client.close().await();
+    }
+
+    /** After an outage, TCP delivers what a closed socket still held, and the close only a round trip later. */
+    @Test
+    @KnownBug("A change that the network holds up is saved when it arrives, however long ago its sender gave up")
+    void aChangeThatTheNetworkHeldUpUndoesNoNewerOne() throws IOException {
+        var removal = "{\"country\":\"IR\",\"remove\":true}";
+        try (var node = new Served();
+                var heldUp = Served.open(
+                        node.admin, "POST /v1/high-risk", "Content-Length: " + removal.length() + "\r\n\r\n")) {
+            node.admin.post("/v1/high-risk", "{'country':'IR'}").ok();
+            var newer = node.node.saved.getLast();
+
+            heldUp.getOutputStream().write(removal.getBytes(UTF_8));
+            var _ = Served.replies(heldUp).readLine();
+
+            assertThat(node.node.saved).endsWith(newer);
+        }
     }
 }
