@@ -4,17 +4,31 @@
 
 | Cause | Fix |
 | --- | --- |
-| A search's allowance falls to 2,048 units as its sender has more under way. A cheap one then queued, first in and first out, behind searches of 262,144 units | A level of 65,536 units, which is what a search may do alone. A sender's lower levels go first, and its larger searches rest while any waits there |
-| The prover took 16 parts in 17 of the time, and began again for each search, though one payment back dooms every try | It gets half while cheap searches step, and once a try has failed |
-| The quota counted 1,024 searches, or 64 old ones | Also the work queued at the new level: their count times what the last few took, up to 2.5 million units |
+| A search's allowance falls to 2,048 units as its sender has more under way. A cheap one then queued, first in and first out, behind searches of 262,144 units | The first level allows 65,536 units, which is what a search may do alone. It goes first, and the sender's larger searches rest while any waits there |
+| The prover took 16 parts in 17 of the time, and no search stepped while it waited for an answer. It began again for each search, though one payment back dooms every try | Cheap searches never wait for it. It gets as much as they do, and an eighth of that once a try has failed |
+| The quota counted 1,024 searches, or 64 old ones | Also the time that the first level's queue would take, by what its last leases took: 2.5 s |
 | Takeover ran each search twice: 833 searches for 435 timeouts | A status names the positions of its hard searches. Only a node with fewer than eight of that sender's takes one of those over, so a lost or stuck one is still rescued |
 
-**Wrong guesses.** The new test kept taking 14 million units where 6 were due. I blamed the larger searches' steps between the cheap ones' answers, and then the prover's free turns. Both were real, and neither moved the figure by much.
-A trace showed the cause: a search's last cheap step was paid to the prover at the rate of the level that the step had just moved it to.
+## What was tried
 
-My first quota was a count of 24 at that level. An independent tester (a model) of these fixes then got a bank refused with one request of 60 searches that took about a second together.
+Each row is the tester's case on five real nodes with six cores, on a machine that others kept overloaded. Noise is large, and most rows are one run.
 
-**Tests.** `HardSearchesTest.aRingThatIsCheapToFindWaitsForNoSearchThatHasProvedLarge` and `aSenderIsOverItsQuotaBeforeItsCheapRingsWouldWaitTooLong`, and the story `nodesThatAreBusyWithASendersHardSearchesDoNotRunEachOthersAgain`.
+| Levels and quota | Hopeless payments let in, of 500 | Ring alerts over 5 s | Slowest |
+| --- | --- | --- | --- |
+| Before | 419, 350 | 15 of 16, 10 of 13 | Over 40 s |
+| A level of 65,536 after that of 16,384, and at most 24 searches in it | 96 (of 620) | 2 of 5 | 19.9 s |
+| The same, and a prover that has failed gets only half | 80 | 0 of 3 | 1.4 s |
+| At most 2.5 million units in it, by what the last searches took | 310, 431 | 9 of 14, 10 of 17 | Over 40 s, 36 s |
+| One cheap level, and 2.5 s by the leases that have ended | 385 | 13 of 16 | Over 40 s |
+| The same, by the oldest lease until one has ended, and no waiting for the prover | 92 | 0 of 5 | 3.5 s |
 
-**Cost.** A bank is refused sooner: on real nodes, under the first quota, 96 of its 620 hopeless payments got in, where 419 of 501 had. A large search starts afresh once more, which adds up to 65,536 units. A status carries up to 4,096 positions for each sender with hard searches.
-A ring that needs more than 65,536 units still waits for the large searches ahead of it.
+The count of 24 had to go: an independent tester (a model) of this fix got a bank refused with one request of 60 searches that took a second together.
+
+**Wrong guesses.** I took a unit to cost half a microsecond, as the pace does. A trace showed that a lease is bound by its round trips, and took 0.4 to 0.8 s there. So only measured time can say when 5 s are at risk.
+The trace also showed that with two cheap levels the second never stepped while the first had a queue, so it measured nothing. And in the unit test, a search's last cheap step was paid to the prover at the rate of the level that it had just moved to.
+
+**Tests.** `HardSearchesTest.aRingThatIsCheapToFindWaitsForNoSearchThatHasProvedLarge` and `aSenderIsOverItsQuotaBeforeItsCheapRingsWouldWaitTooLong`.
+The stories `nodesThatAreBusyWithASendersHardSearchesDoNotRunEachOthersAgain` and `oneRequestOfSearchesThatTakeASecondTogetherPutsNobodyOverAQuota` were not run on the old code.
+
+**Cost.** A bank with a flood of hard searches is refused much sooner. A search of under 16,384 units now queues with those of 65,536. A status carries up to 4,096 positions for each sender with hard searches.
+A ring that needs more than 65,536 units still waits for the large searches ahead of it, and so does one behind a burst that came before the refusals could begin.

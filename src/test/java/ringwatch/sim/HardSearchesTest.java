@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -162,6 +163,26 @@ class HardSearchesTest {
         cluster.runFor(ofSeconds(5));
 
         assertThat(cluster.alertsFor(easy)).hasSize(1);
+    }
+
+    @Test
+    void oneRequestOfSearchesThatTakeASecondTogetherPutsNobodyOverAQuota() {
+        loadCrowds("F", CHUNK_PAIRS);
+        loadBridge("F", CHUNK_PAIRS, 1000);
+        cluster.runUntilCalm();
+        cluster.flood(1, ofSeconds(10));
+
+        var request = Stream.generate(() -> closing("bank", "F", CHUNK_PAIRS))
+                .limit(60)
+                .toList();
+        cluster.clients.submitOnce("bank", cluster.leader(), request, 0, _ -> {});
+
+        var reported = new ArrayList<HardChecks>();
+        for (int look = 0; look < 100; look++) {
+            cluster.runFor(ofMillis(20));
+            hardChecks().forEach(reported::add);
+        }
+        assertThat(reported).anyMatch(hard -> hard.count() >= 24).noneMatch(HardChecks::overQuota);
     }
 
     @Test

@@ -10,6 +10,9 @@ final class HardSearch {
     /** The level of a search that still runs beside the ordinary checks. */
     static final int QUICK = -1;
 
+    /** The level that allows what a search may do alone beside the ordinary checks. */
+    static final int CHEAP = 0;
+
     final SenderShare share;
     final Reader reader;
 
@@ -22,6 +25,7 @@ final class HardSearch {
     int level = QUICK;
     boolean leased;
     long hardSinceNanos;
+    long leasedNanos;
 
     /** Since the search last started. */
     long work;

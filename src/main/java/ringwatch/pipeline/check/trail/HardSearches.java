@@ -24,7 +24,7 @@ import ringwatch.cluster.reads.Reads;
  * that allows it more work. Only searches with a lease hold trails, so leases bound the memory. One that outgrows its level moves
  * up, and forgets again unless a lease is free there. It never loses a lease in any other way, so every search ends. Leased
  * searches take one step at a time at a fixed pace: first the sender that has had least, and of its searches the one at the lowest level that
- * has done least. The first levels are <em>cheap</em>: they allow what a search may do alone beside the ordinary checks. So a ring that is cheap to find
+ * has done least. The first level is <em>cheap</em>: it allows what a search may do alone beside the ordinary checks. So a ring that is cheap to find
  * waits for no search that has proved large. A sender's {@link Prover} gets more of its share the more searches it has.
  *
  * <p>For any thread. Steps run outside the lock, on the loop that {@link Reads#slowly} leads to.
@@ -60,18 +60,10 @@ public final class HardSearches {
      * @param maxTrails how many one search may remember, at 120 bytes each. One that reaches it may hold twice as many
      */
     record Limits(long freeWork, long quickWork, List<Level> levels, long maxTrails) {
-        boolean isCheap(int level) {
-            return levels.get(level).mostWork <= quickWork;
-        }
-
         /** All leases together hold at most what eight of the largest searches do, and get a quarter of the heap. */
         static Limits forHeap(long heapBytes) {
             var levels = List.of(
-                    new Level(16_384, 8),
-                    new Level(65_536, 4),
-                    new Level(262_144, 4),
-                    new Level(2_097_152, 2),
-                    new Level(Long.MAX_VALUE, 2));
+                    new Level(65_536, 8), new Level(262_144, 4), new Level(2_097_152, 2), new Level(Long.MAX_VALUE, 2));
             return new Limits(2048, 65_536, levels, Math.min(500_000, heapBytes / 4 / 8 / 240));
         }
     }
@@ -126,7 +118,7 @@ public final class HardSearches {
     /** For a search that has done its {@code freeWork}. Neither of its two ways on may refer to its trails. */
     synchronized HardSearch open(String sender, Reader reader, @Nullable Ends ends, Runnable afresh, Runnable nothing) {
         var share = shares.computeIfAbsent(
-                nameIn(shares, sender, HardChecks.MOST_SENDERS), name -> new SenderShare(name, limits));
+                nameIn(shares, sender, HardChecks.MOST_SENDERS), name -> new SenderShare(name, limits.levels.size()));
         var claim = new HardSearch(share, reader, ends, afresh, nothing);
         share.claims.add(claim);
         quickClaims++;
@@ -162,7 +154,7 @@ public final class HardSearches {
         if (claim.share.claims.remove(claim) && !claim.isHard()) {
             quickClaims--;
         } else {
-            claim.share.endLease(claim);
+            claim.share.endLease(claim, loop.nowNanos());
             stepping.request();
         }
     }
@@ -208,7 +200,7 @@ public final class HardSearches {
         if (!claim.isHard()) {
             onProvedHard(claim);
         }
-        share.endLease(claim);
+        share.endLease(claim, loop.nowNanos());
         do {
             claim.level++;
         } while (!isWorthAStart(claim));
@@ -222,9 +214,9 @@ public final class HardSearches {
         return claim.leased;
     }
 
-    /** A level must allow twice what was done, but the last cheap one takes all that fit, so that none of those is missed. */
+    /** A level must allow twice what was done, but the cheap one takes all that fit, so that none of those is missed. */
     private boolean isWorthAStart(HardSearch claim) {
-        return mostWork(claim) / (mostWork(claim) == limits.quickWork ? 1 : 2) >= claim.work;
+        return mostWork(claim) / (claim.level == HardSearch.CHEAP ? 1 : 2) >= claim.work;
     }
 
     private void onProvedHard(HardSearch claim) {
@@ -274,6 +266,7 @@ public final class HardSearches {
                 claim.leased = share.leased.add(claim);
                 claim.nextStep = claim.startAfresh;
                 claim.work = claim.chargedWork = 0;
+                claim.leasedNanos = loop.nowNanos();
             }
         }
     }

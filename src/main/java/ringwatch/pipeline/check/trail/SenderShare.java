@@ -1,10 +1,10 @@
 package ringwatch.pipeline.check.trail;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
@@ -19,16 +19,21 @@ final class SenderShare {
     private static final int MOST_OLD = 64;
 
     /**
-     * Or with about this much work queued at the last cheap level, which takes 2.5 s beside a prover. A ring that is cheap to find waits
-     * for it. The sender stays over until none is left, so that its larger searches get their turn.
+     * Or when its cheap level would take this long to empty, by what its last leases there took. A ring that is cheap to find waits
+     * that long. The sender stays over until none is left, so that its larger searches get their turn.
      */
-    private static final long MOST_CHEAP_WORK = 2_500_000;
+    private static final long MOST_CHEAP_NANOS = Nanos.millis(2500);
+
+    private static final int TIMED_LEASES = 15;
 
     private static final int MOST_POSITIONS = 4 * MOST_HARD;
     private static final long OLD_NANOS = Nanos.seconds(2);
 
     /** One proof may end all of a sender's searches, so its prover gets as much as each of them, up to this many. */
     private static final int MOST_PROVER_WEIGHT = 16;
+
+    /** At the cheap level alerts are due. There it gets as much as all the searches together, and once it has failed, so many times less. */
+    private static final int CHEAP_STEPS_FOR_FAILED_PROVER = 8;
 
     private static final long MOST_PROVER_CREDIT_NANOS = Nanos.seconds(1);
 
@@ -51,16 +56,13 @@ final class SenderShare {
     long lastHardNanos;
     private boolean overQuota;
 
-    /** What its latest searches have taken at the last cheap level, or 0 before the first. */
-    private long usualCheapWork;
+    /** How long its last leases at the cheap level took, oldest first. */
+    private final LongArrayList cheapLeaseNanos = new LongArrayList();
 
-    private final HardSearches.Limits limits;
-
-    SenderShare(String sender, HardSearches.Limits limits) {
-        this.limits = limits;
+    SenderShare(String sender, int levels) {
         this.sender = sender;
         this.waiting = Stream.<SequencedSet<HardSearch>>generate(LinkedHashSet::new)
-                .limit(limits.levels().size())
+                .limit(levels)
                 .toList();
     }
 
@@ -75,9 +77,6 @@ final class SenderShare {
     /** Of the searches that can take a step, the one at the lowest level that has done least. */
     @Nullable
     HardSearch nextReady() {
-        if (prover != null && prover.isAsking() && isProversTurn()) {
-            return null;
-        }
         HardSearch least = null;
         for (var claim : leased) {
             if (claim.nextStep != null
@@ -87,13 +86,13 @@ final class SenderShare {
                 least = claim;
             }
         }
-        return least == null || (!limits.isCheap(least.level) && hasCheapQueue()) ? null : least;
+        boolean largeMustWait = hasCheapQueue() || (prover != null && prover.isAsking() && isProversTurn());
+        return least == null || (least.level != HardSearch.CHEAP && largeMustWait) ? null : least;
     }
 
     /** While it has, its larger searches rest and its prover gets only what it has earned, even between the steps of the others. */
     boolean hasCheapQueue() {
-        return IntStream.range(0, waiting.size())
-                .anyMatch(level -> limits.isCheap(level) && !waiting.get(level).isEmpty());
+        return !waiting.get(HardSearch.CHEAP).isEmpty();
     }
 
     boolean isProversTurn() {
@@ -104,10 +103,11 @@ final class SenderShare {
         proverCreditNanos -= costNanos;
     }
 
-    /** The prover takes at most half of the time from the cheap levels, where alerts are due, and from all once it has failed. */
     void onSearchStepped(int level, long costNanos) {
-        boolean getsHalf = limits.isCheap(level) || (prover != null && prover.hasFailed());
-        long earned = costNanos * (getsHalf ? 1 : Math.min(claims.size(), MOST_PROVER_WEIGHT));
+        boolean hasFailed = prover != null && prover.hasFailed();
+        long earned = level == HardSearch.CHEAP
+                ? costNanos / (hasFailed ? CHEAP_STEPS_FOR_FAILED_PROVER : 1)
+                : costNanos * (hasFailed ? 1 : Math.min(claims.size(), MOST_PROVER_WEIGHT));
         proverCreditNanos = Math.min(proverCreditNanos + earned, MOST_PROVER_CREDIT_NANOS);
     }
 
@@ -116,10 +116,10 @@ final class SenderShare {
     }
 
     /** Takes a hard search from its lease or its queue. */
-    void endLease(HardSearch claim) {
-        if (claim.leased && claim.work > 0 && isAtLastCheapLevel(claim)) {
-            long work = Math.min(claim.work, limits.quickWork());
-            usualCheapWork = usualCheapWork == 0 ? work : (3 * usualCheapWork + work) / 4;
+    void endLease(HardSearch claim, long nowNanos) {
+        if (claim.leased && claim.level == HardSearch.CHEAP) {
+            cheapLeaseNanos.add(nowNanos - claim.leasedNanos);
+            cheapLeaseNanos.removeElements(0, Math.max(0, cheapLeaseNanos.size() - TIMED_LEASES));
         }
         if (claim.leased) {
             leased.remove(claim);
@@ -130,8 +130,17 @@ final class SenderShare {
         claim.nextStep = null;
     }
 
-    private boolean isAtLastCheapLevel(HardSearch claim) {
-        return limits.levels().get(claim.level).mostWork() == limits.quickWork();
+    /** By the median, so that a stall under a few leases counts for nothing. Until one has ended, by the age of the oldest. */
+    private long cheapQueueNanos(long nowNanos) {
+        long[] took = cheapLeaseNanos.longStream().sorted().toArray();
+        long leaseNanos = took.length > 0
+                ? took[took.length / 2]
+                : leased.stream()
+                        .filter(claim -> claim.level == HardSearch.CHEAP)
+                        .mapToLong(claim -> nowNanos - claim.leasedNanos)
+                        .max()
+                        .orElse(0);
+        return leaseNanos * waiting.get(HardSearch.CHEAP).size() / Math.max(1, leasedAt(HardSearch.CHEAP));
     }
 
     boolean rulesOut(@Nullable Ends ends) {
@@ -143,11 +152,10 @@ final class SenderShare {
         long old = hard.stream()
                 .filter(claim -> nowNanos - claim.hardSinceNanos >= OLD_NANOS)
                 .count();
-        long cheap = hard.stream().filter(this::isAtLastCheapLevel).count();
         int strictness = overQuota ? 2 : 1;
         overQuota = hard.size() * strictness >= MOST_HARD
                 || old * strictness >= MOST_OLD
-                || (overQuota ? cheap > 0 : cheap * usualCheapWork >= MOST_CHEAP_WORK);
+                || (overQuota ? hasCheapQueue() : cheapQueueNanos(nowNanos) >= MOST_CHEAP_NANOS);
         var positions = hard.stream()
                 .limit(MOST_POSITIONS)
                 .map(claim -> claim.reader.judged())

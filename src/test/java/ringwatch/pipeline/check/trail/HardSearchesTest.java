@@ -175,16 +175,6 @@ final class HardSearchesTest {
     }
 
     @Test
-    void oneRequestOfSearchesThatTakeASecondTogetherPutsNobodyOverAQuota() {
-        crowds("M", 1200, false);
-        begin(Stream.generate(() -> closing("M", 1200)).limit(60).toList());
-
-        runWhile(() -> ended.size() < 20 && bank.hard.status().stream().noneMatch(HardChecks::overQuota));
-
-        assertThat(bank.hard.status()).singleElement().matches(hard -> hard.count() >= 24 && !hard.overQuota());
-    }
-
-    @Test
     void onlyTheSenderWhoseSearchesBackUpIsOverItsQuotaAndOnlyWhileTheyDo() {
         bank.sendAs("flood");
         crowds("F", 3000, false);

@@ -68,7 +68,7 @@ final class RegionTest {
         var keys = new Keys(seed, 4);
         var bank = new Bank(keys, 1, 1, Bank.LIMITS, DeadEnds.Limits.DEFAULT);
         var prover = new Prover(keys, random.nextInt(8) == 0 ? 20 : 1000);
-        var share = new SenderShare("", Bank.LIMITS);
+        var share = new SenderShare("", 1);
         var open = new ArrayList<Ends>();
         var closed = new ArrayList<Ends>();
         var legs = new ArrayList<Subject>();
