@@ -109,6 +109,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 
 Each says who found it, how it showed, its cause, its fix, its test and its cost. The README lists those that are [still open](../README.md#known-issues).
 
+- [A change that the network held up undid a newer one, though its sender did as the manual said](bug-a-change-held-up-in-the-network.md)
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](bug-a-cheap-ring-behind-hard-searches.md)
 - [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
 - [A clock that stepped back and forth made a retention forget early](bug-a-flapping-clock-forgot-early.md)
@@ -125,6 +126,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The resend of a saved `unflag_mule` got 404](bug-a-resent-unflag-got-404.md)
 - [A restore brought back revoked tokens, and did not say so](bug-a-restore-revived-tokens-unsaid.md)
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
+- [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
 - [A start of all nodes waits for a dead member (open)](bug-a-start-waits-for-a-dead-member.md)
 - [During an import of flags, an analyst was told that a colleague had acted](bug-an-import-passed-for-a-colleague.md)
 - [An outage in which the log kept its leader counted as age](bug-an-outage-counted-as-age.md)
@@ -159,6 +161,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [One clock that was ahead for a moment moved all later stamps](bug-one-clock-moved-all-stamps.md)
 - [One `reopen` that reached two nodes at once counted twice](bug-one-reopen-counted-twice.md)
 - [Equal payments under one `TxId` all got `ACCP`, and a lone resend got `RJCT`](bug-one-txid-in-a-message.md)
+- [Only the edges' volume was watched, so a damaged node never healed](bug-only-the-edges-volume-was-watched.md)
 - [Some overload stories fail on other seeds (open)](bug-overload-stories-turn-on-their-seeds.md)
 - [A backup that no restore could load, and a rebuild that ended healthy nodes](bug-pages-from-unlike-copies.md)
 - [Promises of time that still miss (open)](bug-promises-of-time-that-still-miss.md)

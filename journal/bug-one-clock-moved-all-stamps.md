@@ -24,3 +24,5 @@ The same holds for stamps that an older release has already moved.
 **Tests.** `ClocksTest`, with what stays as a known bug.
 
 **Cost.** Eight bytes in each answer to a ping, and two medians of five for each entry.
+
+An independent tester (a model) of this fix read that the two medians are taken without a lock, so they could cross and make `Math.clamp` throw on an API thread. It was never seen, and has no test. They may now cross.

@@ -44,7 +44,8 @@ public final class ClusterClock {
         long own = ownMicros();
         long earliest = median(own, read -> read.wallMicros + NANOSECONDS.toMicros(nowNanos - read.answeredNanos));
         long latest = median(own, read -> read.wallMicros + NANOSECONDS.toMicros(nowNanos - read.askedNanos));
-        return Math.clamp(own, earliest, latest);
+        // A reading may be replaced between the two, so they can cross.
+        return Math.min(Math.max(own, earliest), latest);
     }
 
     /** Of two in the middle it takes the earlier, since that mistake passes. */

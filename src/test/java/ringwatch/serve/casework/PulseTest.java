@@ -40,6 +40,15 @@ class PulseTest {
                         new Pulse.Second(1001, 1, 1, 1, 1, 100, 100), new Pulse.Second(1002, 0, 0, 0, 0, 0, 0));
     }
 
+    @Test
+    void onlyTheLastFiveMinutesAreGiven() {
+        for (long second = 1000; second <= 1400; second++) {
+            apply(second * 1_000_000);
+        }
+
+        assertThat(pulse.before(1_401_000_000L)).hasSize(300).endsWith(new Pulse.Second(1399, 0, 0, 0, 0, 0, 0));
+    }
+
     private void apply(long wallMicros, Proposal... proposals) {
         pulse.onApplied(
                 wallMicros,
