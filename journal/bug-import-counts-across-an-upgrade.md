@@ -20,3 +20,6 @@ One that certainly was never saved is saved. One that may have been removed or f
 
 **Cost.** Such a file is read twice, with one request for each doubtful row. A file with `--decimal-mark` or `--date-order` is hashed twice.
 Doubtful identifiers and countries are not looked up, only named.
+
+**A row was said to clash with itself.** An independent tester (a model) of these fixes saw in the code that the look-up ignored an account's former name, so a saved row was named as a taken id.
+Either name now matches. Test: `ImporterTest.knowsItsOwnRowUnderAnAccountsFormerName`.

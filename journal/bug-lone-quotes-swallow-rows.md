@@ -17,3 +17,8 @@ A true note gives one at most. With more than ten, the first line is refused and
 **Test.** `RecordsTest`, and `ImporterTest.savesTheRowsThatLoneQuotesHidFromAnEarlierRelease`.
 
 **Cost.** A valid file whose note imitates a row needs `--quotes csv`. One whose note imitates ten rows or more is misread without it, with exit status 1.
+
+**The fix refused a true address.** An independent tester (a model) of these fixes put the address above into `accounts.csv`, which has no telling column, and the row was refused.
+Words such as `Flat 2` are now no account if the record's own account has no space. Test: `RecordsTest.aLineOfAnAddressIsNoAccountUnlessTheAccountsHaveSpacesToo`.
+The price: where lone quotes enclose only accounts that are such words, below one that is not, they are read as the one cell that CSV says they are.
+A second line such as `Leeds,LS1,UK` has just the bytes of a row, and still needs `--quotes csv` (`anAddressWithTheShapeOfARowIsOneCell`, expected to fail). Trusting it would lose rows in silence again.

@@ -12,3 +12,6 @@ Any `#` with letters was weighed as an error, and dropped for the same reason.
 **Test.** `NamesTest`, `NameCellsTest`, and `Pacs008ReaderTest.neitherAMarkForNoBicNorAClearingSystemWithoutACountryGivesOne`.
 
 **Cost.** Links that are stored stay until they are removed, so a removal now takes any identifier. A pacs.008 that was saved with the country `VA` or `TG` conflicts with its resend.
+
+**The fix dropped two people.** An independent tester (a model) of these fixes found that the customers `Nat` and `Blank` were taken for none, and that a restore erased their links.
+The list had pandas' `NaT` and the word `blank` in any letter case. They now count only as written. Test: `NameCellsTest.aPersonsNameIsNoMarkForNone`.

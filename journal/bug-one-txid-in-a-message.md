@@ -15,3 +15,6 @@ Matching the second only at its exact place was weighed, and dropped: in a parti
 
 **Cost.** `resend_time` has two more values, since `submit` sends a message as JSON. The reader holds a message's ids. Nothing stored changes.
 A refused second payment that is sent alone looks just like a resend of the first, as `EndToEndId` is not stored.
+
+**The fix rejected a saved payment.** An independent tester (a model) of these fixes sent an invalid transaction and then a valid one with its `TxId`. The second was saved, and got 409 when the message came again,
+because the invalid one had claimed the id. Now only a valid one does, so `submit` parses each transaction of a message too. Test: `Pacs008ReaderTest.anInvalidTransactionLeavesItsIdToTheNext`.

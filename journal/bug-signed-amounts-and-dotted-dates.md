@@ -13,3 +13,6 @@ except between commas in a currency with three decimals, where it is the form th
 
 **Cost.** A file with no amounts but such as `3.000` and `250` needs `--decimal-mark`. A date with dots that reads both ways costs one more pass over the file.
 History that was misread stays. Importing its file again names each such row as a taken id.
+
+**The fix trusted a slip.** An independent tester (a model) of these fixes suspected that one `06.13.2026` turned a file's other dates with dots month-first, and it did, if none of them had a day past 12.
+Such a date now only casts doubt: those that read both ways need `--date-order`. `TableTest`'s case of dates with dots expected the guess, and now expects the refusal.

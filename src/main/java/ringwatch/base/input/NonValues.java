@@ -16,8 +16,11 @@ public final class NonValues {
 
     /** These may be an account's id, but nobody shares them with a stranger on purpose. */
     private static final Set<String> NO_DETAILS = words("""
-            NA NAT BLANK EMPTY MISSING NODATA NOTKNOWN NOTSET NOTGIVEN UNAVAILABLE UNSPECIFIED N/D N.D. N/V K.A. KEINE
+            NA EMPTY MISSING NODATA NOTKNOWN NOTSET NOTGIVEN UNAVAILABLE UNSPECIFIED N/D N.D. N/V K.A. KEINE
             KEINEANGABE UNBEKANNT N.V.T. ONBEKEND INCONNU NÉANT NONRENSEIGNÉ DESCONOCIDO DESCONHECIDO SCONOSCIUTO""");
+
+    /** Likewise, but only as written here: {@code Nat} and {@code Blank} are people. */
+    private static final Set<String> NO_DETAILS_AS_WRITTEN = words("NaT blank");
 
     /** In any language, as {@code #N/A}, {@code #DIV/0!}, {@code #WERT!} or {@code #¿NOMBRE?}; or a cell too narrow. */
     private static final Pattern SPREADSHEET_ERROR =
@@ -91,7 +94,10 @@ public final class NonValues {
 
     /** Where a value is often missing, more words mean that, such as R's bare {@code NA}. Elsewhere it is Namibia. */
     public static boolean isNoDetail(String text) {
-        return isNone(text) || isAmong(NO_DETAILS, text) || FILLER.matcher(text).matches();
+        return isNone(text)
+                || isAmong(NO_DETAILS, text)
+                || NO_DETAILS_AS_WRITTEN.contains(unpadded(text))
+                || FILLER.matcher(text).matches();
     }
 
     /** Such as {@code 1.23457E+17}. A hexadecimal id such as {@code 8000E12} has neither the point nor the sign. */

@@ -42,8 +42,10 @@ final class RequestRows<T> {
         return batch;
     }
 
-    void add(Fields row) {
+    /** Returns whether the row is good. */
+    boolean add(Fields row) {
         add(row, () -> row);
+        return lines.getLast().fault() == null;
     }
 
     /** Those of the good rows, in order. */

@@ -149,8 +149,8 @@ final class TransferRoutes {
     private static Function<List<Outcome>, Reply> readXml(byte[] message, RequestRows<Transfer> batch) {
         var transactions = new ArrayList<Transaction>();
         int version = Pacs008Reader.read(new ByteArrayInputStream(message), transaction -> {
-            batch.add(transaction);
             transactions.add(transaction);
+            return batch.add(transaction);
         });
         return outcomes -> {
             var id = UUID.randomUUID().toString().replace("-", "");

@@ -11,7 +11,7 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
@@ -27,15 +27,15 @@ public final class Pacs008Reader {
     private static final XMLInputFactory FACTORY = factory();
 
     private final XmlEvents xml;
-    private final Consumer<Transaction> each;
+    private final Predicate<Transaction> each;
 
-    /** The end-to-end id of the first transaction with each id. */
+    /** The end-to-end id of the first valid transaction with each id. */
     private final Map<String, String> firsts = new HashMap<>();
 
     private int version;
     private int transactions;
 
-    private Pacs008Reader(XmlEvents xml, Consumer<Transaction> each) {
+    private Pacs008Reader(XmlEvents xml, Predicate<Transaction> each) {
         this.xml = xml;
         this.each = each;
     }
@@ -44,10 +44,11 @@ public final class Pacs008Reader {
      * Hands over the transactions in order. A later part of the document may still turn out bad, so act on them only
      * after this returns.
      *
+     * @param each says whether the transaction is valid. One that is not leaves its id to a later one
      * @return the version that the message's namespace names, such as 8 for pacs.008.001.08, which is also the default
      * @throws BadInput if the document is not well formed, or does not hold exactly one message with a transaction
      */
-    public static int read(InputStream document, Consumer<Transaction> each) {
+    public static int read(InputStream document, Predicate<Transaction> each) {
         try {
             return new Pacs008Reader(new XmlEvents(FACTORY.createXMLStreamReader(document)), each).readEnvelope();
         } catch (XMLStreamException | WstxLazyException e) {
@@ -83,22 +84,22 @@ public final class Pacs008Reader {
             }
             switch (xml.getLocalName()) {
                 case "GrpHdr" -> header = readHeader();
-                case "CdtTrfTxInf" -> {
-                    var parts = Parts.read(xml);
-                    each.accept(new Transaction(header, parts, ++transactions, reusesId(parts)));
-                }
+                case "CdtTrfTxInf" -> handOver(header, Parts.read(xml));
                 default -> xml.skipElement();
             }
         }
     }
 
     /** A {@code TxId} may be a shop's fixed code. A UETR is one payment's, so with the same end-to-end id it is only repeated. */
-    private boolean reusesId(Parts parts) {
+    private void handOver(Parts header, Parts parts) {
         var uetr = parts.firstValue(Part.UETR);
         var id = uetr != null ? uetr : parts.firstValue(Part.TRANSACTION_ID);
         var endToEnd = Objects.requireNonNullElse(parts.firstValue(Part.END_TO_END_ID), "");
-        var first = id == null ? null : firsts.putIfAbsent(id, endToEnd);
-        return first != null && (uetr == null || !first.equals(endToEnd));
+        var first = id == null ? null : firsts.get(id);
+        boolean reusesId = first != null && (uetr == null || !first.equals(endToEnd));
+        if (each.test(new Transaction(header, parts, ++transactions, reusesId)) && id != null) {
+            firsts.putIfAbsent(id, endToEnd);
+        }
     }
 
     private Parts readHeader() throws XMLStreamException {

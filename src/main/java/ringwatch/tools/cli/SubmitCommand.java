@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import ringwatch.base.input.EventParser;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
@@ -27,8 +28,9 @@ final class SubmitCommand extends Printing implements Callable<Integer>, Submitt
     @Override
     public Integer call() throws IOException {
         try (var client = RingwatchClient.staying(dir.clientSettings())) {
-            return new Submitter(client, file, this)
-                            .submit(files.options(dir.folder().config().currency()))
+            var config = dir.folder().config();
+            return new Submitter(client, new EventParser(config.currency(), config.zone()), file, this)
+                            .submit(files.options(config.currency()))
                     ? 0
                     : 1;
         }

@@ -41,7 +41,9 @@ final class DataSetFolder {
 
     private static boolean isOf(FileKind kind, Path file) {
         var name = Header.normal(kind.fileName());
-        return nameOf(file).equals(name) || nameOf(file).equals(name + ".gz");
+        // A mark before or after the name, as in _flags.csv, is how people set a file aside.
+        return (nameOf(file).equals(name) || nameOf(file).equals(name + ".gz"))
+                && String.valueOf(file.getFileName()).matches("\\p{L}[^.]*\\p{L}\\..*");
     }
 
     private static String nameOf(Path file) {

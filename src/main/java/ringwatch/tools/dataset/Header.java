@@ -14,13 +14,15 @@ import ringwatch.tools.dataset.ReadOptions.Quotes;
 /**
  * The line of a CSV file that names its columns.
  *
- * @param afterBlank a blank line stands above it
+ * @param above the last line before it that is not blank, or 0
+ * @param nextHeader the line on which another table is known to start, or 0
  * @param names as they are written
  * @param sources one for each of the kind's columns
  */
-record Header(long line, boolean afterBlank, char separator, List<String> names, List<Source> sources) {
+record Header(long line, long above, long nextHeader, char separator, List<String> names, List<Source> sources) {
     private static final String SEPARATORS = ",;\t|";
     private static final String BYTE_ORDER_MARK = "\uFEFF";
+    private static final String PIVOT_FILTER = "(All)";
     private static final int MAX_LINES_ABOVE = 50;
 
     /** The line that, under some separator, names every required column. What stands above it is a title. */
@@ -38,7 +40,12 @@ record Header(long line, boolean afterBlank, char separator, List<String> names,
                 .thenComparingInt(h -> -h.names.size()));
         var header = candidates.getFirst();
         for (var later : candidates) {
-            if (later.isComplete(kind) && later.makesATitleOf(header)) {
+            if (later.isComplete(kind) && later.isRivalOf(header)) {
+                if (!header.isTitleOf(later)) {
+                    header = new Header(
+                            header.line, header.above, later.line, header.separator, header.names, header.sources);
+                    break;
+                }
                 header = later;
             }
         }
@@ -88,16 +95,21 @@ record Header(long line, boolean afterBlank, char separator, List<String> names,
             throws IOException {
         var found = new ArrayList<Header>();
         try (var lines = new CsvLines(file, separator, false, Quotes.CSV)) {
-            long below = 1;
+            long above = 0;
             for (int i = 0; i <= MAX_LINES_ABOVE; i++) {
                 var line = lines.next();
                 if (line == null) {
                     break;
                 }
                 if (line.problem() == null) {
-                    found.add(of(line, line.number() > below, separator, kind, mapping));
+                    found.add(of(line, above, separator, kind, mapping));
                 }
-                below = line.runsOn() ? Long.MAX_VALUE : line.number() + 1;
+                above = line.number()
+                        + (line.runsOn()
+                                ? Stream.of(line.cells())
+                                        .mapToLong(cell -> (cell + " ").lines().count() - 1)
+                                        .sum()
+                                : 0);
             }
         } catch (BadInput e) {
             // Below a header, the reading that counts stops at the same place, and says why after the rows before it.
@@ -109,7 +121,7 @@ record Header(long line, boolean afterBlank, char separator, List<String> names,
     }
 
     private static Header of(
-            CsvLines.Line line, boolean afterBlank, char separator, FileKind kind, Map<String, String> mapping) {
+            CsvLines.Line line, long above, char separator, FileKind kind, Map<String, String> mapping) {
         var names = normal(List.of(line.cells()));
         var mapped = kind.columns().stream()
                 .map(column -> mapping.containsKey(column) ? Source.of(mapping.get(column), names) : Source.NONE)
@@ -125,15 +137,20 @@ record Header(long line, boolean afterBlank, char separator, List<String> names,
                 sources.set(i, Source.of(column, names));
             }
         }
-        return new Header(line.number(), afterBlank, separator, List.of(line.cells()), List.copyOf(sources));
+        return new Header(line.number(), above, 0, separator, List.of(line.cells()), List.copyOf(sources));
     }
 
-    /** A report's filter, such as {@code Account,(All)}, can name all that a file needs. */
-    private boolean makesATitleOf(Header earlier) {
+    /** A report's filter can name all that a file needs. Lines below any other complete header may be its rows. */
+    private boolean isTitleOf(Header later) {
+        return later.above == line || (names.size() > 1 && names.get(1).strip().equals(PIVOT_FILTER));
+    }
+
+    /** Whether this is a header too, and no row that happens to hold a column's name. */
+    private boolean isRivalOf(Header earlier) {
         return line > earlier.line
                 && (known() > earlier.known()
                         || (known() == earlier.known()
-                                && afterBlank
+                                && line > above + 1
                                 && !normal(names).equals(normal(earlier.names))));
     }
 

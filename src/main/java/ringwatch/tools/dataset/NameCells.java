@@ -31,15 +31,16 @@ final class NameCells {
         return COLUMNS.contains(column);
     }
 
-    /** Looks at each part between colons, as of {@code bank:number} or {@code kind:value}. */
+    /** Also looks at each side of {@code bank:number} or {@code kind:value}. Any other colon may be that of a time or a version. */
     static void requireUnchanged(String column, String cell) {
         if (!mayBeChanged(cell)) {
             return;
         }
+        int sides = column.equals("id") || column.equals("value") ? 1 : 2;
         for (var change : CHANGES) {
             var form = change.form.asMatchPredicate();
             if (form.test(NonValues.unpadded(cell))
-                    || Arrays.stream(cell.split(":", -1))
+                    || Arrays.stream(cell.split(":", sides))
                             .map(NonValues::unpadded)
                             .anyMatch(form)) {
                 throw new BadInput(column, cell, change.cure);

@@ -24,6 +24,8 @@ final class Records implements Closeable {
     /** Banks pass on a few hundred characters of a payer's text. */
     private static final int MAX_ROWS_IN_A_NOTE = 10;
 
+    private static final Pattern WORDS = Pattern.compile("\\p{Ll}{2}\\.? \\S|\\S \\p{L}\\p{Ll}{2}");
+
     private final DataFile file;
     private final FileKind kind;
     private final Header header;
@@ -81,7 +83,8 @@ final class Records implements Closeable {
     private boolean refuseIfRows(Line record) {
         var inner = linesOf(record);
         long rows = inner.stream()
-                .filter(line -> line.number() == header.line() || looksLikeRow(line))
+                .filter(line ->
+                        line.number() == header.line() || (looksLikeRow(line) && !hasWordsForAccount(line, record)))
                 .count();
         if (rows > MAX_ROWS_IN_A_NOTE) {
             refused.add(lines.refuse(record.number()));
@@ -133,9 +136,17 @@ final class Records implements Closeable {
                         || header.cells().noneMatch(cell -> cell.in(line).matches(" +\\S.*")));
     }
 
+    /** An address's {@code Flat 2} is no account in a file whose accounts have no spaces. */
+    private boolean hasWordsForAccount(Line line, Line record) {
+        var account = header.sources().getFirst();
+        return kind == FileKind.ACCOUNTS
+                && WORDS.matcher(account.read(line, ":")).find()
+                && !account.read(record, ":").strip().contains(" ");
+    }
+
     /** Files that were joined have a header each. */
     private boolean repeatsHeader(Line line) {
-        if (!header.isLike(line)) {
+        if (line.number() != header.nextHeader() && !header.isLike(line)) {
             return false;
         } else if (!header.isSameAs(line)) {
             throw new BadInput(file.at(line.number()) + "reading stops here: this is a header, and not the same as that"

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.Accounts;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -76,8 +77,8 @@ final class StoredRows {
             return State.NEVER_SAVED;
         }
         var stored = reply.orThrow().json();
-        boolean isSame = has(stored, "payer", transfer.payer())
-                && has(stored, "payee", transfer.payee())
+        boolean isSame = hasAccount(stored, "payer", transfer.payer())
+                && hasAccount(stored, "payee", transfer.payee())
                 && has(stored, "time", Times.format(transfer.timeMicros()))
                 && has(stored, "payee_country", transfer.payeeCountry())
                 && new BigDecimal(stored.required("amount").asString())
@@ -109,6 +110,12 @@ final class StoredRows {
                         .valueStream()
                         .anyMatch(set -> set.asString().equals(label));
         return isSet == flag.remove() ? State.UNKNOWN : State.SAVED;
+    }
+
+    /** The cluster saves an account under its former name if it knows that one. */
+    private static boolean hasAccount(JsonNode stored, String field, Name account) {
+        return has(stored, field, account)
+                || has(stored, field, Accounts.formerName(account).orElse(account));
     }
 
     private static boolean has(JsonNode stored, String field, @Nullable Object value) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.EventParser;
 import ringwatch.base.loop.Nanos;
 import ringwatch.client.CallFailed;
 import ringwatch.client.RingwatchClient;
@@ -33,14 +34,16 @@ public final class Submitter {
     }
 
     private final RingwatchClient client;
+    private final EventParser parser;
     private final DataFile file;
     private final Listener listener;
     private final List<Entry> batch = new ArrayList<>();
     private int batchBytes;
     private boolean clean = true;
 
-    public Submitter(RingwatchClient client, Path file, Listener listener) throws IOException {
+    public Submitter(RingwatchClient client, EventParser parser, Path file, Listener listener) throws IOException {
         this.client = client;
+        this.parser = parser;
         this.file = new DataFile(file);
         this.listener = listener;
     }
@@ -48,7 +51,7 @@ public final class Submitter {
     /** Tells whether every transfer was saved. */
     public boolean submit(ReadOptions options) {
         try {
-            new TransferReader(file, this::add, listener::problem).read(options);
+            new TransferReader(file, parser, this::add, listener::problem).read(options);
         } catch (BadInput e) {
             flush();
             throw e;

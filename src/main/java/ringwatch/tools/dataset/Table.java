@@ -243,7 +243,9 @@ final class Table {
             if (parts != null && !NameCells.isPresent(name, parts)) {
                 return "";
             } else if (NameCells.isName(name) && !cell("remove").strip().equalsIgnoreCase("true")) {
-                NameCells.requireUnchanged(name, text);
+                for (var cell : parts == null ? List.of(text) : parts) {
+                    NameCells.requireUnchanged(name, cell);
+                }
                 if (text.startsWith("\"") && quotes.equals(Optional.of(Quotes.NONE))) {
                     throw new BadInput(name, text, "no quote before it, since quotes are read as text");
                 }

@@ -35,7 +35,7 @@ final class TimeCells {
 
     private final Spelling<DateOrder> order;
 
-    /** Dates with dots have the day first, unless they themselves or the user say otherwise. */
+    /** Dates with dots have the day first, unless they themselves cast doubt on it or the user says otherwise. */
     private final Spelling<DateOrder> dottedOrder;
 
     private final Optional<EpochUnit> unit;
@@ -126,14 +126,19 @@ final class TimeCells {
 
     private boolean dayFirst(String text, boolean isDotted, int first, int second) {
         boolean bothWays = readsBothWays(first, second);
-        var known = !bothWays
-                ? order.stated()
-                : isDotted ? dottedOrder.convention(Optional.of(DateOrder.DMY)) : order.convention(Optional.empty());
+        var known = !bothWays ? order.stated() : isDotted ? dottedConvention() : order.convention(Optional.empty());
         if (known.isEmpty() && bothWays) {
             throw new BadInput("time: in \"" + BadInput.shown(text)
                     + "\" the day or the month may come first. Give --date-order dmy or --date-order mdy");
         }
         return known.map(DateOrder.DMY::equals).orElse(first > MONTHS);
+    }
+
+    /** A date with dots and the month first is as likely a slip as the file's way, so it settles nothing. */
+    private Optional<DateOrder> dottedConvention() {
+        return dottedOrder
+                .stated()
+                .or(() -> dottedOrder.convention(Optional.of(DateOrder.DMY)).filter(DateOrder.DMY::equals));
     }
 
     private static Optional<String> write(Matcher parts, int month, int day) {

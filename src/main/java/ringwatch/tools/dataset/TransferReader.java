@@ -32,11 +32,13 @@ final class TransferReader {
     record Entry(String place, byte[] json, @Nullable String answer) {}
 
     private final DataFile file;
+    private final EventParser parser;
     private final Consumer<Entry> each;
     private final Consumer<String> notes;
 
-    TransferReader(DataFile file, Consumer<Entry> each, Consumer<String> notes) {
+    TransferReader(DataFile file, EventParser parser, Consumer<Entry> each, Consumer<String> notes) {
         this.file = file;
+        this.parser = parser;
         this.each = each;
         this.notes = notes;
     }
@@ -137,16 +139,26 @@ final class TransferReader {
     /** A message is read to its end first, because one that is not well formed is refused whole. */
     private void readMessage() throws IOException {
         try (var in = file.open()) {
-            Pacs008Reader.read(in, _ -> {});
+            Pacs008Reader.read(in, _ -> false);
         } catch (BadInput e) {
             throw new BadInput(file.path() + ": " + e.getMessage());
         }
         var numbers = new AtomicLong();
         try (var in = file.open()) {
-            Pacs008Reader.read(
-                    in,
-                    fields -> each.accept(
-                            entry(file.path() + ": transaction " + numbers.incrementAndGet() + ": ", fields)));
+            Pacs008Reader.read(in, fields -> {
+                each.accept(entry(file.path() + ": transaction " + numbers.incrementAndGet() + ": ", fields));
+                return isValid(fields);
+            });
+        }
+    }
+
+    /** An invalid one is sent all the same: the cluster words the refusal, and may know it from an earlier release. */
+    private boolean isValid(Fields row) {
+        try {
+            parser.transfer(row);
+            return true;
+        } catch (BadInput _) {
+            return false;
         }
     }
 

@@ -180,6 +180,19 @@ class Pacs008ReaderTest {
     }
 
     @Test
+    void anInvalidTransactionLeavesItsIdToTheNext() {
+        var xml = document("M", transaction("SHOP", "0"), transaction("SHOP", "900"), transaction("SHOP", "900"));
+        var resendTimes = new ArrayList<String>();
+
+        Pacs008Reader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), row -> {
+            resendTimes.add(row.get(EventParser.RESEND_TIME));
+            return !"0".equals(row.get("amount"));
+        });
+
+        assertThat(resendTimes).containsExactly("any_offset", "any_offset", "never");
+    }
+
+    @Test
     void aTransactionMayBeSentAgainAtAnyPlaceButNotUnderALaterHeader() {
         var all = IntStream.range(0, 10_000)
                 .mapToObj(i -> transaction("T" + i, "5"))

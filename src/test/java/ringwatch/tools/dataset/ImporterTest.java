@@ -80,6 +80,18 @@ class ImporterTest {
     }
 
     @Test
+    void knowsItsOwnRowUnderAnAccountsFormerName() throws IOException {
+        var text = HEADER + row("H1", "\\N").replace(",A,", ",AAAAINBB:SB4709748453205,");
+        importedEarlier("history.csv", text, HISTORY_AS_READ + " ");
+        readable.put("/v1/transfers/H1", transfer("5.00").replace("\"A\"", "\"SB4709748453205\""));
+
+        load(ReadOptions.NONE);
+
+        assertThat(problems).isEmpty();
+        assertThat(tallies).containsExactly(new Tally(0, 1, 0));
+    }
+
+    @Test
     void savesTheRowsThatLoneQuotesHidFromAnEarlierRelease() throws IOException {
         var rows = IntStream.rangeClosed(1, 20)
                 .mapToObj(i -> row("H" + i, "DE," + (i == 2 ? "\"a" : i == 19 ? "b\"" : "")))
@@ -131,7 +143,7 @@ class ImporterTest {
 
     @Test
     void readsAFileWhoseNameIsSpeltAnotherWayAndNamesThoseThatItDoesNotRead() throws IOException {
-        for (var name : List.of("high-risk.csv", "mules.csv", "flags.xlsx", "live.csv", "README.md")) {
+        for (var name : List.of("high-risk.csv", "mules.csv", "_flags.csv", "flags.xlsx", "live.csv", "README.md")) {
             Files.writeString(dir.resolve(name), "country\nIR\n");
         }
 
@@ -140,7 +152,7 @@ class ImporterTest {
         assertThat(saved).containsExactly(new Event.HighRisk("IR", false));
         assertThat(problems)
                 .map(problem -> problem.split(": not read", -1)[0])
-                .containsExactly("flags.xlsx", "mules.csv");
+                .containsExactly("_flags.csv", "flags.xlsx", "mules.csv");
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.input.EventParser;
 
@@ -72,6 +73,27 @@ class NameCellsTest {
                 .hasMessageContaining("id: missing");
         assertThatThrownBy(() -> parser.transfer(row(FileKind.LIVE, "ref;payer;payee;amount\n1.2E+17;A;B;5", mapping)))
                 .hasMessageContaining("rounded");
+    }
+
+    @Test
+    void aTimeOrAVersionAfterAColonIsNoChangedNumber() throws IOException {
+        var transfer = row(FileKind.LIVE, "id;payer;payee;amount\nX-10:15:19.000;A;B;5", Map.of());
+        var device = row(FileKind.IDENTIFIERS, "customer;kind;value\nc;device;ios:17.0", Map.of());
+        var exempt = row(FileKind.FLAGS, "subject;flag\ndevice:ios:17.0;exempt", Map.of());
+        var joined = row(FileKind.LIVE, "ref;payer;payee;amount\n19.0;A;B;5", Map.of("id", "'june'+ref"));
+
+        assertThat(parser.transfer(transfer).id()).hasToString("X-10:15:19.000");
+        assertThat(device.get("value")).isEqualTo("ios:17.0");
+        assertThat(parser.flag(exempt).subject()).hasToString("device:ios:17.0");
+        assertThatThrownBy(() -> parser.transfer(joined)).hasMessageContaining("digits alone");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Nat,Nat", "NAT,NAT", "Blank,Blank", "NaT,", "blank,"})
+    void aPersonsNameIsNoMarkForNone(String cell, String customer) throws IOException {
+        var account = parser.account(row(FileKind.ACCOUNTS, "account;customer\nA;" + cell, Map.of()));
+
+        assertThat(Objects.toString(account.customer(), null)).isEqualTo(customer);
     }
 
     private Table.Row row(FileKind kind, String text, Map<String, String> mapping) throws IOException {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.input.BadInput;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
 
@@ -101,6 +102,35 @@ class RecordsTest {
     void stopsAtTheHeaderOfAnotherTable() {
         assertThatThrownBy(() -> readUnchecked(FileKind.ACCOUNTS, "account,customer\nA,c\ncustomer,account\nd,B\n"))
                 .hasMessageContainingAll(":3: ", "header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"account,customer,bank", "\naccount,note", "\nnote,account", "bank;customer;account"})
+    void aTableWithRowsIsNoTitleOfTheNext(String second) throws IOException {
+        var file = Files.writeString(dir.resolve("file.csv"), "account,type\nA,c\n" + second + "\nB,d\n");
+        var options = new ReadOptions(Map.of(), Optional.empty(), Optional.empty());
+
+        try (var rows = new Table(new DataFile(file), FileKind.ACCOUNTS, options).rows()) {
+            assertThat(rows.next()).extracting(row -> row.get("account")).isEqualTo("A");
+            assertThatThrownBy(rows::next).hasMessageContaining("reading stops here");
+        }
+    }
+
+    @Test
+    void aLineOfAnAddressIsNoAccountUnlessTheAccountsHaveSpacesToo() {
+        var text = "account,customer,street\n%s,c,\"12 High St\nFlat 2,Leeds,UK\"\n";
+
+        assertThat(readUnchecked(FileKind.ACCOUNTS, text.formatted("A"))).containsExactly("A");
+        assertThat(readUnchecked(FileKind.ACCOUNTS, text.formatted("Shop 1")))
+                .hasSize(2)
+                .allMatch(row -> row.contains("--quotes"));
+    }
+
+    @Test
+    @KnownBug("An address in accounts.csv whose second line has just the shape of a row needs --quotes csv")
+    void anAddressWithTheShapeOfARowIsOneCell() {
+        assertThat(readUnchecked(FileKind.ACCOUNTS, "account,customer,street\nA,c,\"12 High St\nLeeds,LS1,UK\"\n"))
+                .containsExactly("A");
     }
 
     private static String export(int rows, int opening, int closing) {

@@ -151,13 +151,13 @@ class TableTest {
     }
 
     @Test
-    void aDateWithDotsHasItsDayFirstUnlessTheUserOrTheFileSaysOtherwise() throws IOException {
+    void aDateWithDotsHasItsDayFirstUnlessTheUserSaysOtherwiseOrTheFileCastsDoubt() throws IOException {
         var text = HEADER + "T1,A,B,5,06.03.2026 10:00\n";
         var monthFirst = new ReadOptions(Map.of(), Optional.empty(), Optional.of(DateOrder.MDY));
 
         assertThat(read(text).getFirst()).contains("2026-03-06");
         assertThat(read(text.getBytes(UTF_8), monthFirst).getFirst()).contains("2026-06-03");
-        assertThat(read(text + "T2,A,B,5,06.13.2026 10:00").getFirst()).contains("2026-06-03");
+        assertThat(read(text + "T2,A,B,5,06.13.2026 10:00").getFirst()).contains("--date-order");
         assertThat(read(text + "T2,A,B,5,06.13.2026 10:00\nT3,A,B,5,13.06.2026 10:00")
                         .getFirst())
                 .contains("--date-order");

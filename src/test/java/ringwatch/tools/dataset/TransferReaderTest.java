@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Currency;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.input.EventParser;
 
 class TransferReaderTest {
+    private static final EventParser PARSER = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
+
     @Test
     void namesTheColumnsThatItLeavesOut(@TempDir Path dir) throws IOException {
         var file = Files.writeString(
@@ -20,7 +25,7 @@ class TransferReaderTest {
         var entries = new ArrayList<TransferReader.Entry>();
         var notes = new ArrayList<String>();
 
-        new TransferReader(new DataFile(file), entries::add, notes::add).read(ReadOptions.NONE);
+        new TransferReader(new DataFile(file), PARSER, entries::add, notes::add).read(ReadOptions.NONE);
 
         assertThat(entries).hasSize(1);
         assertThat(notes).containsExactly("live.csv: ignoring the columns timestamp, country");
@@ -31,7 +36,7 @@ class TransferReaderTest {
         var file = Files.writeString(
                 dir.resolve("live.ndjson"), "{\"id\":\"T\",\"payer\":\"A\",\"payee\":\"B\",\"amount\":\"3.000\"}");
         var entries = new ArrayList<TransferReader.Entry>();
-        var reader = new TransferReader(new DataFile(file), entries::add, _ -> {});
+        var reader = new TransferReader(new DataFile(file), PARSER, entries::add, _ -> {});
         var comma = new ReadOptions(Map.of(), Optional.of(ReadOptions.DecimalMark.COMMA), Optional.empty());
 
         assertThatThrownBy(() -> reader.read(comma)).hasMessageContaining("only to CSV");
