@@ -14,6 +14,7 @@ A repeat of the header is skipped, and another table's header stops the reading.
 
 **The fix dropped rows.** An independent tester (a model) of these fixes joined two exports, the second with one more column. The first one's 40 rows passed for a title, with exit status 0.
 The later line won without a look at what lay between. Now it wins only if it comes next, or the earlier line is a pivot table's `(All)`. Otherwise the first table is read, and reading stops at the second, by line.
+As at any stop, `import` does not send the unfinished chunk, and names the line from which nothing is loaded: here all 50 rows, with exit status 1. `submit` decides the first 40.
 Any other title of several lines whose first names every required column cannot be told from a table, so it ends in that error. Test: `RecordsTest.aTableWithRowsIsNoTitleOfTheNext`.
 
 The same tester suspected that `_flags.csv` was loaded as `flags.csv`, and it was. A name must now start and end with a letter; the test of file names has that case.
