@@ -24,6 +24,9 @@ final class SenderShare {
      */
     private static final long MOST_CHEAP_NANOS = Nanos.millis(2500);
 
+    /** The first leases of a burst share the cores with its other checks, and say too little about the rest. */
+    private static final long JUDGED_AFTER_NANOS = Nanos.millis(600);
+
     private static final int TIMED_LEASES = 15;
 
     private static final int MOST_POSITIONS = 4 * MOST_HARD;
@@ -132,6 +135,10 @@ final class SenderShare {
 
     /** By the median, so that a stall under a few leases counts for nothing. Until one has ended, by the age of the oldest. */
     private long cheapQueueNanos(long nowNanos) {
+        var queue = waiting.get(HardSearch.CHEAP);
+        if (queue.isEmpty() || nowNanos - queue.getFirst().hardSinceNanos < JUDGED_AFTER_NANOS) {
+            return 0;
+        }
         long[] took = cheapLeaseNanos.longStream().sorted().toArray();
         long leaseNanos = took.length > 0
                 ? took[took.length / 2]
@@ -140,7 +147,7 @@ final class SenderShare {
                         .mapToLong(claim -> nowNanos - claim.leasedNanos)
                         .max()
                         .orElse(0);
-        return leaseNanos * waiting.get(HardSearch.CHEAP).size() / Math.max(1, leasedAt(HardSearch.CHEAP));
+        return leaseNanos * queue.size() / Math.max(1, leasedAt(HardSearch.CHEAP));
     }
 
     boolean rulesOut(@Nullable Ends ends) {
