@@ -20,9 +20,11 @@ Each row is the tester's case on five real nodes with six cores, on a machine th
 | The same, and a prover that has failed gets only half | 80 | 0 of 3 | 1.4 s |
 | At most 2.5 million units in it, by what the last searches took | 310, 431 | 9 of 14, 10 of 17 | Over 40 s, 36 s |
 | One cheap level, and 2.5 s by the leases that have ended | 385 | 13 of 16 | Over 40 s |
-| The same, by the oldest lease until one has ended, and no waiting for the prover | 92 | 0 of 5 | 3.5 s |
+| The same, by the oldest lease until one has ended, and no waiting for the prover | 92, 89 | 0 of 5, 0 of 3 | 3.5 s, 1.3 s |
+| The same, once the queue has stood for 0.6 s | 96 | 1 of 5 | 6.5 s |
 
 The count of 24 had to go: an independent tester (a model) of this fix got a bank refused with one request of 60 searches that took a second together.
+The first leases of such a request are slow, so it was refused again in one run, and a queue must now stand for 0.6 s first.
 
 **Wrong guesses.** I took a unit to cost half a microsecond, as the pace does. A trace showed that a lease is bound by its round trips, and took 0.4 to 0.8 s there. So only measured time can say when 5 s are at risk.
 The trace also showed that with two cheap levels the second never stepped while the first had a queue, so it measured nothing. And in the unit test, a search's last cheap step was paid to the prover at the rate of the level that it had just moved to.
@@ -31,4 +33,4 @@ The trace also showed that with two cheap levels the second never stepped while 
 The stories `nodesThatAreBusyWithASendersHardSearchesDoNotRunEachOthersAgain` and `oneRequestOfSearchesThatTakeASecondTogetherPutsNobodyOverAQuota` were not run on the old code.
 
 **Cost.** A bank with a flood of hard searches is refused much sooner. A search of under 16,384 units now queues with those of 65,536. A status carries up to 4,096 positions for each sender with hard searches.
-A ring that needs more than 65,536 units still waits for the large searches ahead of it, and so does one behind a burst that came before the refusals could begin.
+A ring that needs more than 65,536 units still waits for the large searches ahead of it, and so does one behind a burst that came before the refusals could begin (`aCheapRingAlertsInTimeBehindABurstThatNoRefusalCouldStop`, expected to fail).

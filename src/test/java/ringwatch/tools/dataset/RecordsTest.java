@@ -133,6 +133,22 @@ class RecordsTest {
                 .containsExactly("A");
     }
 
+    @Test
+    @KnownBug("Lone quotes in accounts.csv swallow the rows between them if all their accounts read as words")
+    void loneQuotesSwallowNoAccountThatReadsAsWords() {
+        var text = "account,customer,note\nA,c,\"new\nAcme Ltd,d,old\nBolt Ltd,e,TV 55\"\n";
+
+        assertThat(readUnchecked(FileKind.ACCOUNTS, text)).isNotEqualTo(List.of("A"));
+    }
+
+    @Test
+    @KnownBug("A first table that lacks a required column is skipped as a title, unsaid, if a complete header follows")
+    void aTableThatLacksAColumnIsNoTitleOfTheNext() {
+        var text = "id,payer,payee\nT1,A,B\nid,payer,payee,amount\nT2,A,B,5\n";
+
+        assertThatThrownBy(() -> readUnchecked(FileKind.LIVE, text)).hasMessageContaining("amount");
+    }
+
     private static String export(int rows, int opening, int closing) {
         var text = new StringBuilder("id,payer,payee,amount,memo\n");
         for (int i = 1; i <= rows; i++) {

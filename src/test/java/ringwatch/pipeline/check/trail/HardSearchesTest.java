@@ -164,6 +164,22 @@ final class HardSearchesTest {
         assertThat(ended).containsExactly(cheap);
     }
 
+    /** Hard searches do ten million units in five seconds. */
+    @Test
+    @KnownBug(
+            "A cheap ring alerts after more than 5 s behind a burst of its bank's hard searches that came before any refusal")
+    void aCheapRingAlertsInTimeBehindABurstThatNoRefusalCouldStop() {
+        crowds("L", 10_000, false);
+        var cheap = crowds("C", 1500, true);
+        begin(Stream.generate(() -> closing("L", 10_000)).limit(200).toList());
+        runWhile(() -> bank.hard.status().stream().mapToInt(HardChecks::count).sum() < 200);
+        begin(List.of(cheap));
+
+        runWhile(() -> !ended.contains(cheap) && bank.work() < 10_000_000);
+
+        assertThat(inRings).containsExactly(cheap);
+    }
+
     @Test
     void aSenderIsOverItsQuotaBeforeItsCheapRingsWouldWaitTooLong() {
         crowds("L", 40_000, false);
