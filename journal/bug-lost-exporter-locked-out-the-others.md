@@ -14,4 +14,16 @@ needed another right, and still left a moment between a statement and its commit
 
 **Test.** `ExportIT.anExporterThatIsCutOffInTheMiddleOfAPageGivesUpAndLocksNobodyOut`.
 
-**Cost.** A lock that someone else holds on the tables for over 5 s is now a setback in the log. A frozen exporter of another role is not ended.
+**Cost.** A lock that someone else holds on the tables for over 5 s is now a setback in the log.
+
+## A standby of another role
+
+**Found by** the developer (a model) of the fix above, as its limit: a role may not end another's session, and the kernel of a frozen process answers keepalives.
+
+**Fix.** The pages go first, into settings that last for the transaction (`set_config`). That takes no lock and, unlike a temporary table, no right. The statements that follow
+name a setting, so each is one write of under a kilobyte, which a frozen process has made whole or not at all. Between them the limit for idle transactions runs.
+A network that loses half of such a write also loses the keepalives. Only a relay that stops inside one, and keeps its end open, is left to the rule for one role.
+
+**Test.** `PostgresRolesIT`, which failed before.
+
+**Cost.** One more round trip for each page, and the server holds the pages in memory until the commit. A session that is frozen inside a page stays, without locks, until its process ends or thaws.

@@ -40,36 +40,39 @@ final class PostgresSession implements Target.Session {
     private static final String INSERT_DECISIONS = """
             INSERT INTO decisions (
                 id, position, decision, reasons, decided_at, rules_version, payer, payee, amount, currency, time)
-            SELECT * FROM json_to_recordset(?::json) AS item(
+            SELECT * FROM json_to_recordset(current_setting(?)::json) AS item(
                 id text, position bigint, decision text, reasons text[], decided_at timestamptz, rules_version bigint,
                 payer text, payee text, amount numeric, currency text, time timestamptz)""";
 
     private static final String FILL_DECISIONS = """
             UPDATE decisions SET (payer, payee, amount, currency, time)
                 = (item.payer, item.payee, item.amount, item.currency, item.time)
-            FROM json_to_recordset(?::json) AS item(
+            FROM json_to_recordset(current_setting(?)::json) AS item(
                 id text, position bigint, payer text, payee text, amount numeric, currency text, time timestamptz)
             WHERE decisions.id = item.id AND decisions.position = item.position AND decisions.payer IS NULL""";
 
     private static final String INSERT_RESOLUTIONS = """
             INSERT INTO resolutions (id, position, action, resolved_by, why, resolved_at)
-            SELECT * FROM json_to_recordset(?::json) AS item(
+            SELECT * FROM json_to_recordset(current_setting(?)::json) AS item(
                 id text, position bigint, action text, "by" text, why text, "at" timestamptz)""";
 
     private static final String INSERT_ALERTS = """
             INSERT INTO alerts (id, kind, transfer, transfers, accounts, links, case_id, announced_through, made_at)
-            SELECT * FROM json_to_recordset(?::json) AS item(
+            SELECT * FROM json_to_recordset(current_setting(?)::json) AS item(
                 id text, kind text, transfer text, transfers text[], accounts text[], links text[], "case" text,
                 announced_through bigint, made_at timestamptz)""";
 
     private static final String INSERT_CASES = """
             INSERT INTO cases (id, kind, accounts, opened_at)
-            SELECT * FROM json_to_recordset(?::json) AS item(id text, kind text, accounts text[], opened_at timestamptz)
+            SELECT * FROM json_to_recordset(current_setting(?)::json) AS item(id text, kind text, accounts text[], opened_at timestamptz)
             ON CONFLICT DO NOTHING""";
 
+    /** Keeps a page in a setting until the transaction ends. That takes no lock, and needs no right. */
+    private static final String SEND_AHEAD = "SELECT set_config(?, ?, true) IS NULL";
+
     /**
-     * The server has no limit for a statement that has arrived in part. So a new session ends any exporter of this schema
-     * that holds its locks and has kept the server waiting for long. The keepalives do so for one of another role.
+     * For the exporter of an earlier release, which holds its locks while it sends a page: a new session ends any of its own
+     * role and schema that has kept the server waiting for long.
      */
     private static final String END_SILENT_RIVALS = """
             SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
@@ -144,12 +147,19 @@ final class PostgresSession implements Target.Session {
         return first;
     }
 
+    /**
+     * The server has no limit for a statement that has arrived in part. So all that is large goes before the first lock. Each
+     * statement after it is one small write, and between two of them the limit for idle transactions runs.
+     */
     @Override
     public void write(List<Page> pages, Bookmark after) {
         try {
+            for (int i = 0; i < pages.size(); i++) {
+                update(SEND_AHEAD, settingOfPage(i), jsonOf(pages.get(i)));
+            }
             replaceBookmark(after);
-            for (var page : pages) {
-                update(insertInto(page.feed()), jsonOf(page));
+            for (int i = 0; i < pages.size(); i++) {
+                update(insertInto(pages.get(i).feed()), settingOfPage(i));
             }
             connection.commit();
             stored = after.json();
@@ -191,6 +201,10 @@ final class PostgresSession implements Target.Session {
         return JsonMapper.shared().writeValueAsString(page.items());
     }
 
+    private static String settingOfPage(int number) {
+        return "ringwatch.page_" + number;
+    }
+
     private static String insertInto(Feed feed) {
         return switch (feed) {
             case DECISIONS, DECIDED_TRANSFERS -> INSERT_DECISIONS;
@@ -219,7 +233,8 @@ final class PostgresSession implements Target.Session {
             }
         });
         try (var statement = prepare(sql, parameters)) {
-            return statement.executeUpdate();
+            statement.execute();
+            return statement.getUpdateCount();
         } finally {
             ended.complete(true);
         }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import ringwatch.KnownBug;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Two exporters of one schema that log in to a real PostgreSQL as different roles. */
@@ -19,7 +18,6 @@ class PostgresRolesIT {
     private static final Duration PATIENCE = Duration.ofSeconds(35);
 
     @Test
-    @KnownBug("An exporter that is frozen in the middle of a page blocks a standby that logs in as another role")
     void aStandbyTakesOverFromAnExporterThatIsFrozenInTheMiddleOfAPage() throws Exception {
         try (var server = new LocalPostgres(List.of())) {
             int port = URI.create(server.url().substring("jdbc:".length())).getPort();
