@@ -22,3 +22,6 @@ A true note gives one at most. With more than ten, the first line is refused and
 Words such as `Flat 2` are now no account if the record's own account has no space. Test: `RecordsTest.aLineOfAnAddressIsNoAccountUnlessTheAccountsHaveSpacesToo`.
 The price: where lone quotes enclose only accounts that are such words, below one that is not, they are read as the one cell that CSV says they are.
 A second line such as `Leeds,LS1,UK` has just the bytes of a row, and still needs `--quotes csv` (`anAddressWithTheShapeOfARowIsOneCell`, expected to fail). Trusting it would lose rows in silence again.
+
+**The guess about words is gone.** It swallowed `Acme Ltd` in silence, to spare an address one option. Now both addresses are refused with the cause and `--quotes csv`, since their bytes are also those of two rows.
+Tests: `RecordsTest.loneQuotesSwallowNoAccountThatReadsAsWords`, and `anAddressWithTheShapeOfARowIsNamedUntilTheUserSaysThatItIsOneCell`, which replaces the two tests above.

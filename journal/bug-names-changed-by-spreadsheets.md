@@ -13,3 +13,5 @@ The patterns are narrow, so that `O'BRIEN` and `4711.01` pass. A removal is exem
 
 **The fix refused ordinary ids.** An independent tester (a model) of these fixes found that `X-2026-06-13T10:15:19.000` and the device `ios:17.0:ABC` were refused, since every part between colons was tested.
 Now a transfer's id and an identifier's value are tested whole, other names on both sides of their first colon, and a join by its cells. Test: `NameCellsTest.aTimeOrAVersionAfterAColonIsNoChangedNumber`.
+
+**That let `BANK:001:92397884.0` pass**, as the next such tester found. An account or a customer is now tested in all its parts, and only an identifier keeps the rest whole. The first test has the case.

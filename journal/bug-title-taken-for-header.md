@@ -18,3 +18,5 @@ As at any stop, `import` does not send the unfinished chunk, and names the line 
 Any other title of several lines whose first names every required column cannot be told from a table, so it ends in that error. Test: `RecordsTest.aTableWithRowsIsNoTitleOfTheNext`.
 
 The same tester suspected that `_flags.csv` was loaded as `flags.csv`, and it was. A name must now start and end with a letter; the test of file names has that case.
+
+[One rule](bug-a-second-table-read-by-the-first-header.md) has since replaced these guesses.

@@ -151,7 +151,7 @@ public final class Names {
         return text.indexOf(':');
     }
 
-    static boolean isIdentifier(String text) {
+    public static boolean isIdentifier(String text) {
         int colon = text.indexOf(':');
         return colon > 0 && isKind(text.substring(0, colon));
     }

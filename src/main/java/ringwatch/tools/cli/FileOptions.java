@@ -48,6 +48,13 @@ final class FileOptions {
             description = "Whether quotes enclose cells or are plain text, in a file that has stray ones.")
     private Optional<ReadOptions.Quotes> quotes = Optional.empty();
 
+    @Option(
+            names = "--header-line",
+            paramLabel = "FILE=N",
+            description =
+                    "Line N of the file of this name is its one header, though others look like one. May be repeated.")
+    private Map<String, Long> headerLines = new LinkedHashMap<>();
+
     ReadOptions options(Currency currency) {
         var roundTo = roundAmounts ? OptionalInt.of(currency.getDefaultFractionDigits()) : OptionalInt.empty();
         return new ReadOptions(
@@ -58,6 +65,7 @@ final class FileOptions {
                 roundTo,
                 exactExponents,
                 quotes,
-                currency.getDefaultFractionDigits() == 3);
+                currency.getDefaultFractionDigits() == 3,
+                headerLines);
     }
 }

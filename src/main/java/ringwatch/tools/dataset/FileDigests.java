@@ -31,8 +31,9 @@ record FileDigests(String own, List<String> others) {
     static FileDigests of(Table table) throws IOException {
         var options = table.options();
         boolean hasValues = table.kind().columns().contains("amount");
-        var layout =
-                table.kind() + " " + table.header().separator() + table.header().sources() + " ";
+        var layout = table.kind() + " " + table.header().separator()
+                + table.header().sources() + " "
+                + (table.layout().isHeaderMoved() ? "line " + table.header().line() + " " : "");
         var reading = layout + (hasValues ? spellings(table, false) + aboutValues(options) : " ");
         if (table.quotes().isPresent()) {
             return new FileDigests(

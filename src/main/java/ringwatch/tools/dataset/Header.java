@@ -1,69 +1,21 @@
 package ringwatch.tools.dataset;
 
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
-import ringwatch.tools.dataset.ReadOptions.Quotes;
 
 /**
- * The line of a CSV file that names its columns.
+ * A line of a CSV file, read as the names of its columns.
  *
- * @param above the last line before it that is not blank, or 0
- * @param nextHeader the line on which another table is known to start, or 0
  * @param names as they are written
  * @param sources one for each of the kind's columns
  */
-record Header(long line, long above, long nextHeader, char separator, List<String> names, List<Source> sources) {
-    private static final String SEPARATORS = ",;\t|";
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
-    private static final String PIVOT_FILTER = "(All)";
-    private static final int MAX_LINES_ABOVE = 50;
-
-    /** The line that, under some separator, names every required column. What stands above it is a title. */
-    static Header find(DataFile file, FileKind kind, Map<String, String> mapping) throws IOException {
-        var candidates = new ArrayList<Header>();
-        for (int i = 0; i < SEPARATORS.length(); i++) {
-            candidates.addAll(candidates(file, SEPARATORS.charAt(i), kind, mapping));
-        }
-        if (candidates.isEmpty()) {
-            throw new BadInput(file.path() + " is empty or not CSV: it has no header line");
-        }
-        candidates.sort(Comparator.comparingInt((Header h) -> h.missing(kind).size())
-                .thenComparing(h -> !h.namesAny())
-                .thenComparingLong(Header::line)
-                .thenComparingInt(h -> -h.names.size()));
-        var header = candidates.getFirst();
-        for (var later : candidates) {
-            if (later.isComplete(kind) && later.isRivalOf(header)) {
-                if (!header.isTitleOf(later)) {
-                    header = new Header(
-                            header.line, header.above, later.line, header.separator, header.names, header.sources);
-                    break;
-                }
-                header = later;
-            }
-        }
-        var missing = header.missing(kind);
-        if (!missing.isEmpty()) {
-            throw new BadInput(file.at(header.line) + "the header has no column " + String.join(", ", missing)
-                    + ". It reads \"" + BadInput.shown(String.join(String.valueOf(header.separator), header.names))
-                    + "\". If that goes by another name, give --column " + missing.getFirst() + "=NAME"
-                    + (missing.getFirst().equals("id")
-                            ? ". To number the rows, give --column \"id='PREFIX'+#line\""
-                            : ""));
-        } else if (!header.namesAny()) {
-            throw new BadInput(file.at(header.line) + "this may be a row and no header, since no column is found by its"
-                    + " name. Give the file a header, and pick at least one column by name");
-        }
-        header.requireEachOnce(file);
-        return header;
-    }
+record Header(FileKind kind, long line, char separator, List<String> names, List<Source> sources) {
+    /** What a spreadsheet writes beside a pivot table's filter. */
+    private static final List<String> PIVOT_FILTERS = List.of("(All)", "(Multiple Items)");
 
     /** Whether the writer put spaces around cells. */
     boolean padded() {
@@ -91,37 +43,7 @@ record Header(long line, long above, long nextHeader, char separator, List<Strin
                 .toList();
     }
 
-    private static List<Header> candidates(DataFile file, char separator, FileKind kind, Map<String, String> mapping)
-            throws IOException {
-        var found = new ArrayList<Header>();
-        try (var lines = new CsvLines(file, separator, false, Quotes.CSV)) {
-            long above = 0;
-            for (int i = 0; i <= MAX_LINES_ABOVE; i++) {
-                var line = lines.next();
-                if (line == null) {
-                    break;
-                }
-                if (line.problem() == null) {
-                    found.add(of(line, above, separator, kind, mapping));
-                }
-                above = line.number()
-                        + (line.runsOn()
-                                ? Stream.of(line.cells())
-                                        .mapToLong(cell -> (cell + " ").lines().count() - 1)
-                                        .sum()
-                                : 0);
-            }
-        } catch (BadInput e) {
-            // Below a header, the reading that counts stops at the same place, and says why after the rows before it.
-            if (found.stream().noneMatch(header -> header.isComplete(kind))) {
-                throw e;
-            }
-        }
-        return found;
-    }
-
-    private static Header of(
-            CsvLines.Line line, long above, char separator, FileKind kind, Map<String, String> mapping) {
+    static Header of(CsvLines.Line line, char separator, FileKind kind, Map<String, String> mapping) {
         var names = normal(List.of(line.cells()));
         var mapped = kind.columns().stream()
                 .map(column -> mapping.containsKey(column) ? Source.of(mapping.get(column), names) : Source.NONE)
@@ -137,56 +59,38 @@ record Header(long line, long above, long nextHeader, char separator, List<Strin
                 sources.set(i, Source.of(column, names));
             }
         }
-        return new Header(line.number(), above, 0, separator, List.of(line.cells()), List.copyOf(sources));
+        return new Header(kind, line.number(), separator, List.of(line.cells()), List.copyOf(sources));
     }
 
-    /** A report's filter can name all that a file needs. Lines below any other complete header may be its rows. */
-    private boolean isTitleOf(Header later) {
-        return later.above == line || (names.size() > 1 && names.get(1).strip().equals(PIVOT_FILTER));
+    /** How many of the kind's columns it names. */
+    long known() {
+        boolean isFilter =
+                names.size() > 1 && PIVOT_FILTERS.contains(names.get(1).strip());
+        return isFilter ? 0 : cells().filter(Source.Cell::named).distinct().count();
     }
 
-    /** Whether this is a header too, and no row that happens to hold a column's name. */
-    private boolean isRivalOf(Header earlier) {
-        return line > earlier.line
-                && (known() > earlier.known()
-                        || (known() == earlier.known()
-                                && line > above + 1
-                                && !normal(names).equals(normal(earlier.names))));
+    boolean isComplete() {
+        return missing().isEmpty() && known() > 0;
     }
 
-    private long known() {
-        return cells().filter(Source.Cell::named).count();
+    /** Whether it names two columns, or half of the required ones. One name alone may be a title's, as in {@code Currency,EUR}. */
+    boolean mayStartTable() {
+        return known() > 1
+                || (known() > 0 && 2 * missing().size() <= kind.required().size());
     }
 
-    private boolean isComplete(FileKind kind) {
-        return missing(kind).isEmpty() && namesAny();
+    /** Whether the line has an amount, a flag, a kind or a country where this header has that column. Prose has not. */
+    boolean findsValueIn(CsvLines.Line row) {
+        return hasTellingColumn()
+                && kind.tellingValue().matcher(telling().read(row, ":").strip()).matches();
     }
 
-    /** Whether the line has the name of the first column in its place, or has the same names in another order. */
-    boolean isLike(CsvLines.Line row) {
-        for (var source : sources) {
-            for (var piece : source.pieces()) {
-                if (piece instanceof Source.Cell cell && cell.named()) {
-                    var text = cell.in(row);
-                    return isNamePossible(text)
-                            && (normal(text).equals(normal(names.get(cell.place())))
-                                    || (row.cells().length >= namedWidth()
-                                            && normal(names).containsAll(normal(List.of(row.cells())))));
-                }
-            }
-        }
-        return false;
+    boolean hasTellingColumn() {
+        return kind != FileKind.ACCOUNTS && !telling().cells().isEmpty();
     }
 
-    /** Spares nearly every row the patterns. */
-    private boolean isNamePossible(String text) {
-        var word = text.strip();
-        for (var name : names) {
-            if (!word.isEmpty() && name.strip().equalsIgnoreCase(word)) {
-                return true;
-            }
-        }
-        return text.startsWith(BYTE_ORDER_MARK);
+    private Source telling() {
+        return sources.get(kind.columns().indexOf(kind.tellingColumn()));
     }
 
     boolean isSameAs(CsvLines.Line row) {
@@ -197,17 +101,13 @@ record Header(long line, long above, long nextHeader, char separator, List<Strin
         return sources.stream().flatMap(source -> source.cells().stream());
     }
 
-    private boolean namesAny() {
-        return cells().anyMatch(Source.Cell::named);
-    }
-
-    private List<String> missing(FileKind kind) {
+    List<String> missing() {
         return kind.required().stream()
                 .filter(column -> sources.get(kind.columns().indexOf(column)).equals(Source.NONE))
                 .toList();
     }
 
-    private void requireEachOnce(DataFile file) {
+    void requireEachOnce(DataFile file) {
         var normal = normal(names);
         cells().filter(Source.Cell::named).map(Source.Cell::place).forEach(place -> {
             int last = normal.lastIndexOf(normal.get(place));
@@ -225,6 +125,24 @@ record Header(long line, long above, long nextHeader, char separator, List<Strin
 
     /** {@code Payee Country} and {@code payeeCountry} are {@code payee_country}. */
     static String normal(String name) {
-        return name.replaceAll("[\\s\\p{Z}\\uFEFF_\"-]", "").toLowerCase(Locale.ROOT);
+        var normal = new StringBuilder(name.length());
+        name.chars().filter(c -> !isLayout(c)).forEach(c -> normal.append(Character.toLowerCase((char) c)));
+        return normal.toString();
+    }
+
+    /** Whether {@link #normal} makes this name of the text. It is asked of every cell, so it gives up at the first difference. */
+    static boolean spells(String text, String normal) {
+        int matched = 0;
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if (!isLayout(c) && (matched == normal.length() || Character.toLowerCase(c) != normal.charAt(matched++))) {
+                return false;
+            }
+        }
+        return matched == normal.length();
+    }
+
+    private static boolean isLayout(int c) {
+        return c <= ' ' || c == '_' || c == '-' || c == '"' || (c > '~' && (Character.isSpaceChar(c) || c == '\uFEFF'));
     }
 }

@@ -57,7 +57,7 @@ public final class Importer {
                     + " flags.csv, plain or .gz");
         }
         if (clean) {
-            Table.requireMapped(options.columns(), tables);
+            Table.requireMapped(options, tables);
         }
         for (var table : tables) {
             clean &= new TableImport(client, parser, listener, table).run();

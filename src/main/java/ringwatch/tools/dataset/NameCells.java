@@ -31,12 +31,14 @@ final class NameCells {
         return COLUMNS.contains(column);
     }
 
-    /** Also looks at each side of {@code bank:number} or {@code kind:value}. Any other colon may be that of a time or a version. */
+    /** Also looks at each part of {@code bank:branch:number}. A colon in an id or an identifier's value may be that of a time or a version. */
     static void requireUnchanged(String column, String cell) {
         if (!mayBeChanged(cell)) {
             return;
         }
-        int sides = column.equals("id") || column.equals("value") ? 1 : 2;
+        int sides = column.equals("id") || column.equals("value")
+                ? 1
+                : column.equals("subject") && Names.isIdentifier(cell) ? 2 : -1;
         for (var change : CHANGES) {
             var form = change.form.asMatchPredicate();
             if (form.test(NonValues.unpadded(cell))

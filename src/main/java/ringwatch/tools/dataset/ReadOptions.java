@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param exactExponents an amount such as {@code 1.5e+07} has all its digits
  * @param quotes what a quote means in a file that does not show it
  * @param hasThreeDecimals the currency has, so {@code 1.234} is how its amounts are written
+ * @param headerLines the line of a file's one header, by the file's name
  */
 public record ReadOptions(
         Map<String, String> columns,
@@ -23,17 +24,35 @@ public record ReadOptions(
         OptionalInt roundTo,
         boolean exactExponents,
         Optional<Quotes> quotes,
-        boolean hasThreeDecimals) {
+        boolean hasThreeDecimals,
+        Map<String, Long> headerLines) {
     public static final ReadOptions NONE = new ReadOptions(Map.of(), Optional.empty(), Optional.empty());
 
     /** For files whose times are dates, and whose amounts are exact. */
     public ReadOptions(Map<String, String> columns, Optional<DecimalMark> decimalMark, Optional<DateOrder> dateOrder) {
-        this(columns, decimalMark, dateOrder, Optional.empty(), OptionalInt.empty(), false, Optional.empty(), false);
+        this(
+                columns,
+                decimalMark,
+                dateOrder,
+                Optional.empty(),
+                OptionalInt.empty(),
+                false,
+                Optional.empty(),
+                false,
+                Map.of());
+    }
+
+    Optional<Long> headerLine(DataFile file) {
+        return headerLines.entrySet().stream()
+                .filter(stated -> file.path().endsWith(stated.getKey()))
+                .map(Map.Entry::getValue)
+                .findFirst();
     }
 
     /** Whether the user has said anything. */
     boolean anyGiven() {
         return !columns.isEmpty()
+                || !headerLines.isEmpty()
                 || Stream.of(decimalMark, dateOrder, timeUnit, quotes).anyMatch(Optional::isPresent)
                 || roundTo.isPresent()
                 || exactExponents;

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.input.BadInput;
 import ringwatch.tools.dataset.CsvLines.Line;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
 
@@ -24,10 +23,7 @@ final class Records implements Closeable {
     /** Banks pass on a few hundred characters of a payer's text. */
     private static final int MAX_ROWS_IN_A_NOTE = 10;
 
-    private static final Pattern WORDS = Pattern.compile("\\p{Ll}{2}\\.? \\S|\\S \\p{L}\\p{Ll}{2}");
-
-    private final DataFile file;
-    private final FileKind kind;
+    private final Layout layout;
     private final Header header;
     private final boolean trustsQuotes;
     private final CsvLines lines;
@@ -36,10 +32,9 @@ final class Records implements Closeable {
     private boolean hasStrayQuotes;
 
     /** Without {@code quotes} they enclose cells, unless rows would vanish in one. */
-    Records(DataFile file, FileKind kind, Header header, Optional<Quotes> quotes) throws IOException {
-        this.file = file;
-        this.kind = kind;
-        this.header = header;
+    Records(DataFile file, Layout layout, Optional<Quotes> quotes) throws IOException {
+        this.layout = layout;
+        header = layout.header();
         trustsQuotes = quotes.isPresent();
         lines = new CsvLines(file, header.separator(), header.padded(), quotes.orElse(Quotes.CSV));
     }
@@ -56,7 +51,7 @@ final class Records implements Closeable {
                 hasStrayQuotes = true;
             } else if (line.number() > header.line()) {
                 hasStrayQuotes |= line.problem() != null;
-                if (!repeatsHeader(line)) {
+                if (!layout.isRepeat(line)) {
                     return line;
                 }
                 isRecounted = true;
@@ -83,8 +78,7 @@ final class Records implements Closeable {
     private boolean refuseIfRows(Line record) {
         var inner = linesOf(record);
         long rows = inner.stream()
-                .filter(line ->
-                        line.number() == header.line() || (looksLikeRow(line) && !hasWordsForAccount(line, record)))
+                .filter(line -> line.number() == header.line() || looksLikeRow(line))
                 .count();
         if (rows > MAX_ROWS_IN_A_NOTE) {
             refused.add(lines.refuse(record.number()));
@@ -125,33 +119,12 @@ final class Records implements Closeable {
     private boolean looksLikeRow(Line line) {
         if (line.cells().length < header.namedWidth()) {
             return false;
-        }
-        var telling = header.sources().get(kind.columns().indexOf(kind.tellingColumn()));
-        if (kind != FileKind.ACCOUNTS && !telling.cells().isEmpty()) {
-            return kind.tellingValue().matcher(telling.read(line, ":").strip()).matches();
+        } else if (header.hasTellingColumn()) {
+            return header.findsValueIn(line);
         }
         // Prose has a space after its commas.
         return line.cells().length <= header.names().size()
                 && (header.padded()
                         || header.cells().noneMatch(cell -> cell.in(line).matches(" +\\S.*")));
-    }
-
-    /** An address's {@code Flat 2} is no account in a file whose accounts have no spaces. */
-    private boolean hasWordsForAccount(Line line, Line record) {
-        var account = header.sources().getFirst();
-        return kind == FileKind.ACCOUNTS
-                && WORDS.matcher(account.read(line, ":")).find()
-                && !account.read(record, ":").strip().contains(" ");
-    }
-
-    /** Files that were joined have a header each. */
-    private boolean repeatsHeader(Line line) {
-        if (line.number() != header.nextHeader() && !header.isLike(line)) {
-            return false;
-        } else if (!header.isSameAs(line)) {
-            throw new BadInput(file.at(line.number()) + "reading stops here: this is a header, and not the same as that"
-                    + " on line " + header.line() + ". Give each table a file of its own, with no title");
-        }
-        return true;
     }
 }

@@ -3,6 +3,7 @@ package ringwatch.tools.dataset;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ final class Table {
 
     private final DataFile file;
     private final FileKind kind;
+    private final Layout layout;
     private final Header header;
     private final ReadOptions options;
     private final Optional<Quotes> quotes;
@@ -32,7 +34,8 @@ final class Table {
     Table(DataFile file, FileKind kind, ReadOptions options) throws IOException {
         this.file = file;
         this.kind = kind;
-        header = Header.find(file, kind, options.columns());
+        layout = new Layout(file, kind, options);
+        header = layout.header();
         namedWidth = header.namedWidth();
         this.options = options;
         amounts = new AmountCells(options, header.separator() == ',', this::learnAll);
@@ -42,7 +45,7 @@ final class Table {
 
     /** The option is meant for such files alone, and must not make a new file of the data set's others. */
     private boolean hasStrayQuotes() throws IOException {
-        try (var records = new Records(file, kind, header, Optional.empty())) {
+        try (var records = new Records(file, layout, Optional.empty())) {
             var line = records.next();
             while (line != null && !records.hasStrayQuotes()) {
                 line = records.next();
@@ -54,8 +57,13 @@ final class Table {
     }
 
     /** A mapping with a slip of the pen would otherwise drop an optional column without a word. */
-    static void requireMapped(Map<String, String> mapping, Collection<Table> tables) {
-        mapping.forEach((column, name) -> {
+    static void requireMapped(ReadOptions options, Collection<Table> tables) {
+        options.headerLines().forEach((name, line) -> {
+            if (tables.stream().noneMatch(table -> table.file.path().endsWith(name))) {
+                throw new BadInput("--header-line " + name + "=" + line + ": no file of this name is read");
+            }
+        });
+        options.columns().forEach((column, name) -> {
             if (tables.stream().noneMatch(table -> table.kind.columns().contains(column) && table.header.has(name))) {
                 throw new BadInput("--column " + column + "=" + name + ": no file that takes a column " + column
                         + " has a header " + name);
@@ -71,12 +79,19 @@ final class Table {
         return kind;
     }
 
-    /** An optional column under another name, such as {@code timestamp}, would otherwise be dropped without a word. */
-    Optional<String> ignoredColumnsNote() {
+    /** What is not read. An optional column under another name, such as {@code timestamp}, would be dropped without a word. */
+    List<String> notes() {
+        var notes = new ArrayList<String>();
+        layout.titleNote().ifPresent(notes::add);
         var ignored = header.ignored();
-        return ignored.isEmpty()
-                ? Optional.empty()
-                : Optional.of(file.path().getFileName() + ": ignoring the columns " + String.join(", ", ignored));
+        if (!ignored.isEmpty()) {
+            notes.add(file.path().getFileName() + ": ignoring the columns " + String.join(", ", ignored));
+        }
+        return notes;
+    }
+
+    Layout layout() {
+        return layout;
     }
 
     Header header() {
@@ -132,7 +147,7 @@ final class Table {
         private final Records records;
 
         private Rows(DataFile file) throws IOException {
-            records = new Records(file, kind, header, quotes);
+            records = new Records(file, layout, quotes);
         }
 
         /** Null at the end. */

@@ -60,7 +60,7 @@ final class TableImport {
     boolean run() throws IOException {
         var path = table.file().path();
         listener.started(path, Files.size(path));
-        table.ignoredColumnsNote().ifPresent(listener::problem);
+        table.notes().forEach(listener::problem);
         var digests = FileDigests.of(table);
         var own = new ChunkLoader(client, digests.own());
         var loader = Stream.concat(

@@ -76,8 +76,8 @@ final class TransferReader {
 
     private void readTable(ReadOptions options) throws IOException {
         var table = new Table(file, FileKind.LIVE, options);
-        Table.requireMapped(options.columns(), List.of(table));
-        table.ignoredColumnsNote().ifPresent(notes);
+        Table.requireMapped(options, List.of(table));
+        table.notes().forEach(notes);
         try (var rows = table.rows()) {
             for (var row = rows.next(); row != null; row = rows.next()) {
                 each.accept(entry(file.at(row.line()), row));

@@ -14,8 +14,8 @@ import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.input.BadInput;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
 
@@ -90,7 +90,8 @@ class RecordsTest {
                 "Account,(All)\nBranch,North\naccount,customer\nA,c\n",
                 "Account\naccount;customer\nA;c\n",
                 "Account,(All)\n\naccount,note\nA,c\n",
-                "account,type\nA,account\n",
+                "Account,(Multiple Items)\nBranch,North\naccount,note\nA,c\n",
+                "Bank,ACME\nCountry,DE\naccount,bank\nA,Bank\n",
                 "account,customer\nA,c\n\uFEFF\"account\",\"customer\"\n",
                 "account,customer\nA,c\n\nAccount,Customer\n",
             })
@@ -116,25 +117,74 @@ class RecordsTest {
         }
     }
 
-    @Test
-    void aLineOfAnAddressIsNoAccountUnlessTheAccountsHaveSpacesToo() {
-        var text = "account,customer,street\n%s,c,\"12 High St\nFlat 2,Leeds,UK\"\n";
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "customer,account,region",
+                "\ncustomer,account",
+                "note,Account,x",
+                "customer,country,x",
+                "customer,iban,x",
+                "note;account,,",
+                "\uFEFF\"customer\",\"account\",\"x\""
+            })
+    void stopsAtAnotherTableHoweverFarDownItStarts(String second) {
+        for (int rows : List.of(1, 60, 3000)) {
+            var text = "account,customer,branch\n" + "A1,C1,x\n".repeat(rows) + second + "\nC2,A2,y\n";
 
-        assertThat(readUnchecked(FileKind.ACCOUNTS, text.formatted("A"))).containsExactly("A");
-        assertThat(readUnchecked(FileKind.ACCOUNTS, text.formatted("Shop 1")))
-                .hasSize(2)
-                .allMatch(row -> row.contains("--quotes"));
+            assertThatThrownBy(() -> readUnchecked(FileKind.ACCOUNTS, text)).hasMessageContaining("reading stops here");
+        }
     }
 
     @Test
-    @KnownBug("An address in accounts.csv whose second line has just the shape of a row needs --quotes csv")
-    void anAddressWithTheShapeOfARowIsOneCell() {
-        assertThat(readUnchecked(FileKind.ACCOUNTS, "account,customer,street\nA,c,\"12 High St\nLeeds,LS1,UK\"\n"))
+    void stopsAtAnotherTableInAnyKindOfFile() {
+        Map.of(
+                        FileKind.ACCOUNTS, "account\nA\naccount;note\nB;x\n",
+                        FileKind.HIGH_RISK, "country,name\nIR,Iran\nid,country\nDE,KP\n",
+                        FileKind.FLAGS, "subject,flag\nA,mule\nwhy,subject\nB,mule\n",
+                        FileKind.IDENTIFIERS, "customer,kind,value\nA,phone,1\nvalue,kind,owner\n2,phone,B\n",
+                        FileKind.LIVE, "id,payer,payee,amount\nT1,A,B,5\nref,payee,payer,sum\nT2,A,B,5\n")
+                .forEach((kind, text) -> assertThatThrownBy(() -> readUnchecked(kind, text), text)
+                        .hasMessageContaining(":3: reading stops here"));
+    }
+
+    @Test
+    void aRowWithAnAmountIsNoHeaderAndOneNameMakesNoTableOfATitle() {
+        var text = "Payer,ACME\nCurrency,EUR\nSum,,,5\nid,payer,payee,amount,memo\nT1,payer,payee,5,time\n";
+
+        assertThat(readUnchecked(FileKind.LIVE, text)).containsExactly("T1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "ACCOUNTS | account,type/A,account | 1",
+                "ACCOUNTS | Account,(Alle)/Filiale,Nord//account,note/A,x | 4",
+                "FLAGS | Subject,Mules/From,Police/subject,flag/A,mule | 3",
+                "LIVE | T0,A,B,5/id,payer,payee,amount/A,B,C,5 | 2"
+            })
+    void aHeaderInDoubtIsNamedUntilTheUserSaysWhichItIs(FileKind kind, String lines, long header) throws IOException {
+        var text = lines.replace('/', '\n');
+
+        assertThatThrownBy(() -> readUnchecked(kind, text)).hasMessageContaining("--header-line file.csv=" + header);
+        assertThat(read(kind, text, Optional.empty(), Map.of("file.csv", header)))
                 .containsExactly("A");
     }
 
+    /** Its bytes are also those of two rows with a lone quote each. */
+    @ParameterizedTest
+    @ValueSource(strings = {"Leeds,LS1,UK", "Flat 2,Leeds,UK"})
+    void anAddressWithTheShapeOfARowIsNamedUntilTheUserSaysThatItIsOneCell(String line) throws IOException {
+        var text = "account,customer,street\nA,c,\"12 High St\n" + line + "\"\n";
+
+        assertThat(readUnchecked(FileKind.ACCOUNTS, text))
+                .hasSize(2)
+                .allMatch(row -> row.contains("one row with a cell of several lines") && row.contains("--quotes csv"));
+        assertThat(read(FileKind.ACCOUNTS, text, Optional.of(Quotes.CSV))).containsExactly("A");
+    }
+
     @Test
-    @KnownBug("Lone quotes in accounts.csv swallow the rows between them if all their accounts read as words")
     void loneQuotesSwallowNoAccountThatReadsAsWords() {
         var text = "account,customer,note\nA,c,\"new\nAcme Ltd,d,old\nBolt Ltd,e,TV 55\"\n";
 
@@ -142,7 +192,6 @@ class RecordsTest {
     }
 
     @Test
-    @KnownBug("A first table that lacks a required column is skipped as a title, unsaid, if a complete header follows")
     void aTableThatLacksAColumnIsNoTitleOfTheNext() {
         var text = "id,payer,payee\nT1,A,B\nid,payer,payee,amount\nT2,A,B,5\n";
 
@@ -167,6 +216,11 @@ class RecordsTest {
 
     /** Each row's first column, or its line and why it is refused. */
     private List<String> read(FileKind kind, String text, Optional<Quotes> quotes) throws IOException {
+        return read(kind, text, quotes, Map.of());
+    }
+
+    private List<String> read(FileKind kind, String text, Optional<Quotes> quotes, Map<String, Long> headerLines)
+            throws IOException {
         var options = new ReadOptions(
                 Map.of(),
                 Optional.empty(),
@@ -175,7 +229,8 @@ class RecordsTest {
                 OptionalInt.empty(),
                 false,
                 quotes,
-                false);
+                false,
+                headerLines);
         var table = new Table(new DataFile(Files.writeString(dir.resolve("file.csv"), text)), kind, options);
         var read = new ArrayList<String>();
         try (var rows = table.rows()) {

@@ -116,7 +116,8 @@ class TableTest {
                 OptionalInt.empty(),
                 false,
                 Optional.empty(),
-                true);
+                true,
+                Map.of());
 
         assertThat(read(text).getFirst()).contains("--decimal-mark");
         assertThat(read(text.getBytes(UTF_8), dinars).getFirst()).startsWith("T1 A>B 120 ");
@@ -255,7 +256,8 @@ class TableTest {
                 OptionalInt.of(2),
                 true,
                 Optional.empty(),
-                false);
+                false,
+                Map.of());
 
         assertThat(read(text.getBytes(UTF_8), told))
                 .satisfiesExactly(
