@@ -109,6 +109,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 
 Each says who found it, how it showed, its cause, its fix, its test and its cost. The README lists those that are [still open](../README.md#known-issues).
 
+- [A caller in a port's first moment could end its node](bug-a-caller-in-a-ports-first-moment.md)
 - [A change that the network held up undid a newer one, though its sender did as the manual said](bug-a-change-held-up-in-the-network.md)
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](bug-a-cheap-ring-behind-hard-searches.md)
 - [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
@@ -126,6 +127,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The resend of a saved `unflag_mule` got 404](bug-a-resent-unflag-got-404.md)
 - [A restore brought back revoked tokens, and did not say so](bug-a-restore-revived-tokens-unsaid.md)
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
+- [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
 - [A start of all nodes waits for a dead member (open)](bug-a-start-waits-for-a-dead-member.md)
 - [During an import of flags, an analyst was told that a colleague had acted](bug-an-import-passed-for-a-colleague.md)
@@ -179,7 +181,6 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`submit` ignored its options for NDJSON and XML](bug-submit-ignored-its-options.md)
 - [Over a slow link the Java client took healthy nodes for frozen](bug-the-client-floods-a-slow-link.md)
 - [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
-- [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)
 - [Trails that met at one account were tried in pairs, in one step](bug-trails-joined-in-pairs.md)
 - [Two changes of the retention at once undid each other](bug-two-changes-of-retention-undid-each-other.md)

@@ -75,9 +75,12 @@ public final class Doorway extends ChannelInboundHandlerAdapter {
             port.channel().config().setAutoRead(leaving.size() < MOST_LEAVING);
             drop(oldest);
         }
-        strangers.add(channel);
         port.fireChannelRead(channel);
-        var _ = channel.closeFuture().addListener(_ -> onClosed(port.channel(), channel));
+        // Vert.x listens a moment before it has an event loop. Netty shuts what comes in then, and tells no listener.
+        if (channel.isOpen()) {
+            strangers.add(channel);
+            var _ = channel.closeFuture().addListener(_ -> onClosed(port.channel(), channel));
+        }
     }
 
     private synchronized void onClosed(Channel port, Channel channel) {
