@@ -136,15 +136,16 @@ final class Parts {
         var accounts = new AccountLookup(keys, kept.of(stores.edges()), kept);
         var readers = new Readers(keys, kept.of(stores.edges()), kept);
         boolean onlyKeepsLog = config.members().stream().anyMatch(member -> member.id() == id && !member.holdsGraph());
+        var slowLoop = machine.loop("slow");
+        hardSearches = new HardSearches(keys, slowLoop);
         var mules = new MuleCheck(
                 keys,
                 stores.edges(),
                 kept,
                 storage.copies::whole,
                 Thresholds.DEFAULT,
-                Optional.of(new FilterFiles(machine.disk(), config.id().toString())));
-        var slowLoop = machine.loop("slow");
-        hardSearches = new HardSearches(keys, slowLoop);
+                Optional.of(new FilterFiles(machine.disk(), config.id().toString())),
+                hardSearches::turnsFor);
         var rings = new RingCheck(keys, stores.edges(), kept, hardSearches);
         var allChecks = Stream.of(
                         rings, mules, new FlowCheck(keys, stores.edges(), kept, hardSearches, mules::rowMayBeHighRisk))

@@ -126,7 +126,6 @@ class FlaggedHubsTest {
 
     /** While a hub is flagged, each payment to one of 400 holders of a phone has the accounts of all of them listed. */
     @Test
-    @KnownBug("One bank's costly mule checks time out another bank's cheap transfers, and get some refused")
     void costlyMuleChecksCostOnlyTheirSender() {
         var lodgers = IntStream.range(0, 400)
                 .boxed()

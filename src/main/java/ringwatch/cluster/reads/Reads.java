@@ -47,6 +47,11 @@ public interface Reads {
     /** Goes on in the lane for long work, after what waits there. A long job calls it between slices. No answer may be outstanding. */
     void slowly(Consumer<Reads> rest);
 
+    /** The same reads, but what they would ask in the quick lane goes in the slow one. */
+    default Reads inSlowLane() {
+        return this;
+    }
+
     /** Asks all the questions at once, and gives the answers in the same order. With none it calls back at once. */
     default <T, A> void askAll(
             List<T> items, ToIntFunction<T> shard, Function<T, Question<A>> question, Consumer<List<A>> then) {

@@ -32,7 +32,7 @@ public final class Router {
 
     /** A job's reads, to be used on this router's loop. */
     public Reads reads(Job job) {
-        return new JobReads(job);
+        return new JobReads(job, Lane.QUICK);
     }
 
     /** From any thread: runs a job's next step on this router's loop, unless it is called off. */
@@ -63,8 +63,12 @@ public final class Router {
     private final class JobReads implements Reads {
         private final Job job;
 
-        JobReads(Job job) {
+        /** Where its quick questions go. */
+        private final Lane quickLane;
+
+        JobReads(Job job, Lane quickLane) {
             this.job = job;
+            this.quickLane = quickLane;
         }
 
         @Override
@@ -101,8 +105,13 @@ public final class Router {
             shards.slow().run(job, rest);
         }
 
+        @Override
+        public Reads inSlowLane() {
+            return new JobReads(job, Lane.SLOW);
+        }
+
         private void ask(Groups groups, int shard, Question<?> question, Consumer<?> taker) {
-            var courier = courier(question.lane());
+            var courier = courier(question.lane() == Lane.QUICK ? quickLane : question.lane());
             if (question.delayNanos() > 0) {
                 loop.after(question.delayNanos(), () -> courier.ask(job, groups, shard, question, taker));
             } else {

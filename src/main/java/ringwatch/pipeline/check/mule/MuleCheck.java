@@ -11,6 +11,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Filters;
 import ringwatch.pipeline.check.mule.filter.LoadServer;
@@ -32,10 +33,11 @@ public final class MuleCheck implements Check {
     private final Filters filters;
     private final LoadServer loads;
     private final Prober prober;
+    private final Turns.Giver turns;
 
     /** One with no deadline to meet, which stores nothing and loads only what it cannot do without. */
     public MuleCheck(Keys keys, Edges edges, Facts facts, Supplier<Object> holdings) {
-        this(keys, edges, facts, holdings, Thresholds.DEFAULT, Optional.empty());
+        this(keys, edges, facts, holdings, Thresholds.DEFAULT, Optional.empty(), Turns.UNCOUNTED);
     }
 
     /** {@code holdings} gives another object whenever the shards that this node holds have changed. */
@@ -45,7 +47,9 @@ public final class MuleCheck implements Check {
             Facts facts,
             Supplier<Object> holdings,
             Thresholds limits,
-            Optional<FilterFiles> files) {
+            Optional<FilterFiles> files,
+            Turns.Giver turns) {
+        this.turns = turns;
         this.keys = keys;
         this.facts = facts;
         this.filters = new Filters(keys, limits, files);
@@ -62,7 +66,7 @@ public final class MuleCheck implements Check {
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
-        MuleSearch.judge(keys, filters, subject, reads, done);
+        MuleSearch.judge(keys, filters, turns, subject, reads, done);
     }
 
     @Override

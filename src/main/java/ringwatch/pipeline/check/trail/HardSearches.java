@@ -16,6 +16,7 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.Turns;
 
 /**
  * Gives a node's hard searches a fixed share of its processor, memory and network, and divides that fairly among senders.
@@ -110,6 +111,11 @@ public final class HardSearches {
         return new TreeMap<>(totals);
     }
 
+    /** For a search of another kind, which is hard from now on. */
+    public Turns turnsFor(Subject subject, Reads reads) {
+        return new HardTurns(this, subject, new Reader(keys, subject, reads));
+    }
+
     /** Whether a proof, made for any sender, shows that the transfer is in no ring. It costs next to nothing while there is none. */
     boolean rulesOut(Subject subject) {
         return hasProofs && rulesOut(Ends.of(keys, subject));
@@ -142,6 +148,13 @@ public final class HardSearches {
         }
         claim.endWithNothing.run();
         return false;
+    }
+
+    /** The search awaits no answer, and goes on when it has a lease. */
+    synchronized void makeHard(HardSearch claim) {
+        if (claim.share.claims.contains(claim)) {
+            moveUp(claim);
+        }
     }
 
     /** Runs a leased search's next step when its turn comes. */

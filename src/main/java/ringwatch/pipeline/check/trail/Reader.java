@@ -142,6 +142,10 @@ final class Reader {
         return lane == Lane.QUICK && reads.isLate();
     }
 
+    Reads reads() {
+        return reads;
+    }
+
     boolean isCalledOff() {
         return reads.isCalledOff();
     }

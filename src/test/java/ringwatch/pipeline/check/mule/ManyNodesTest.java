@@ -16,6 +16,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.CountedStores;
 import ringwatch.pipeline.check.OneProcessGraph;
+import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.store.Direction;
@@ -83,7 +84,8 @@ class ManyNodesTest {
     private void startNodes() {
         for (int i = 0; i < NODES; i++) {
             var files = Optional.of(new FilterFiles(new MemoryDisk(), "cluster"));
-            var node = new MuleCheck(graph.keys(), stores, stores, () -> graph, Thresholds.DEFAULT, files);
+            var node = new MuleCheck(
+                    graph.keys(), stores, stores, () -> graph, Thresholds.DEFAULT, files, Turns.UNCOUNTED);
             nodes.add(i < COPIES ? graph.start(node) : graph.startWithoutShards(node));
         }
     }

@@ -21,6 +21,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.CountedStores;
 import ringwatch.pipeline.check.OneProcessGraph;
+import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.store.MemoryDisk;
@@ -299,7 +300,8 @@ public final class MuleBenchmark {
                 stores,
                 () -> graph,
                 Thresholds.DEFAULT,
-                Optional.of(new FilterFiles(disk, "benchmark"))));
+                Optional.of(new FilterFiles(disk, "benchmark")),
+                Turns.UNCOUNTED));
     }
 
     private void pay(boolean now, Name payee) {

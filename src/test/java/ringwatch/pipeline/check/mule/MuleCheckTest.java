@@ -22,6 +22,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.CountedStores;
 import ringwatch.pipeline.check.OneProcessGraph;
+import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.store.Edges;
@@ -443,7 +444,7 @@ class MuleCheckTest {
 
     private MuleCheck newCheck(Edges edges) {
         var files = Optional.of(new FilterFiles(new MemoryDisk(), "cluster"));
-        return new MuleCheck(graph.keys(), edges, graph.facts(), () -> holdings.get(), LIMITS, files);
+        return new MuleCheck(graph.keys(), edges, graph.facts(), () -> holdings.get(), LIMITS, files, Turns.UNCOUNTED);
     }
 
     private List<String> mayBeHighRisk(String... payees) {

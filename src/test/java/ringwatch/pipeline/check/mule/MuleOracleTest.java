@@ -21,6 +21,7 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.OneProcessGraph;
+import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.store.MemoryDisk;
@@ -146,7 +147,8 @@ class MuleOracleTest {
 
         private void startNode(MemoryDisk disk, int replayed) {
             var files = Optional.of(new FilterFiles(disk, "cluster"));
-            var check = new MuleCheck(graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files);
+            var check = new MuleCheck(
+                    graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files, Turns.UNCOUNTED);
             nodes.add(new Node(graph.restart(check, log.subList(log.size() - replayed, log.size())), disk));
         }
 

@@ -6,23 +6,27 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.Turns;
 
 /**
  * Runs one search in rounds, deepest move first. It follows one lead at first, because that nearly always ends the search,
- * and ever more at once when leads fail. Owned by the loop of its reads.
+ * and ever more at once when leads fail. Past a little work it is <em>costly</em>: it and its questions leave the checks' loops,
+ * and each further slice of work waits for its {@linkplain Turns turn}. Owned by the loop of its reads.
  */
 final class Agenda {
     private static final int WIDENING = 4;
-    private static final int MAX_WIDTH = 512;
+    private static final int MAX_WIDTH = 256;
 
-    // After any of these, the search goes on in the lane for long work.
-    private static final int QUICK_ROUNDS = 48;
-    private static final int QUICK_QUESTIONS = 2_048;
-    private static final int SLICE_MOVES = 1_024;
+    /** So many questions are about the work that any search for a ring may do beside the other checks. */
+    private static final int FREE_QUESTIONS = 64;
+
+    /** A question takes about as long as listing this many edges. */
+    private static final int WORK_OF_A_QUESTION = 32;
 
     /** A move costs about this many times less than a question. */
     private static final int MOVES_FOR_A_QUESTION = 16;
@@ -34,17 +38,23 @@ final class Agenda {
     private final List<Runnable> deferred = new ArrayList<>(0);
     private final List<Asked<?>> round = new ArrayList<>(0);
     private final Consumer<Optional<Path>> done;
+    private final Function<Reads, Turns> takeTurns;
+
+    /** Null until it is costly. */
+    private @Nullable Turns turns;
+
     private @Nullable Path found;
     private int firstAdded;
     private int width = 1;
-    private int rounds;
+    private int chargedCost;
     private int questions;
     private int moves;
     private int unanswered;
     private int pauses;
     private boolean mustPause;
 
-    Agenda(Consumer<Optional<Path>> done) {
+    Agenda(Function<Reads, Turns> takeTurns, Consumer<Optional<Path>> done) {
+        this.takeTurns = takeTurns;
         this.done = done;
     }
 
@@ -73,8 +83,9 @@ final class Agenda {
         width = Math.min(width * WIDENING, MAX_WIDTH);
     }
 
-    /** The question joins the next round. */
+    /** The question joins the next round. One that polls is free, since the wait is not its sender's doing. */
     <A> void ask(int shard, Question<A> question, Consumer<A> then) {
+        questions += question.delayNanos() > 0 ? 0 : 1;
         round.add(new Asked<>(shard, question, then));
     }
 
@@ -85,24 +96,40 @@ final class Agenda {
     }
 
     void run(Reads reads) {
-        for (orderAdded(); found == null && round.size() < width && !stack.isEmpty(); orderAdded()) {
+        for (orderAdded(); found == null && hasRoom() && !stack.isEmpty(); orderAdded()) {
             var move = stack.removeLast();
             firstAdded = stack.size();
             move.run();
-            if (++moves % SLICE_MOVES == 0) {
-                reads.slowly(this::run);
-                return;
-            }
+            moves++;
         }
-        if (found != null || (round.isEmpty() && deferred.isEmpty())) {
-            done.accept(Optional.ofNullable(found));
-        } else if (round.isEmpty()) {
-            runDeferred(reads);
-        } else {
-            questions += round.size();
+        if (found != null || (round.isEmpty() && stack.isEmpty() && deferred.isEmpty())) {
+            end();
+        } else if (!round.isEmpty()) {
             unanswered = round.size();
             round.forEach(asked -> asked.send(reads, () -> onAnswer(reads)));
+        } else if (stack.isEmpty()) {
+            runDeferred(reads);
+        } else {
+            awaitTurn(reads);
         }
+    }
+
+    private boolean hasRoom() {
+        return round.size() < width && cost() - chargedCost < (turns == null ? FREE_QUESTIONS : MAX_WIDTH);
+    }
+
+    private void awaitTurn(Reads reads) {
+        turns = turns == null ? takeTurns.apply(reads) : turns;
+        long work = (long) WORK_OF_A_QUESTION * (cost() - chargedCost);
+        chargedCost = cost();
+        turns.next(work, slow -> run(slow.inSlowLane()));
+    }
+
+    private void end() {
+        if (turns != null) {
+            turns.close();
+        }
+        done.accept(Optional.ofNullable(found));
     }
 
     private void runDeferred(Reads reads) {
@@ -124,11 +151,7 @@ final class Agenda {
         round.clear();
         answered.forEach(Asked::useAnswer);
         widen();
-        if (found == null && (++rounds > QUICK_ROUNDS || questions > QUICK_QUESTIONS)) {
-            reads.slowly(this::run);
-        } else {
-            run(reads);
-        }
+        run(reads);
     }
 
     private void orderAdded() {

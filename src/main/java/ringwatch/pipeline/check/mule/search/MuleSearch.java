@@ -17,6 +17,7 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.AccountTable;
 import ringwatch.pipeline.check.mule.filter.Filters;
 import ringwatch.pipeline.check.mule.filter.Leg;
@@ -51,7 +52,7 @@ public final class MuleSearch {
     private final Subject subject;
     private final long position;
     private final Consumer<Optional<Evidence>> done;
-    private final Agenda agenda = new Agenda(this::finish);
+    private final Agenda agenda;
     private final Map<Claim, Boolean> confirmed = new HashMap<>(0);
     /** The leads that were read, and the accounts that they led to. */
     private final Set<Record> tried = new HashSet<>(0);
@@ -64,7 +65,9 @@ public final class MuleSearch {
 
     private record Lead(Name from, long ref) {}
 
-    private MuleSearch(Keys keys, Filters filters, Subject subject, Consumer<Optional<Evidence>> done) {
+    private MuleSearch(
+            Keys keys, Filters filters, Turns.Giver turns, Subject subject, Consumer<Optional<Evidence>> done) {
+        this.agenda = new Agenda(reads -> turns.open(subject, reads), this::finish);
         this.keys = keys;
         this.filters = filters;
         this.subject = subject;
@@ -82,7 +85,12 @@ public final class MuleSearch {
     }
 
     public static void judge(
-            Keys keys, Filters filters, Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+            Keys keys,
+            Filters filters,
+            Turns.Giver turns,
+            Subject subject,
+            Reads reads,
+            Consumer<Optional<Evidence>> done) {
         var payee = subject.transfer().payee();
         long key = keys.key(payee);
         // Half of all payees are exempt, and need no search.
@@ -91,7 +99,7 @@ public final class MuleSearch {
                 && !filters.table().isMule(payee, key, subject.position())) {
             done.accept(Optional.empty());
         } else {
-            var search = new MuleSearch(keys, filters, subject, done);
+            var search = new MuleSearch(keys, filters, turns, subject, done);
             search.begin();
             search.agenda.run(reads);
         }

@@ -18,6 +18,7 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.Sealed;
 import ringwatch.pipeline.check.OneProcessGraph;
+import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.MuleCheck;
 import ringwatch.store.MemoryDisk;
 
@@ -199,7 +200,7 @@ class FilterFilesTest {
     private MuleCheck newCheck(MemoryDisk from, String cluster) {
         var files = Optional.of(new FilterFiles(from, cluster));
         var limits = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, maxBytes, 2, 10);
-        return new MuleCheck(graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files);
+        return new MuleCheck(graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files, Turns.UNCOUNTED);
     }
 
     private Optional<List<Name>> pathFrom(String payee) {

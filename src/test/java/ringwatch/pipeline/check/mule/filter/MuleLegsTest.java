@@ -14,6 +14,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.OneProcessGraph;
+import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.MuleCheck;
 
 class MuleLegsTest {
@@ -24,8 +25,8 @@ class MuleLegsTest {
     private static final int PAYERS = 5_000;
 
     private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8), 1);
-    private final MuleCheck check = graph.start(
-            new MuleCheck(graph.keys(), graph.edges(), graph.facts(), () -> graph, LIMITS, Optional.empty()));
+    private final MuleCheck check = graph.start(new MuleCheck(
+            graph.keys(), graph.edges(), graph.facts(), () -> graph, LIMITS, Optional.empty(), Turns.UNCOUNTED));
     private int transfers;
 
     /** The hub grows between its flags, so its second sketch has another size, and errs about other keys. */
