@@ -129,7 +129,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
 - [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
+- [A cluster that started under load timed out hundreds of transfers](bug-a-start-under-load-timed-out.md)
 - [A start of all nodes waits for a dead member (open)](bug-a-start-waits-for-a-dead-member.md)
+- [A short stall early in a load passed for a surge](bug-an-early-stall-passed-for-a-surge.md)
 - [During an import of flags, an analyst was told that a colleague had acted](bug-an-import-passed-for-a-colleague.md)
 - [An outage in which the log kept its leader counted as age](bug-an-outage-counted-as-age.md)
 - [After the upgrade, `audit` called a sound cluster broken](bug-audit-after-an-upgrade.md)
@@ -155,6 +157,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A command whose output could not be written exited 0](bug-lost-output-passed-for-success.md)
 - [Marks for none still linked strangers](bug-marks-for-none-that-linked.md)
 - [A node that was given another's data folder dropped its shards](bug-mixed-up-folders-lost-shards.md)
+- [One bank's costly mule checks got all banks refused](bug-mule-checks-counted-against-nobody.md)
 - [A flag that a spreadsheet had rewritten landed on another account](bug-names-changed-by-spreadsheets.md)
 - [Names that are wrongly one or two, and flags that a changed file brings back](bug-names-that-cannot-be-mended.md)
 - [Nodes that joined together got too few shards](bug-nodes-that-joined-together-got-too-few-shards.md)

@@ -34,6 +34,27 @@ class TimePromisesTest {
         assertThat(calm.all().timeouts()).as("%s", calm.all()).isZero();
     }
 
+    /** A request of 100 from each node is more than this cluster decides in a deadline. */
+    @ParameterizedTest
+    @EnumSource
+    void onceItIsRationedAFloodOfFullRequestsTimesOutNobody(Bottleneck bottleneck) {
+        var cluster = bottleneck.cluster(13);
+        var calm = new Banks(cluster);
+        var flood = new Banks(cluster);
+        flood.linesPerRequest = 100;
+        calm.begin(Banks.ALL.subList(1, 2), 100, ofSeconds(6));
+        cluster.runFor(ofSeconds(1));
+
+        flood.begin(Banks.ALL.subList(0, 1), 3 * bottleneck.capacity, ofSeconds(5));
+        cluster.runFor(ofSeconds(6));
+
+        cluster.healAndCheck();
+        assertThat(calm.all().refused()).isZero();
+        assertThat(calm.between(3, 6).timeouts()).isZero();
+        assertThat(flood.between(3, 6).timeoutShare()).isLessThan(0.001);
+        assertThat(flood.between(3, 6).inTime()).isGreaterThan(3L * bottleneck.percent(70));
+    }
+
     @Test
     @KnownBug("Near capacity, refusals go on for seconds after a stall of all writers, fed by the resends")
     void refusalsEndWithinTwoSecondsOfAStallOfAllWriters() {
@@ -49,7 +70,6 @@ class TimePromisesTest {
     }
 
     @Test
-    @KnownBug("A cluster that starts under load times transfers out in its first second")
     void aStartOfAllUnderLoadTimesNothingOut() {
         var cluster = Bottleneck.CHECKS.cluster(17);
         var banks = new Banks(cluster);

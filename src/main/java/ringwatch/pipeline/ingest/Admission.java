@@ -41,6 +41,9 @@ public final class Admission {
     /** So many are taken to fit a deadline before any answer shows it. */
     private static final int TRUSTED = 50;
 
+    /** A crowd fills the windows of all nodes in one moment, and the smallest cluster must decide that in time. */
+    private static final int FIRST_WINDOW = 12;
+
     /** A jump may go this far beyond that before it is refused, queue or no queue. */
     private static final int MOST_OF_JUMP = 200;
 
@@ -68,6 +71,9 @@ public final class Admission {
 
     /** Some request has been refused in this period. */
     private volatile boolean refused;
+
+    /** This node has heard of no transfer that was decided in time. */
+    private volatile boolean isUntried = true;
 
     private long periodStartNanos;
     private long rationsUntilNanos;
@@ -115,6 +121,11 @@ public final class Admission {
         return fits;
     }
 
+    /** From any thread: the most lines to take of one request. More than the window holds would time out, and others with them. */
+    int mostLines(Sender sender) {
+        return isRationing(sender) ? Math.max(1, limit) : OPEN;
+    }
+
     /** From any thread: a request counts as demand, whether or not it finds room. */
     void onOffered(Sender sender, int transfers) {
         sender.offered.addAndGet(transfers);
@@ -126,11 +137,23 @@ public final class Admission {
      * not meet a backlog unchecked.
      */
     void onClosed(Sender sender, int transfers) {
-        if (isRationing()) {
+        if (isRationing() || isUntried) {
             onOffered(sender, transfers);
         }
         if (!refused) {
             refused = true;
+        }
+    }
+
+    /**
+     * The node can take transfers again. Nothing shows yet what a cluster that has just started can carry, so a crowd that is being
+     * refused at its door is rationed from the first moment.
+     */
+    void onOpened(long nowNanos) {
+        if (isUntried && refused && lastOffered > TRUSTED) {
+            beginRationing(nowNanos);
+            window.resize(FIRST_WINDOW);
+            limit = room();
         }
     }
 
@@ -293,6 +316,9 @@ public final class Admission {
         delay.hear(from, load);
         shares.hear(load);
         congestion.hear(load);
+        if (isUntried && load.inTime() > 0) {
+            isUntried = false;
+        }
         if (!load.demands().isEmpty()) {
             reportsUntilNanos = nowNanos + CALM_NANOS;
         }

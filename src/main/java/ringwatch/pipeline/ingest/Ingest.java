@@ -91,7 +91,7 @@ public final class Ingest implements Intake {
         }
         var submission = new Submission(admission.sender(name), transfers, arrivedNanos);
         var cause = headroom.refusalOf(name, transfers);
-        if (cause == null && !submission.isPaced() && !admit(submission.sender, transfers.size())) {
+        if (cause == null && !submission.isPaced() && !admit(submission)) {
             cause = OVERLOADED;
         }
         if (headroom.isClosed()) {
@@ -155,7 +155,11 @@ public final class Ingest implements Intake {
     public void tick() {
         long now = loop.nowNanos();
         heedRevocations(now);
+        boolean wasClosed = headroom.isClosed();
         headroom.tick(now);
+        if (wasClosed && !headroom.isClosed()) {
+            admission.onOpened(now);
+        }
         admission.tick(now, headroom.hardChecks());
         pacer.tick(now, headroom::backlogOf);
         if (pacer.canLetIn()) {
@@ -167,14 +171,18 @@ public final class Ingest implements Intake {
     }
 
     /** On any thread. */
-    private boolean admit(Sender sender, int transfers) {
+    private boolean admit(Submission submission) {
+        var sender = submission.sender;
+        int transfers = submission.waiting();
         if (sender.lastRequestSize != transfers) {
             sender.lastRequestSize = transfers;
         }
         admission.onOffered(sender, transfers);
-        boolean hasRoom = admission.hasRoomFor(sender, transfers);
+        int lines = Math.min(transfers, admission.mostLines(sender));
+        boolean hasRoom = admission.hasRoomFor(sender, lines);
         if (hasRoom) {
-            admission.onAdmitted(sender, transfers);
+            admission.onAdmitted(sender, lines);
+            submission.refuseFrom(lines, OVERLOADED);
         }
         return hasRoom;
     }

@@ -34,18 +34,26 @@ final class Offers {
         given += load.given();
     }
 
-    /** A rate is usual if it has lasted for two spans in the last seconds, so a wave does not pass for it. */
+    /** The usual rate is the highest that has lasted at any time in the last seconds. */
     void endPeriod(long nowNanos) {
         pastOffered.note(nowNanos, offered);
         pastSquares.note(nowNanos, squares);
         pastGiven.note(nowNanos, given);
         usualPerNano = LEAST_PER_NANO;
-        for (long ago = SPAN_NANOS / 2; ago + 2 * SPAN_NANOS < RecentPast.MEMORY_NANOS; ago += SPAN_NANOS) {
-            long middle = pastGiven.at(nowNanos - ago - SPAN_NANOS);
-            long lasting = Math.min(
-                    pastGiven.at(nowNanos - ago) - middle, middle - pastGiven.at(nowNanos - ago - 2 * SPAN_NANOS));
-            usualPerNano = Math.max(usualPerNano, (double) lasting / SPAN_NANOS);
+        for (long ago = SPAN_NANOS / 2; ago + 2 * SPAN_NANOS < RecentPast.MEMORY_NANOS; ago += Admission.PERIOD_NANOS) {
+            usualPerNano = Math.max(usualPerNano, (double) lastingAround(nowNanos - ago - SPAN_NANOS) / SPAN_NANOS);
         }
+    }
+
+    /**
+     * The least that was let in: in the span before a moment, in the one after it, or in their far halves. So no short wave passes for a
+     * rate, not even one that lies across the moment.
+     */
+    private long lastingAround(long thenNanos) {
+        long before = pastGiven.at(thenNanos) - pastGiven.at(thenNanos - SPAN_NANOS);
+        long after = pastGiven.at(thenNanos + SPAN_NANOS) - pastGiven.at(thenNanos);
+        long across = pastGiven.at(thenNanos + SPAN_NANOS / 2) - pastGiven.at(thenNanos - SPAN_NANOS / 2);
+        return Math.min(Math.min(before, after), before + after - across);
     }
 
     double usualPerNano() {

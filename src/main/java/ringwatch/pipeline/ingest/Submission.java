@@ -53,9 +53,14 @@ final class Submission {
 
     /** All that wait, so that no later line is saved ahead of a refused one. */
     void refuseRest(String cause) {
+        refuseFrom(next, cause);
+    }
+
+    /** All that wait from a line on. */
+    void refuseFrom(int firstLine, String cause) {
         var refused = new Outcome.Refused(cause);
-        while (waiting > 0) {
-            answerOutOfTurn(firstWaiting(), refused);
+        for (int line = firstLine; line < outcomes.length && waiting > 0; line++) {
+            answerOutOfTurn(line, refused);
         }
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 
 class OffersTest {
     private static final int PER_PERIOD = 100;
@@ -13,7 +12,6 @@ class OffersTest {
     private long nowNanos;
 
     @Test
-    @KnownBug("A short stall in the first two seconds of a load can pass for a surge, and get transfers refused")
     void aRateThatHasJustBecomeUsualStaysSoThroughAStall() {
         periods(100, 0);
         periods(22, PER_PERIOD);
@@ -22,6 +20,17 @@ class OffersTest {
         for (int i = 0; i < 20; i++) {
             periods(1, PER_PERIOD);
             assertThat(perPeriod()).isGreaterThan(0.99 * PER_PERIOD);
+        }
+    }
+
+    @Test
+    void aShortWaveNeverPassesForTheUsualRate() {
+        periods(100, PER_PERIOD);
+        periods(5, 20 * PER_PERIOD);
+
+        for (int i = 0; i < 100; i++) {
+            periods(1, PER_PERIOD);
+            assertThat(perPeriod()).isLessThan(1.01 * PER_PERIOD);
         }
     }
 

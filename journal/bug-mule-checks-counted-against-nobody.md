@@ -1,0 +1,17 @@
+# One bank's costly mule checks got all banks refused
+
+**Found by** a developer (a model) on many machines, where refusals went on for over 20 s after a hub was flagged: see [rationing](rationing.md#not-cured-flagging-a-hub). Another gave it a seeded story.
+
+**Cause.** While a hub is flagged, a check lists its payee's links. A payee who shares a phone with 400 others costs over 400 questions, and a holder of a wide identifier a pass over all holders.
+A search could ask 2,048 questions on the check loops. After that it moved to the slow loop, but its questions did not, and nothing bounded them or counted them against a sender.
+Admission saw the queues, and rationed by the number of transfers.
+
+**Fix.** A search gets 64 questions, which is about the free work of a search for a ring. Then it becomes one of its sender's hard searches (`Turns`, `HardTurns`), and its questions go in the slow lane (`Reads.inSlowLane`).
+So the leases, the pace, the quota and the status that rings have all hold for it too. Polls of a filter that is still loading are free, since the wait is not the sender's doing.
+
+**Test.** `FlaggedHubsTest.costlyMuleChecksCostOnlyTheirSender`. About 500 of another bank's 800 transfers timed out or were refused, and now none does.
+
+**Cost.** A costly check that is alone takes a turn of the slow loop longer, and no node asks more than 62,500 such questions a second. A sender of thousands is refused for its quota.
+
+**Not done.** The slices of a hub's first reading count as one question each. Charged by their edges, they would get the hub's payers refused for work that is done once for all.
+An ordinary check still lists its payee's links while a hub is flagged, at about four questions. That is bounded, and the same for all senders.
