@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
@@ -21,6 +20,7 @@ import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.serve.casework.Standing;
 
 /** Simulated work takes no time, but hard searches keep their pace by the work that they count. */
 class HardSearchesTest {
@@ -206,7 +206,6 @@ class HardSearchesTest {
 
     /** A stall of the loops for long work stands for a search that takes that long. */
     @Test
-    @KnownBug("A payment to a mule gets no mule alert until its own ring search has ended")
     void aMuleAlertDoesNotWaitForItsTransfersRingSearch() {
         loadCrowds("F", OTHER_SIZE);
         loadBridge("F", OTHER_SIZE, 1000);
@@ -219,6 +218,49 @@ class HardSearchesTest {
         cluster.runFor(ofSeconds(5));
 
         assertThat(cluster.alertsFor(toMule)).hasSize(1);
+    }
+
+    @Test
+    void aTransferWithOneAlertOfTwoIsStillBeingCheckedAndGetsEachOnceThoughAllNodesRestart() {
+        var toMule = paymentToAMuleWithAHardRing();
+        var after = cluster.openRing(3).closingLeg();
+        for (var loop : List.of("check-0", "check-1")) {
+            cluster.hosts.forEach(host -> cluster.faults.stall(host, loop, Nanos.millis(300)));
+        }
+        assertThat(cluster.decide(cluster.leader(), after).timedOut()).isTrue();
+        cluster.runFor(ofSeconds(2));
+        assertThat(cluster.alertsFor(after)).hasSize(1);
+        assertThat(objectionsTo(after)).isEmpty();
+        assertThat(objectionsTo(toMule)).containsExactly(Standing.Ground.STILL_CHECKING);
+
+        cluster.hosts.stream().map(cluster.faults::kill).toList().forEach(Runnable::run);
+        cluster.runUntil("its ring is found", () -> cluster.alertsFor(toMule).size() > 1);
+        cluster.runUntilCalm();
+
+        assertThat(cluster.alertsFor(toMule))
+                .extracting(alert -> alert.evidence().kind())
+                .containsExactly(Reason.MULE, Reason.RING);
+        assertThat(objectionsTo(toMule)).isEmpty();
+    }
+
+    private Transfer paymentToAMuleWithAHardRing() {
+        loadCrowds("F", OTHER_SIZE);
+        loadBridge("F", OTHER_SIZE, 100);
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of("FV"), Flag.MULE, false)));
+        cluster.runFor(ofSeconds(2));
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(8)));
+        var toMule = closing("bank", "F", OTHER_SIZE);
+        cluster.save(List.of(toMule));
+        cluster.runFor(ofSeconds(1));
+        assertThat(cluster.alertsFor(toMule)).hasSize(1);
+        return toMule;
+    }
+
+    private List<Standing.Ground> objectionsTo(Transfer transfer) {
+        var read = cluster.ask(node -> node.casework().standings(List.of(transfer.id())));
+        return read.getFirst().objections().stream()
+                .map(Standing.Objection::ground)
+                .toList();
     }
 
     private void anotherBankIsServed() {

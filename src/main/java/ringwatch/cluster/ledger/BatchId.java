@@ -2,7 +2,7 @@ package ringwatch.cluster.ledger;
 
 /** Names a batch: the start of a node that sent it, and its place among that sender's batches, from 1. */
 public record BatchId(long sender, long sequence) {
-    /** For checks that a restored cluster inherits. Nobody waits for those, so they never time out. */
+    /** For checks that a restored cluster inherits. Nobody waits for those, so only a partial verdict times them out. */
     static final BatchId INHERITED = new BatchId(0, 0);
 
     /** For the events that the ledger saves by itself. */

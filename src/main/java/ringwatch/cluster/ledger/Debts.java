@@ -23,7 +23,7 @@ final class Debts {
     static final class Page {
         final Block block;
 
-        /** Needed only to replay what 0.1.0 wrote, and to know the checks that never time out. */
+        /** Needed only to replay what 0.1.0 wrote, and to know the checks that have no deadline. */
         final BatchId batch;
 
         private final byte[] states;

@@ -3,12 +3,12 @@ package ringwatch.cluster.ledger;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Policy;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
@@ -38,9 +38,18 @@ public record LedgerState(
     /** The counts of results, and the checks still owed. */
     public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {}
 
-    /** A check still owed. It has a row already if it timed out. */
-    public record Debt(
-            Subject subject, BatchId batch, @Nullable Row timeout) {}
+    /** A check still owed. */
+    public record Debt(Subject subject, BatchId batch, Recorded recorded) {}
+
+    /** What the log has of an owed check so far. The first two kinds are the bytes of older releases. Add new ones at the end. */
+    public sealed interface Recorded {
+        record Nothing() implements Recorded {}
+
+        record Timeout(Row row) implements Recorded {}
+
+        /** The row is a timeout, and these reasons have raised their alerts. */
+        record SomeAlerts(Row row, List<Reason> reasons) implements Recorded {}
+    }
 
     /** The last batch of each sender, and the saved chunks of each imported file. */
     public record Seen(List<BatchId> batches, List<SeenFile> files) {}
@@ -85,7 +94,7 @@ public record LedgerState(
         var owed = decisions.owed.stream().map(debt -> {
             var transfer = ((Event.Live) change.apply(new Event.Live(debt.subject.transfer()))).transfer();
             return new Debt(
-                    new Subject(debt.subject.position(), transfer, debt.subject.policy()), debt.batch, debt.timeout);
+                    new Subject(debt.subject.position(), transfer, debt.subject.policy()), debt.batch, debt.recorded);
         });
         return new LedgerState(
                 index,
@@ -109,7 +118,7 @@ public record LedgerState(
     /** The same past as the start of a new cluster, whose log, senders and placement begin afresh. */
     public LedgerState restoredInto(ClusterConfig config, Grant furtherGrant) {
         var owed = decisions.owed.stream()
-                .map(debt -> new Debt(debt.subject, BatchId.INHERITED, debt.timeout))
+                .map(debt -> new Debt(debt.subject, BatchId.INHERITED, debt.recorded))
                 .toList();
         return new LedgerState(
                 RestoredLog.BACKUP_INDEX,

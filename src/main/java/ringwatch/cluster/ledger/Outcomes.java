@@ -27,7 +27,9 @@ public final class Outcomes {
         /** Any other verdict: it raises its alerts, and the row is a timeout. */
         UNVOUCHED,
         /** The owner had no verdict by the deadline. */
-        TIMED_OUT
+        TIMED_OUT,
+        /** What some checks found while others still run. It raises those alerts, the row is a timeout, and the rest stays owed. */
+        PARTIAL
     }
 
     /** Packs outcomes. */
@@ -117,6 +119,11 @@ public final class Outcomes {
 
     boolean hasFinding() {
         return reasonsLeft != 0;
+    }
+
+    /** Whether the next finding has one of these reasons. */
+    boolean nextIsAmong(int reasons) {
+        return (Integer.lowestOneBit(reasonsLeft) & reasons) != 0;
     }
 
     Reason passFinding() {

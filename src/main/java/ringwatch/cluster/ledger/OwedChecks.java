@@ -1,5 +1,6 @@
 package ringwatch.cluster.ledger;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,10 +15,12 @@ import ringwatch.base.model.Row;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.ledger.Debts.Page;
 import ringwatch.cluster.ledger.LedgerState.Debt;
+import ringwatch.cluster.ledger.LedgerState.Recorded;
 
 /**
  * The live transfers whose verdict is not in the log yet, and the rule that gives each exactly one row: a verdict or a
- * timeout, whichever the log has first. A transfer that timed out stays owed, so its alerts still come.
+ * timeout, whichever the log has first. A transfer that timed out stays owed, so its alerts still come, each with the
+ * first verdict that has its reason.
  */
 public final class OwedChecks {
     private static final int TIMEOUT = Rows.bitOf(Reason.TIMEOUT);
@@ -26,6 +29,10 @@ public final class OwedChecks {
     record Moment(long wallMicros, long announcedThrough, List<Change> changes) {}
 
     private final Debts debts = new Debts();
+
+    /** For the owed checks that have had a partial verdict, the reasons that have raised their alerts, as bits. */
+    private final Long2IntOpenHashMap alerted = new Long2IntOpenHashMap();
+
     private long liveTransfers;
     private long rows;
     private long alerts;
@@ -41,11 +48,25 @@ public final class OwedChecks {
         alerts = state.alerts();
         for (var debt : state.owed()) {
             var page = debts.add(Block.of(debt.subject()), debt.batch());
-            if (debt.timeout() != null) {
-                highestTimeout = debt.subject().position();
-                page.timeOut(highestTimeout, debt.timeout().decidedAtMicros());
+            switch (debt.recorded()) {
+                case Recorded.Nothing _ -> {}
+                case Recorded.Timeout(var row) -> markTimedOut(page, row.position(), row.decidedAtMicros());
+                case Recorded.SomeAlerts(var row, var reasons) -> {
+                    markTimedOut(page, row.position(), row.decidedAtMicros());
+                    alerted.put(row.position(), Rows.bitsOf(reasons));
+                }
             }
         }
+    }
+
+    /** Whether the log has all that the outcome at hand would add. */
+    public boolean hasRecorded(Outcomes outcome) {
+        long position = outcome.position();
+        return switch (outcome.kind()) {
+            case VOUCHED, UNVOUCHED -> !contains(position);
+            case TIMED_OUT -> !isUndecided(position);
+            case PARTIAL -> !contains(position) || (outcome.reasons() & ~alerted.get(position)) == 0;
+        };
     }
 
     public boolean contains(long position) {
@@ -147,11 +168,17 @@ public final class OwedChecks {
         while (outcome.next()) {
             long position = outcome.position();
             var page = debts.find(position);
-            if (page != null && outcome.kind() != Outcomes.Kind.VOUCHED) {
-                timeOut(page, position, moment);
+            if (page == null) {
+                continue;
             }
-            if (page != null && outcome.kind() != Outcomes.Kind.TIMED_OUT) {
-                settle(page, outcome, moment);
+            switch (outcome.kind()) {
+                case VOUCHED -> settle(page, outcome, moment);
+                case UNVOUCHED -> {
+                    timeOut(page, position, moment);
+                    settle(page, outcome, moment);
+                }
+                case TIMED_OUT -> timeOut(page, position, moment);
+                case PARTIAL -> settleInPart(page, outcome, moment);
             }
         }
     }
@@ -176,14 +203,34 @@ public final class OwedChecks {
                 0,
                 Long.MAX_VALUE,
                 (page, position) ->
-                        owed.add(new Debt(page.block.subject(position), page.batch, timeoutRow(page, position))));
+                        owed.add(new Debt(page.block.subject(position), page.batch, recorded(page, position))));
         return new LedgerState.Decisions(liveTransfers, rows, alerts, owed);
     }
 
+    private Recorded recorded(Page page, long position) {
+        var row = timeoutRow(page, position);
+        if (row == null) {
+            return new Recorded.Nothing();
+        }
+        return alerted.containsKey(position)
+                ? new Recorded.SomeAlerts(row, Rows.reasonsOf(alerted.get(position)))
+                : new Recorded.Timeout(row);
+    }
+
+    private void markTimedOut(Page page, long position, long atMicros) {
+        page.timeOut(position, atMicros);
+        highestTimeout = Math.max(highestTimeout, position);
+    }
+
     private void timeOut(Page page, long position, Moment moment) {
-        if (page.canTimeOut() && page.state(position) == Debts.UNDECIDED) {
-            page.timeOut(position, moment.wallMicros);
-            highestTimeout = Math.max(highestTimeout, position);
+        if (page.canTimeOut()) {
+            timeOutIfUndecided(page, position, moment);
+        }
+    }
+
+    private void timeOutIfUndecided(Page page, long position, Moment moment) {
+        if (page.state(position) == Debts.UNDECIDED) {
+            markTimedOut(page, position, moment.wallMicros);
             timeouts++;
             if (position <= moment.announcedThrough) {
                 addRow(page, position, TIMEOUT, moment.wallMicros, moment);
@@ -193,12 +240,31 @@ public final class OwedChecks {
 
     private void settle(Page page, Outcomes verdict, Moment moment) {
         long position = verdict.position();
-        if (page.state(position) == Debts.UNDECIDED) {
+        boolean hasRow = page.state(position) != Debts.UNDECIDED;
+        if (!hasRow) {
             addRow(page, position, verdict.reasons(), moment.wallMicros, moment);
         }
         debts.settle(page, position);
+        raiseAlerts(page, verdict, hasRow ? alerted.remove(position) : 0, moment);
+    }
+
+    /** Even a check with no deadline times out here, so that no alert is ever ahead of its row. */
+    private void settleInPart(Page page, Outcomes verdict, Moment moment) {
+        long position = verdict.position();
+        timeOutIfUndecided(page, position, moment);
+        int raised = alerted.get(position);
+        alerted.put(position, raised | verdict.reasons());
+        raiseAlerts(page, verdict, raised, moment);
+    }
+
+    private void raiseAlerts(Page page, Outcomes verdict, int raisedBefore, Moment moment) {
         while (verdict.hasFinding()) {
-            moment.changes.add(new Alerted(++alerts, page.block, verdict, moment.announcedThrough, moment.wallMicros));
+            if (verdict.nextIsAmong(raisedBefore)) {
+                verdict.passFinding();
+            } else {
+                moment.changes.add(
+                        new Alerted(++alerts, page.block, verdict, moment.announcedThrough, moment.wallMicros));
+            }
         }
     }
 

@@ -39,7 +39,7 @@ public sealed interface Proposal {
     /** Three disks hold every shard through this index, so the log may forget up to it. */
     record Trim(long throughIndex) implements Proposal {}
 
-    /** How checks ended, as {@link Outcomes}. For each position the first in the log gives the row, and the first verdict the alerts. */
+    /** How checks ended, as {@link Outcomes}. For each position the first in the log gives the row, and the first with each reason its alert. */
     record Judged(byte[] packed) implements Proposal {}
 
     /** The leader's backstop for owners that are gone: what is still undecided through this position times out. */

@@ -36,6 +36,10 @@ public final class Rows implements Change {
         return 1 << reason.ordinal();
     }
 
+    static int bitsOf(List<Reason> reasons) {
+        return REASONS.indexOf(reasons);
+    }
+
     static List<Reason> reasonsOf(int bits) {
         return REASONS.get(bits);
     }

@@ -3,5 +3,5 @@ package ringwatch.cluster.ledger;
 import java.util.List;
 import ringwatch.base.model.Evidence;
 
-/** All that the checks found for the transfer at a position, in the order of the reasons. */
+/** What the checks found for the transfer at a position, in the order of the reasons. It is all of that, unless it is called partial. */
 public record Verdict(long position, List<Evidence> findings) {}

@@ -159,14 +159,14 @@ final class CheckLoop {
     private void begin(CheckRun run) {
         var early = run.early;
         List<@Nullable HeadStart> starts = early == null ? List.of() : early.starts;
+        var judgement = new Judgement(checks, run.subject, verdict -> {
+            run.verdict = verdict;
+            onEnded.accept(run);
+        });
+        run.judgement = judgement;
         run.begunNanos = loop.nowNanos();
         run.hasBegun = true;
-        router.runNow(
-                run.job,
-                reads -> Judgement.begin(checks, starts, run.subject, reads, verdict -> {
-                    run.verdict = verdict;
-                    onEnded.accept(run);
-                }));
+        router.runNow(run.job, reads -> judgement.begin(starts, reads));
         run.dropHeadStarts();
         long tookNanos = loop.nowNanos() - run.begunNanos + (early == null ? 0 : early.spentNanos);
         long smooth = firstStepNanos;

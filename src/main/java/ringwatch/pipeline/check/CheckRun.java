@@ -22,6 +22,10 @@ final class CheckRun {
     @Nullable
     EarlyRun early;
 
+    /** Both are set before {@link #hasBegun}. */
+    @Nullable
+    Judgement judgement;
+
     long begunNanos;
     volatile boolean hasBegun;
     volatile @Nullable Verdict verdict;

@@ -146,6 +146,11 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     }
 
     @Override
+    public void onPartialVerdict(Verdict verdict) {
+        recorder.addPartial(verdict);
+    }
+
+    @Override
     public void onHelperHeard(int node, Helpers.Load load) {
         helpers.onHeard(node, load, loop.nowNanos());
     }

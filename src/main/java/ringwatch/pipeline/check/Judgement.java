@@ -12,35 +12,46 @@ import ringwatch.base.model.Subject;
 import ringwatch.cluster.ledger.Verdict;
 import ringwatch.cluster.reads.Reads;
 
-/** All the checks of one transfer, side by side. There is a verdict only when each has ended. */
+/** All the checks of one transfer, side by side. The verdict comes when each has ended. Until then there are partial ones for the asking. */
 final class Judgement {
+    private static final Comparator<Evidence> BY_REASON = Comparator.comparing(Evidence::kind);
+
+    private final List<Check> checks;
     private final Subject subject;
     private final Consumer<Verdict> done;
     private final List<Evidence> findings = new ArrayList<>(0);
     private int unfinished;
 
-    private Judgement(Subject subject, int checks, Consumer<Verdict> done) {
+    /** So many of the findings have been in a partial verdict. */
+    private int taken;
+
+    Judgement(List<Check> checks, Subject subject, Consumer<Verdict> done) {
+        this.checks = checks;
         this.subject = subject;
-        this.unfinished = checks;
+        this.unfinished = checks.size();
         this.done = done;
     }
 
     /** There is a place among the head starts for each check, or none at all. */
-    static void begin(
-            List<Check> checks,
-            List<@Nullable HeadStart> starts,
-            Subject subject,
-            Reads reads,
-            Consumer<Verdict> done) {
-        var judgement = new Judgement(subject, checks.size(), done);
+    void begin(List<@Nullable HeadStart> starts, Reads reads) {
         for (int i = 0; i < checks.size(); i++) {
             var start = starts.isEmpty() ? null : starts.get(i);
             if (start != null) {
-                start.judge(subject, reads, judgement::onEnded);
+                start.judge(subject, reads, this::onEnded);
             } else {
-                checks.get(i).judge(subject, reads, judgement::onEnded);
+                checks.get(i).judge(subject, reads, this::onEnded);
             }
         }
+    }
+
+    /** What has been found since the last call, unless that is nothing or all checks have ended. From any thread. */
+    synchronized Optional<Verdict> takePartial() {
+        if (unfinished == 0 || taken == findings.size()) {
+            return Optional.empty();
+        }
+        var fresh = findings.stream().skip(taken).sorted(BY_REASON).toList();
+        taken = findings.size();
+        return Optional.of(new Verdict(subject.position(), fresh));
     }
 
     /** Checks end on different threads when some have gone to the long lane. */
@@ -53,7 +64,7 @@ final class Judgement {
             findings.add(evidence);
         });
         if (--unfinished == 0) {
-            findings.sort(Comparator.comparing(Evidence::kind));
+            findings.sort(BY_REASON);
             done.accept(new Verdict(subject.position(), findings));
         }
     }

@@ -54,6 +54,10 @@ public final class Recorder {
         add(Outcomes.Kind.UNVOUCHED, verdict);
     }
 
+    void addPartial(Verdict verdict) {
+        add(Outcomes.Kind.PARTIAL, verdict);
+    }
+
     void addTimeout(long position) {
         add(Outcomes.Kind.TIMED_OUT, new Verdict(position, List.of()));
     }
@@ -103,10 +107,8 @@ public final class Recorder {
     }
 
     private boolean isRecorded(Proposal.Judged judged) {
-        var owed = ledger.owed();
         for (var outcome = new Outcomes(judged); outcome.next(); ) {
-            long position = outcome.position();
-            if (outcome.kind() == Outcomes.Kind.TIMED_OUT ? owed.isUndecided(position) : owed.contains(position)) {
+            if (!ledger.owed().hasRecorded(outcome)) {
                 return false;
             }
         }

@@ -49,7 +49,7 @@ public final class Takeover {
         if (nowNanos - sweptNanos >= SWEEP_NANOS) {
             sweptNanos = nowNanos;
             announced.note(nowNanos, ledger.announcedThrough());
-            worker.dropSettled();
+            worker.review(nowNanos);
             hasBeenUp |= presence.isUp(self);
             inheritedThrough = hasBeenUp ? inheritedThrough : ledger.announcedThrough();
             if (ledger.checkedThrough() < Math.max(inheritedThrough, announced.at(nowNanos - STEP_NANOS))) {

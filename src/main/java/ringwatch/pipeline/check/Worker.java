@@ -47,10 +47,16 @@ public final class Worker {
     /** Past this the oldest is dropped. Its owner has long since turned to another node. */
     private static final int MAX_EARLY = 1024;
 
+    /** The alerts of a check that has run this long are due, even if it has no deadline, as after a restore. */
+    private static final long OVERDUE_NANOS = Nanos.seconds(1);
+
     /** Gets the verdicts of the checks that this node asked for, wherever they ran. */
     public interface Listener {
         /** The check had run for so long. */
         void onVerdict(Verdict verdict, long workedNanos);
+
+        /** Of a late check that runs on this node, whoever asked for it. */
+        void onPartialVerdict(Verdict verdict);
 
         void onHelperHeard(int node, Helpers.Load load);
     }
@@ -211,15 +217,25 @@ public final class Worker {
         return run != null && run.asker == mesh.self();
     }
 
-    /** Forgets the checks whose verdict is in the log, and stops those that another node has finished first. */
-    void dropSettled() {
+    /**
+     * Forgets the checks whose verdict is in the log, and stops those that another node has finished first. Those that are late
+     * give what they have found so far, so that no alert waits for its transfer's slowest check.
+     */
+    void review(long nowNanos) {
         runs.values().removeIf(run -> {
             boolean isSettled = !ledger.owed().contains(run.subject.position());
             if (isSettled) {
                 run.job.callOff();
+            } else if (run.hasBegun && isLate(run, nowNanos)) {
+                var partial = Objects.requireNonNull(run.judgement).takePartial();
+                partial.ifPresent(Objects.requireNonNull(listener)::onPartialVerdict);
             }
             return isSettled;
         });
+    }
+
+    private boolean isLate(CheckRun run, long nowNanos) {
+        return !ledger.owed().isUndecided(run.subject.position()) || nowNanos - run.begunNanos >= OVERDUE_NANOS;
     }
 
     private void onAssigned(int asker, Assigned assigned) {

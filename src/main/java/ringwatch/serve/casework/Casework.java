@@ -54,16 +54,16 @@ public final class Casework {
     /** A transfer above {@code checkedThrough} counts as still being checked, even if its check has ended. */
     public CompletableFuture<Read<TimeoutQueue.Page>> timeouts(
             List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
-        return afterChecks(through -> (moment, reads, done) -> readers.timeouts.list(
-                reads, checks, Math.min(through, checkedThrough), moment.lastPosition(), limit, found(done)));
+        return afterChecks(checked -> (moment, reads, done) -> readers.timeouts.list(
+                reads, checks, checked.atMost(checkedThrough), moment.lastPosition(), limit, found(done)));
     }
 
     /** Of those of the transfers that exist. */
     public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids) {
-        return afterChecks(through -> (moment, reads, done) -> readers.archive.askTransfers(
+        return afterChecks(checked -> (moment, reads, done) -> readers.archive.askTransfers(
                 reads,
                 ids,
-                files -> readers.standings.read(reads, files, through, moment.lastPosition(), found(done))));
+                files -> readers.standings.read(reads, files, checked, moment.lastPosition(), found(done))));
     }
 
     /** The first release or rejection after a position, of one of a case's transfers, by someone other than the asker. */
@@ -171,8 +171,8 @@ public final class Casework {
     }
 
     /** Asks the ledger first which checks have ended, so that the shards then have all that those found. */
-    private <T> CompletableFuture<Read<T>> afterChecks(Function<Long, Inquiries.OfShards<T>> query) {
-        return next(inquiries.ofLedger(Ledger::checkedThrough), query);
+    private <T> CompletableFuture<Read<T>> afterChecks(Function<Checked, Inquiries.OfShards<T>> query) {
+        return next(inquiries.ofLedger(Checked::of), query);
     }
 
     private <A, T> CompletableFuture<Read<T>> next(

@@ -27,8 +27,8 @@ final class Standings {
         this.confirmedLegs = confirmedLegs;
     }
 
-    /** The checks of all transfers through {@code checkedThrough} have ended, and their alerts are in the files. */
-    void read(Reads reads, List<TransferFile> files, long checkedThrough, long readAt, Consumer<List<Standing>> done) {
+    /** The files were read after {@code checked} was. */
+    void read(Reads reads, List<TransferFile> files, Checked checked, long readAt, Consumer<List<Standing>> done) {
         var waiting = files.stream().filter(TransferFile::isWaiting).toList();
         var cases = files.stream().flatMap(file -> file.findings().stream()).map(finding -> Name.of(finding.caseId()));
         var accounts = waiting.stream()
@@ -47,9 +47,7 @@ final class Standings {
                                 waiting,
                                 readAt,
                                 citations -> done.accept(files.stream()
-                                        .map(
-                                                new Findings(histories, flags, citations, checkedThrough, readAt)
-                                                        ::standingOf)
+                                        .map(new Findings(histories, flags, citations, checked, readAt)::standingOf)
                                         .toList()))));
     }
 
@@ -67,7 +65,7 @@ final class Standings {
             Map<Name, History> histories,
             Map<Name, FlagState> muleFlags,
             Map<Long, ConfirmedLegs.Citation> citations,
-            long checkedThrough,
+            Checked checked,
             long readAt) {
         Standing standingOf(TransferFile file) {
             var cases = file.findings().stream()
@@ -77,7 +75,7 @@ final class Standings {
             if (file.isWaiting()) {
                 addFraud(file, cases, objections);
                 addFlags(file, objections);
-                if (file.isBeingChecked(checkedThrough)) {
+                if (checked.mayGainAlerts(file)) {
                     objections.add(
                             new Objection(Ground.STILL_CHECKING, file.position(), "its check has not ended yet"));
                 }

@@ -63,7 +63,8 @@ public final class TimeoutQueue {
         answers.serve(Scan.class, Hits.class, this::scan);
     }
 
-    void list(Reads reads, List<LateCheck> checks, long checkedThrough, long readAt, int limit, Consumer<Page> done) {
+    void list(Reads reads, List<LateCheck> checks, Checked checked, long readAt, int limit, Consumer<Page> done) {
+        long checkedThrough = checked.through();
         var onShards = checks.stream()
                 .map(check -> check == LateCheck.FLAGGED ? LateCheck.CLEAN : check)
                 .toList();
@@ -71,7 +72,7 @@ public final class TimeoutQueue {
                 checks.contains(LateCheck.CLEAN) == checks.contains(LateCheck.FLAGGED) ? 0 : MIN_PER_FURTHER_QUESTION;
         var rows = new HashMap<Rank, Row>();
         ListMerge.Sieve<Hit> sieve = (hits, then) ->
-                standings.read(reads, hits.stream().map(Hit::file).toList(), checkedThrough, readAt, found -> {
+                standings.read(reads, hits.stream().map(Hit::file).toList(), checked, readAt, found -> {
                     for (int i = 0; i < hits.size(); i++) {
                         var row = rowOf(found.get(i), checkedThrough);
                         if (checks.contains(row.check)) {

@@ -36,6 +36,10 @@ class LedgerTest {
     private static final Evidence RING =
             new Evidence(Reason.RING, List.of(Name.of("T1")), List.of(Name.of("A")), List.of(), 1);
 
+    private static final Evidence MULE = new Evidence(Reason.MULE, List.of(), List.of(Name.of("B")), List.of(), 0);
+    private static final Evidence FLOW =
+            new Evidence(Reason.HIGH_RISK_FLOW, List.of(Name.of("T1")), List.of(Name.of("B")), List.of(), 1);
+
     private Ledger ledger = new Ledger(LedgerState.first(Clusters.of(5)));
     private final List<Change> changes = new ArrayList<>();
     private long term = 1;
@@ -100,6 +104,36 @@ class LedgerTest {
         assertThat(rows().map(Row::reasons)).containsExactly(List.of(Reason.TIMEOUT));
         assertThat(ledger.owed().alerts()).isOne();
         assertThat(ledger.owed().size()).isZero();
+    }
+
+    @Test
+    void eachReasonAlertsWithTheFirstVerdictThatHasItAndOnlyAWholeOneEndsTheCheck() {
+        apply(batch(1, "T1"), new Proposal.Notice(0, 1, new long[0]), partial(MULE), partial(MULE));
+        restart();
+        apply(partial(RING, MULE));
+        restart();
+        assertThat(ledger.checkedThrough()).isZero();
+
+        apply(verdict(RING, MULE, FLOW), partial(FLOW));
+
+        assertThat(changesOf(Alerted.class).map(Alerted::alert).map(Alert::evidence))
+                .containsExactly(MULE, RING, FLOW);
+        assertThat(rows().map(Row::reasons)).containsExactly(List.of(Reason.TIMEOUT));
+        assertThat(ledger.checkedThrough()).isOne();
+    }
+
+    @Test
+    void aRestoredClusterRepeatsNoAlertOfAnOwedCheckAndRaisesNoneAheadOfItsRow() {
+        apply(batch(1, "T1", "T2"), new Proposal.Notice(0, 2, new long[0]), partial(MULE));
+        ledger = new Ledger(ledger.state().restoredInto(Clusters.of(5), new Grant("hash", "admin", Grant.Role.ADMIN)));
+
+        apply(
+                outcome(Outcomes.Kind.UNVOUCHED, List.of(RING, MULE), 1),
+                outcome(Outcomes.Kind.PARTIAL, List.of(MULE), 2));
+
+        assertThat(changesOf(Alerted.class).map(Alerted::alert).map(Alert::id))
+                .containsExactly("T1/mule", "T1/ring", "T2/mule");
+        assertThat(rows().filter(Row::timedOut).map(Row::position)).containsExactly(1L, 2L);
     }
 
     @Test
@@ -281,6 +315,10 @@ class LedgerTest {
 
     private static Proposal verdict(Evidence... findings) {
         return outcome(Outcomes.Kind.VOUCHED, List.of(findings), 1);
+    }
+
+    private static Proposal partial(Evidence... findings) {
+        return outcome(Outcomes.Kind.PARTIAL, List.of(findings), 1);
     }
 
     private static Proposal expiry() {

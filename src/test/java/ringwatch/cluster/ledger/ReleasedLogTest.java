@@ -54,7 +54,7 @@ class ReleasedLogTest {
     void whatItLeftUndecidedTimesOutUnderThisRelease() {
         var ledger = new Ledger(tail.last);
         var undecided = tail.last.decisions().owed().stream()
-                .filter(debt -> debt.timeout() == null)
+                .filter(debt -> debt.recorded() instanceof LedgerState.Recorded.Nothing)
                 .map(debt -> debt.subject().position())
                 .toList();
         var proposals = Stream.of(

@@ -211,7 +211,9 @@ class RespellingTest {
         var first = LedgerState.first(CONFIG);
         var last = (Event.Live) events.getLast();
         var owed = new LedgerState.Debt(
-                new Subject(events.size(), last.transfer(), first.policy()), new BatchId(1, 1), null);
+                new Subject(events.size(), last.transfer(), first.policy()),
+                new BatchId(1, 1),
+                new LedgerState.Recorded.Nothing());
         return new LedgerState(
                 1,
                 1,

@@ -112,7 +112,9 @@ final class Office {
 
     Standing standing(Name id, long checkedThrough) {
         List<Standing> found = await(done -> readers.archive.askTransfers(
-                reads, List.of(id), files -> readers.standings.read(reads, files, checkedThrough, position, done)));
+                reads,
+                List.of(id),
+                files -> readers.standings.read(reads, files, checked(checkedThrough), position, done)));
         return found.getFirst();
     }
 
@@ -136,7 +138,11 @@ final class Office {
 
     Listing<TimeoutQueue.Row> timeouts(List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
         return await(done -> readers.timeouts.list(
-                reads, checks, checkedThrough, position, limit, page -> done.accept(page.rows())));
+                reads, checks, checked(checkedThrough), position, limit, page -> done.accept(page.rows())));
+    }
+
+    private static Checked checked(long through) {
+        return new Checked(through, position -> position > through);
     }
 
     <T> T await(Consumer<Consumer<T>> query) {
