@@ -12,7 +12,6 @@ Every figure here is from the simulator or from counted work. Nothing was timed 
 | A bridged partition | `…aBridgedPartition…` | 128 timeouts, where 18 are allowed | Not traced. All fall in the second in which the lead moves |
 | Flagging a hub, or a wide identifier's holder | `FlaggedHubsTest.aFlagTimesOutNoTransferBetweenStrangers` | 43 and 44 timeouts, if the reading takes 0.3 s | Every search waits for the mule's neighbours |
 | Costly mule checks | `FlaggedHubsTest.costlyMuleChecksCostOnlyTheirSender` | About 500 of another bank's 800 time out or are refused | Only ring and flow searches have a share for each sender |
-| A `mule` alert waits for the ring search | `sim.HardSearchesTest.aMuleAlertDoesNotWait…` | None after 5 s | A transfer's alerts come from one verdict |
 | One large search | `trail.HardSearchesTest.aLargeSearchFits…` | Just over 5 s with 600,000 partners at each end | Its counted work, at the fixed pace of hard searches |
 
 ## What did not show

@@ -18,9 +18,14 @@ import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.RecentLegs;
 
-/** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} and {@code answering} spend its time. */
+/** A real check, which throws on one transfer for as long as a bug is planted. {@code toil} and {@code answering} spend its time, and {@code ending} may put off its end. */
 record BuggyCheck(
-        Check real, Supplier<@Nullable Bug> planted, Runnable toil, Runnable answering, Consumer<Seen> observer)
+        Check real,
+        Supplier<@Nullable Bug> planted,
+        Runnable toil,
+        Runnable answering,
+        Consumer<Runnable> ending,
+        Consumer<Seen> observer)
         implements Check {
     enum Place {
         AT_THE_START,
@@ -85,8 +90,9 @@ record BuggyCheck(
             Reads reads,
             Consumer<Optional<Evidence>> then,
             Consumer<Consumer<Optional<Evidence>>> work) {
-        var done = then.andThen(_ -> observer.accept(
+        var seen = then.andThen(_ -> observer.accept(
                 new Seen.CheckEnded(subject.position(), real.getClass().getSimpleName())));
+        Consumer<Optional<Evidence>> done = found -> ending.accept(() -> seen.accept(found));
         var bug = planted.get();
         if (bug == null || !bug.transfer.equals(subject.transfer().id())) {
             work.accept(done);

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import ringwatch.base.loop.Nanos;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.store.FactStore;
 import ringwatch.store.MemoryDisk;
@@ -172,6 +173,12 @@ final class Faults {
             host.mayFail = true;
         });
         return curable("bug " + bug.place(), () -> hosts.forEach(host -> host.bug = null));
+    }
+
+    /** Some checks take seconds, so that a transfer's alerts come one by one. */
+    Runnable letChecksLinger() {
+        hosts.forEach(host -> host.lingerNanos = Nanos.seconds(3));
+        return curable("lingering checks", () -> hosts.forEach(host -> host.lingerNanos = 0));
     }
 
     /** It is never set right again. */

@@ -93,6 +93,7 @@ final class Health {
                 || host.drive.isImpaired()
                 || host.heapIsFull
                 || host.bug != null
+                || host.lingerNanos > 0
                 || host.logMember.lagNanos > 0
                 || scheduler.now() < host.otherwiseStalledUntilNanos;
     }

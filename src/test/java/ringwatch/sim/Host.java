@@ -54,6 +54,9 @@ final class Host {
     /** What it costs to answer one of a check's questions. */
     long answerNanos;
 
+    /** Some of a transfer's checks end up to this much later than the others. */
+    long lingerNanos;
+
     /** Told when a check ends here. */
     Consumer<Seen> observer = _ -> {};
 
@@ -114,11 +117,20 @@ final class Host {
                                 () -> bug,
                                 () -> machine.spend(checkNanos),
                                 this::spendOnAnswer,
+                                this::endCheck,
                                 seen -> observer.accept(seen)));
                 node.introduce(shape.added());
                 node.start();
                 service = node;
             });
+        }
+    }
+
+    private void endCheck(Runnable end) {
+        if (lingerNanos > 0 && scheduler.chance(0.4)) {
+            machine.io.after(scheduler.between(0, lingerNanos), end);
+        } else {
+            end.run();
         }
     }
 

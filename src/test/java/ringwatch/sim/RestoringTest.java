@@ -37,6 +37,16 @@ class RestoringTest {
                 .isEmpty();
     }
 
+    @Test
+    void transfersThatHaveSomeOfTheirAlertsGetEachOfTheRestOnceThroughStormsAndARestore() {
+        assertThat(Seeds.failuresAmong(Long.getLong("firstSeed", 0), Long.getLong("seeds", 12), seed -> {
+                    var old = new SimulatedCluster(seed, Shape::draw);
+                    old.scheduler.after(Nanos.seconds(4), old.faults.letChecksLinger());
+                    run(seed, old);
+                }))
+                .isEmpty();
+    }
+
     private static void run(long seed) {
         run(seed, new SimulatedCluster(seed, Shape::draw));
     }
