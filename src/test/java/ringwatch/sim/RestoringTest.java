@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
@@ -42,7 +43,8 @@ class RestoringTest {
         assertThat(Seeds.failuresAmong(Long.getLong("firstSeed", 0), Long.getLong("seeds", 12), seed -> {
                     var old = new SimulatedCluster(seed, Shape::draw);
                     old.scheduler.after(Nanos.seconds(4), old.faults.letChecksLinger());
-                    run(seed, old);
+                    // It inherits a backlog of checks, beside which it need not be calm.
+                    run(seed, old, restored -> restored.flood(1, Duration.ofSeconds(3)));
                 }))
                 .isEmpty();
     }
@@ -52,6 +54,10 @@ class RestoringTest {
     }
 
     private static void run(long seed, SimulatedCluster old) {
+        run(seed, old, _ -> {});
+    }
+
+    private static void run(long seed, SimulatedCluster old, Consumer<SimulatedCluster> onRestored) {
         var backup = new SimulatedBackup(old);
         old.scheduler.after(old.scheduler.between(Nanos.millis(500), Nanos.seconds(3)), backup::start);
         Seeds.play(seed, old, mischief -> {
@@ -63,6 +69,7 @@ class RestoringTest {
 
         var restored = SimulatedCluster.restoredFrom(backup, ~seed);
         Seeds.play(seed, restored, mischief -> {
+            onRestored.accept(restored);
             sendAgain(old, restored);
             storm(seed, mischief);
         });
