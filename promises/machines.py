@@ -113,11 +113,13 @@ class Machines:
         """Empty if the node gives no good answer."""
         return self.call(node, path, body)[1]
 
-    def call(self, node: int, path: str, body: Json | None = None) -> tuple[int, Json]:
+    def call(self, node: int, path: str, body: Json | None = None, after: int | None = None) -> tuple[int, Json]:
         host, port = self._target.addresses[node]
         request = urllib.request.Request(f"https://{host}:{port}{path}", json.dumps(body).encode() if body else None)
         request.add_header("Content-Type", "application/json")
         request.add_header("Authorization", f"Bearer {self._target.token}")
+        if after is not None:
+            request.add_header("Ringwatch-Position", str(after))
         direct = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self._target.tls)
         )

@@ -14,7 +14,8 @@ PATIENCE_SECONDS = 60
 def forgets_in_time_and_on_every_node(machines: Machines) -> Iterator[str]:
     """The last node is down while the others forget."""
     cursor = _settled(machines, 0, "/v1/decisions?limit=1")[1]["next"]
-    _settled(machines, 0, "/v1/retention", {"records": f"PT{KEPT_SECONDS}S", "confirm": True})
+    position = _settled(machines, 0, "/v1/committed")[1]["announced_through"]
+    _settled(machines, 0, "/v1/retention", {"records": f"PT{KEPT_SECONDS}S", "confirm": True}, position)
     old, began = _ring("OLD"), time.monotonic()
     rows = [_pay(machines, leg) for leg in old[:2]]
     machines.kill(machines.nodes[-1])
@@ -43,11 +44,13 @@ def _pay(machines: Machines, transfer: Json) -> Json:
     return _settled(machines, 0, "/v1/transfers", transfer)[1]
 
 
-def _settled(machines: Machines, node: int, path: str, body: Json | None = None) -> tuple[int, Json]:
+def _settled(
+    machines: Machines, node: int, path: str, body: Json | None = None, after: int | None = None
+) -> tuple[int, Json]:
     answers: list[tuple[int, Json]] = []
 
     def settled() -> bool:
-        answers.append(machines.call(node, path, body))
+        answers.append(machines.call(node, path, body, after))
         return answers[-1][0] in (200, 404, 410)
 
     machines.wait(f"node {node} to answer {path}", 4 * PATIENCE_SECONDS, settled)

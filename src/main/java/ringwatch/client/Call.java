@@ -23,6 +23,10 @@ public record Call(
     public static final String JSON = "application/json";
     public static final String NDJSON = "application/x-ndjson";
     public static final String XML = "application/xml";
+
+    /** In an answer, the last position that its node knows. A change that has it undoes nothing above that position. */
+    public static final String POSITION_HEADER = "Ringwatch-Position";
+
     private static final byte[] NO_BODY = {};
     private static final int SMALL_BYTES = 512;
     private static final String TRANSFERS = "/v1/transfers";
@@ -38,6 +42,10 @@ public record Call(
 
     boolean isTransfers() {
         return path.equals(TRANSFERS);
+    }
+
+    boolean isChange() {
+        return !method.equals(HttpMethod.GET) && !isTransfers();
     }
 
     /** Whether a reply of 200 has a line for each transfer. */

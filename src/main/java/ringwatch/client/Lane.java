@@ -1,6 +1,7 @@
 package ringwatch.client;
 
 import io.vertx.core.Future;
+import io.vertx.core.MultiMap;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -17,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One thread of the client, with its own connection to each node. It picks nodes and retries. */
 final class Lane extends VerticleBase {
@@ -33,6 +34,10 @@ final class Lane extends VerticleBase {
     /** More would make a queue of checks at the node that takes them. */
     private static final int MOST_TOGETHER = 8;
 
+    /** A node offers a change within this time or never. So a slower refusal may be of a change that was held up, and given up. */
+    private static final long PROMPT_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private static final int OVERTAKEN = 412;
     private static final int REFUSED = 429;
     private static final int UNAVAILABLE = 503;
     private static final int UNKNOWN = 504;
@@ -45,6 +50,10 @@ final class Lane extends VerticleBase {
     private final HttpVersion version;
     private final List<Link> links = new ArrayList<>();
     private final NodeWeights shares;
+
+    /** The highest that any lane has been told. */
+    private final AtomicLong position;
+
     private final Queue<Exchange> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicInteger waitingCount = new AtomicInteger();
     /** Each node earns its share at each turn, and gets a call once it has earned a whole one. */
@@ -52,7 +61,8 @@ final class Lane extends VerticleBase {
 
     private int turn;
 
-    private Lane(ClientSettings settings, NodeWeights shares, boolean stays, HttpVersion version) {
+    private Lane(ClientSettings settings, NodeWeights shares, AtomicLong position, boolean stays, HttpVersion version) {
+        this.position = position;
         this.shares = shares;
         credit = new double[settings.nodes().size()];
         this.version = version;
@@ -62,14 +72,15 @@ final class Lane extends VerticleBase {
     }
 
     /** Each has its own Vert.x, because a shared one gives some lanes the same thread and leaves others idle. */
-    static Lane started(ClientSettings settings, NodeWeights shares, boolean stays, HttpVersion version) {
+    static Lane started(
+            ClientSettings settings, NodeWeights shares, AtomicLong position, boolean stays, HttpVersion version) {
         var vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setMaxEventLoopExecuteTime(STUCK_AFTER.toNanos())
                 .setPreferNativeTransport(true)
                 .setUseDaemonThread(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        var lane = new Lane(settings, shares, stays, version);
+        var lane = new Lane(settings, shares, position, stays, version);
         vertx.deployVerticle(lane).await();
         return lane;
     }
@@ -192,6 +203,7 @@ final class Lane extends VerticleBase {
         private final Call call;
         private final CompletableFuture<Reply> reply = new CompletableFuture<>();
         private final long startNanos = System.nanoTime();
+        private long bound = position.get();
         private long attemptNanos;
         private int node;
         private int refusals;
@@ -214,15 +226,21 @@ final class Lane extends VerticleBase {
         }
 
         @Override
-        public void answered(Link link, int status, @Nullable String retryAfter, byte[] body) {
+        public void answered(Link link, int status, MultiMap headers, byte[] body) {
             if (call.isTransfers()) {
                 long now = System.nanoTime();
                 shares.onAnswer(node, status == REFUSED ? NodeWeights.SLOWEST_NANOS : now - attemptNanos, now);
+            } else if (headers.contains(Call.POSITION_HEADER)) {
+                long told = Long.parseLong(headers.get(Call.POSITION_HEADER));
+                position.accumulateAndGet(told, Math::max);
+                bound = status == OVERTAKEN ? told : bound;
             }
             maybeSaved |= status == UNKNOWN;
             refusals += status == REFUSED ? 1 : 0;
             boolean again = status == REFUSED || (call.repeatable() && (status == UNAVAILABLE || status == UNKNOWN));
+            again |= status == OVERTAKEN && (call.isChunk() || System.nanoTime() - attemptNanos < PROMPT_NANOS);
             if (again && inTime()) {
+                var retryAfter = headers.get("retry-after");
                 boolean stated = status == REFUSED && retryAfter != null && retryAfter.matches("\\d{1,3}");
                 retryIn(stated ? spreadMillis(1000 * Long.parseLong(retryAfter), refusals) : pauseMillis(retries));
             } else if (status == REFUSED && maybeSaved) {
@@ -232,6 +250,11 @@ final class Lane extends VerticleBase {
                 var told = maybeSaved && status == 200 && call.isManyTransfers() ? AnswerLines.allInDoubt(body) : body;
                 reply.complete(new Reply(status, told, link.url(), refusals, retries));
             }
+        }
+
+        @Override
+        public long bound() {
+            return bound;
         }
 
         @Override

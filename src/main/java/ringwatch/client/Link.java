@@ -2,6 +2,7 @@ package ringwatch.client;
 
 import io.vertx.core.AsyncResult;
 import io.vertx.core.Future;
+import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
@@ -45,7 +46,10 @@ final class Link {
 
     /** Hears exactly once how an attempt ended. */
     interface Listener {
-        void answered(Link link, int status, @Nullable String retryAfter, byte[] body);
+        void answered(Link link, int status, MultiMap headers, byte[] body);
+
+        /** What a change is sent with as its {@link Call#POSITION_HEADER}. */
+        long bound();
 
         /** No answer came. Unless {@code sent}, the node has certainly not seen the call. */
         void lost(Link link, boolean sent, String cause);
@@ -267,23 +271,25 @@ final class Link {
                         HttpHeaders.AUTHORIZATION, call.token() == null ? authorization : "Bearer " + call.token());
                 request = stream;
                 sentOn = line;
+                if (call.isChange()) {
+                    stream.putHeader(Call.POSITION_HEADER, Long.toString(listener.bound()));
+                }
                 if (call.contentType() != null) {
                     stream.putHeader(HttpHeaders.CONTENT_TYPE, call.contentType());
                 }
                 (call.body().length == 0 ? stream.send() : stream.send(Buffer.buffer(call.body())))
                         .compose(response -> response.body()
-                                .onSuccess(
-                                        body -> answer(response.statusCode(), response.getHeader("retry-after"), body)))
+                                .onSuccess(body -> answer(response.statusCode(), response.headers(), body)))
                         .onFailure(this::fail);
             }
         }
 
-        private void answer(int status, @Nullable String retryAfter, Buffer body) {
+        private void answer(int status, MultiMap headers, Buffer body) {
             heard();
             if (attempts.remove(this)) {
                 shunned |= status == UNAVAILABLE;
                 isKnownReady &= status != REFUSED || heardNanos - askedReadinessNanos < SHUN_NANOS;
-                listener.answered(Link.this, status, retryAfter, body.getBytes());
+                listener.answered(Link.this, status, headers, body.getBytes());
             }
         }
 

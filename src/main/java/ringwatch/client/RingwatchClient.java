@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ import ringwatch.base.config.ClusterFolder;
  * Up to eight single transfers that are submitted at the same moment share a turn. A call that is refused (429) is sent again after {@code Retry-After}. One that is
  * {@linkplain Call#repeatable repeatable} also goes to another node after 503, 504, a broken connection or a node's
  * silence. When {@link ClientSettings#retryFor} has passed, the last answer stands, or else {@link CallFailed}.
+ *
+ * <p>A change carries the last position that the client knew when it was called, so a copy that is held up undoes nothing newer.
+ * If a node says promptly that it was overtaken (412), it is sent again. To give a call up, cancel its future.
  */
 public final class RingwatchClient implements AutoCloseable {
     private static final long FIRST_LANE_NANOS = MILLISECONDS.toNanos(500);
@@ -48,7 +52,8 @@ public final class RingwatchClient implements AutoCloseable {
     private RingwatchClient(ClientSettings settings, boolean stays, HttpVersion version) {
         this.settings = settings;
         var shares = new NodeWeights(settings.nodes().size(), System.nanoTime());
-        lanes = Stream.generate(() -> Lane.started(settings, shares, stays, version))
+        var position = new AtomicLong();
+        lanes = Stream.generate(() -> Lane.started(settings, shares, position, stays, version))
                 .limit(settings.threads())
                 .toList();
     }

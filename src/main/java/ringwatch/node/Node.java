@@ -103,6 +103,11 @@ public final class Node implements Service {
     }
 
     @Override
+    public long lastPosition() {
+        return parts.ledger.appliedThrough();
+    }
+
+    @Override
     public long nowMicros() {
         return parts.clock.nowMicros(parts.front.nowNanos());
     }

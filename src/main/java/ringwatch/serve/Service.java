@@ -41,6 +41,9 @@ public interface Service {
     /** As far as this node has followed the log. Does not wait. */
     Placement placement();
 
+    /** The last that this node knows to be saved. Does not wait. */
+    long lastPosition();
+
     /** The last that each other node said of itself, for those heard from lately. */
     List<NodeStatus> peers();
 

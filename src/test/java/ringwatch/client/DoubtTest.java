@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -44,6 +45,33 @@ class DoubtTest {
         try (var node = new FakeNode(call -> call.answer(calls.getAndIncrement() == 0 ? 504 : 404, "{}"));
                 var client = new RingwatchClient(FakeNode.settings(node))) {
             assertThat(client.call(Call.delete("/v1/tokens/1")).join().status()).isEqualTo(504);
+        }
+    }
+
+    @Test
+    void aChangeCarriesTheLastPositionKnownAndIsSentAgainIfItWasPromptlyOvertaken() {
+        var calls = new AtomicInteger();
+        try (var node = new FakeNode(call -> {
+                    call.request().response().putHeader(Call.POSITION_HEADER, "" + 10 * calls.incrementAndGet());
+                    call.answer(calls.get() == 2 ? 412 : 200, "{}");
+                });
+                var client = new RingwatchClient(FakeNode.settings(node))) {
+            client.get("/v1/rules").join();
+
+            assertThat(client.post("/v1/rules", "{}").join().status()).isEqualTo(200);
+            assertThat(node.seen)
+                    .extracting(call -> call.request().getHeader(Call.POSITION_HEADER))
+                    .containsExactly(null, "10", "20");
+        }
+    }
+
+    @Test
+    void aChangeThatWasHeldUpAndOvertakenIsNotSentAgain() {
+        try (var node = new FakeNode(
+                        call -> Vertx.currentContext().owner().setTimer(5100, _ -> call.answer(412, "{}")));
+                var client = new RingwatchClient(FakeNode.settings(node))) {
+            assertThat(client.post("/v1/rules", "{}").join().status()).isEqualTo(412);
+            assertThat(node.seen).hasSize(1);
         }
     }
 

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -12,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
@@ -96,7 +96,6 @@ class LateChangesTest {
     }
 
     @Test
-    @KnownBug("A change whose sender stops waiting for the answer can land above one that is sent in the next 3 s")
     void whenItsSenderDoesNotWaitForTheAnswer() {
         var older = sendAndCutOffOnceOffered(node, node.amendment(List.of(OLDER)));
         await(send(other, NEWER));
@@ -104,6 +103,57 @@ class LateChangesTest {
         await(older);
 
         assertThat(saved()).endsWith(NEWER);
+    }
+
+    @Test
+    void whenItsNodeWasCutOffForSecondsBeforeItCouldBeOffered() {
+        cutOff(node);
+        var older = send(node, OLDER);
+        cluster.runFor(ofSeconds(2));
+        await(send(other, NEWER));
+        faults.healAll();
+
+        assertThat(await(older)).isInstanceOf(Receipt.Refused.class);
+        assertThat(saved()).containsExactly(NEWER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 100})
+    void whenTheNetworkHeldItUpAndItHasABound(int seconds) {
+        long bound = ((Receipt.Stored) await(send(other, NEWER))).firstPosition();
+        await(send(other, NEWER));
+        cluster.runFor(ofSeconds(seconds));
+
+        assertThat(await(sendAfter(bound, OLDER))).isEqualTo(new Receipt.Overtaken());
+        assertThat(saved()).doesNotContain(OLDER);
+        assertThat(await(sendAfter(bound + 1, OLDER))).isInstanceOf(Receipt.Stored.class);
+    }
+
+    @Test
+    void aBoundIsNotHeldAgainstOtherThingsOrTheSameWish() {
+        await(send(other, new Event.HighRisk("KP", false)));
+        await(send(other, OLDER));
+
+        assertThat(await(sendAfter(0, OLDER))).isInstanceOf(Receipt.Stored.class);
+    }
+
+    @Test
+    void aChangeThatFollowsItsOppositeIsSavedByANodeThatHadNotSeenThat() {
+        cutOff(node);
+        await(send(other, OLDER));
+        var newer = send(node, NEWER);
+        faults.healAll();
+
+        assertThat(await(newer)).isInstanceOf(Receipt.Stored.class);
+    }
+
+    private CompletableFuture<Receipt> sendAfter(long position, Event event) {
+        var author = new Author(
+                node.config.adminTokenHash(),
+                node.machine().monotonicNanos(),
+                () -> true,
+                new Author.Bound(position, Set.of()));
+        return call(node, intake -> intake.save(new Amendment(List.of(event), author)));
     }
 
     @Test

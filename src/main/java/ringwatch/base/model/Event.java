@@ -56,4 +56,7 @@ public sealed interface Event {
         /** Likewise, but only a confirmation of fraud changes it. */
         public static final Name ANY_CONFIRMATION = Name.of("any confirmation");
     }
+
+    /** Never saved. Only the ledger's state holds it, for what a recent batch set. The state's format has no other room for that. */
+    record Traced(int lane, long through, long[] traces) implements Event {}
 }

@@ -16,6 +16,11 @@ public record Retention(long wantedEdgesMicros, long recordsMicros) {
         }
     }
 
+    /** Whether it keeps anything for less time, now or once the records are kept for longer. */
+    public boolean isShorterThan(Retention other) {
+        return wantedEdgesMicros < other.wantedEdgesMicros || recordsMicros < other.recordsMicros;
+    }
+
     /** An edge cannot outlast its transfer's record. */
     public long edgesMicros() {
         return Math.min(wantedEdgesMicros, recordsMicros);

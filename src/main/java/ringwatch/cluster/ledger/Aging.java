@@ -120,7 +120,7 @@ public final class Aging {
         }
     }
 
-    private Progress progressAtAge(long micros) {
+    Progress progressAtAge(long micros) {
         var progress = Progress.NONE;
         for (int i = 0; i < marks.size() && clockMicros - marks.get(i).clockMicros >= micros; i++) {
             progress = marks.get(i).progress;

@@ -1,9 +1,7 @@
 package ringwatch.cluster.ledger;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -39,26 +37,9 @@ final class Conditions {
         }
     }
 
-    /** The changes and the actions through the announced position, and then all later events. */
-    SavedEvents before(Stream<Saved> actions, SavedEvents unannounced, long announcedThrough) {
-        var stretches = new ArrayList<SavedEvents.Stretch>();
-        Stream.concat(
-                        Stream.concat(changes.stream(), actions)
-                                .distinct()
-                                .sorted(Comparator.comparingLong(Saved::position))
-                                .filter(saved -> saved.position() <= announcedThrough)
-                                .map(saved -> SavedEvents.of(List.of(saved))),
-                        Stream.of(unannounced))
-                .forEach(events -> stretches.addAll(events.stretches()));
-        return new SavedEvents(stretches);
-    }
-
-    /** Whether one of the changes that are still kept is to this case or account, and came after the premise was read. */
-    boolean contradicts(Premise.Untouched premise) {
-        return changes.stream()
-                .filter(change -> change.position() > premise.readAt())
-                .flatMap(change -> changedBy(change.event()).stream())
-                .anyMatch(premise.subject()::equals);
+    /** Those through the announced position. */
+    Stream<Saved> through(long announcedThrough) {
+        return changes.stream().filter(saved -> saved.position() <= announcedThrough);
     }
 
     private boolean holds(Event.Condition condition) {

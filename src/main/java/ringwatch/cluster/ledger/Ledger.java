@@ -36,12 +36,13 @@ public final class Ledger {
     private OwedChecks owed;
     private Repeats repeats;
     private Conditions conditions;
-    private RecentActions actions;
+    private RecentChanges recent;
     private Policy policy;
     private Aging aging;
     private Cutoff announcedCutoff;
     private volatile Map<String, Grant> grants;
     private volatile Placement placement;
+    private volatile long appliedThrough;
 
     public Ledger(LedgerState state) {
         load(state);
@@ -60,8 +61,8 @@ public final class Ledger {
         owed = new OwedChecks(state.decisions());
         repeats = new Repeats(state.seen());
         conditions = new Conditions(state.kept());
-        actions = new RecentActions();
-        state.kept().forEach(actions::note);
+        recent = new RecentChanges(state.kept());
+        appliedThrough = lastPosition;
         policy = state.policy();
         aging = new Aging(state.aging());
         announcedCutoff = state.announcedCutoff();
@@ -76,7 +77,7 @@ public final class Ledger {
                 lastPosition,
                 lastStampMicros,
                 announcedThrough,
-                conditions.before(actions.all(), unannounced.all(), announcedThrough),
+                kept(),
                 owed.state(),
                 repeats.state(),
                 policy,
@@ -85,6 +86,15 @@ public final class Ledger {
                 placementIndex,
                 aging.state(),
                 announcedCutoff);
+    }
+
+    private SavedEvents kept() {
+        var stretches = new ArrayList<SavedEvents.Stretch>();
+        Stream.concat(recent.state(), conditions.through(announcedThrough))
+                .forEach(
+                        saved -> stretches.addAll(SavedEvents.of(List.of(saved)).stretches()));
+        stretches.addAll(unannounced.all().stretches());
+        return new SavedEvents(stretches);
     }
 
     public List<Change> apply(Envelope.Opened entry) {
@@ -103,7 +113,8 @@ public final class Ledger {
             switch (proposal) {
                 case Proposal.Transfers(var packed) -> save(packed, wallMicros, changes);
                 case Proposal.Batch batch -> save(batch, wallMicros, changes);
-                case Proposal.Provided(var batch, var proviso) when holds(proviso) -> save(batch, wallMicros, changes);
+                case Proposal.Provided(var batch, var proviso)
+                when holds(proviso, batch) -> save(batch, wallMicros, changes);
                 case Proposal.Provided(var batch, var _) -> lapse(batch.id(), changes);
                 case Proposal.Notice notice -> announce(notice, wallMicros, changes);
                 case Proposal.Judged judged -> owed.onJudged(new Outcomes(judged), moment);
@@ -118,6 +129,7 @@ public final class Ledger {
                 }
             }
         }
+        appliedThrough = lastPosition;
         return changes;
     }
 
@@ -131,6 +143,15 @@ public final class Ledger {
 
     public long lastPosition() {
         return lastPosition;
+    }
+
+    /** The last position of the last whole entry. Any thread may ask. */
+    public long appliedThrough() {
+        return appliedThrough;
+    }
+
+    public RecentChanges recent() {
+        return recent;
     }
 
     public long announcedThrough() {
@@ -187,22 +208,24 @@ public final class Ledger {
 
     /** One that ends this long after the last entry was made, and so no later than this long from now. */
     public Proviso proviso(long lifeMicros, @Nullable String tokenHash, @Nullable Premise premise) {
-        return new Proviso(term, aging.leaderMicros() + lifeMicros, tokenHash, premise);
+        return new Proviso(term, aging.leaderMicros() + lifeMicros, lastPosition, tokenHash, premise);
     }
 
     public boolean holds(@Nullable Premise premise) {
         return switch (premise) {
             case null -> true;
             case Premise.RetentionIs(var retention) -> retention.equals(aging.retention());
-            case Premise.Untouched untouched -> actions.holds(untouched) && !conditions.contradicts(untouched);
+            case Premise.Untouched(var subject, long readAt) -> recent.isUntouched(subject, readAt);
         };
     }
 
-    private boolean holds(Proviso proviso) {
+    private boolean holds(Proviso proviso, Proposal.Batch batch) {
         return proviso.term() == term
                 && aging.leaderMicros() <= proviso.untilMicros()
                 && (proviso.tokenHash() == null || grants.containsKey(proviso.tokenHash()))
-                && holds(proviso.premise());
+                && holds(proviso.premise())
+                && recent.against(batch.events(), batch.chunk() != null, proviso.since(), Set.of())
+                        == RecentChanges.Finding.CLEAR;
     }
 
     private void lapse(BatchId id, List<Change> changes) {
@@ -214,6 +237,8 @@ public final class Ledger {
     private void age(Envelope.Opened entry, List<Change> changes) {
         aging.onEntry(
                 entry, entry.term() > term, () -> new Aging.Progress(checkedThrough(), owed.rows(), owed.alerts()));
+        recent.forgetThrough(
+                () -> aging.progressAtAge(RecentChanges.KEPT_MICROS).position());
         aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1).ifPresent(cutoff -> {
             var saved = new Saved(++lastPosition, new Event.Forgot(cutoff));
             policy = policy.after(saved);
@@ -272,9 +297,10 @@ public final class Ledger {
             return;
         }
         boolean isNew = batch.chunk() == null || repeats.take(batch.chunk());
-        var events = SavedEvents.of(
-                lastPosition + 1, isNew ? stamp(batch.events(), wallMicros) : new Events.Plain(List.of()));
+        var stamped = isNew ? stamp(batch.events(), wallMicros) : new Events.Plain(List.of());
+        var events = SavedEvents.of(lastPosition + 1, stamped);
         lastPosition += events.size();
+        recent.note(stamped, batch.chunk() != null, lastPosition);
         events.forEachPlain(saved -> takeEffect(saved, batch.id()));
         unannounced.add(events);
         changes.add(new Change.Accepted(batch.id(), events));
@@ -311,7 +337,6 @@ public final class Ledger {
                 grants = byHash(
                         grants().stream().filter(grant -> !grant.tokenHash().equals(hash)));
             case Event.RetentionChanged(var retention) -> aging.set(retention);
-            case Event.Acted _ -> actions.note(saved);
             default -> policy = policy.after(saved);
         }
     }

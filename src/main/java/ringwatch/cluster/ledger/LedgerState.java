@@ -17,7 +17,7 @@ import ringwatch.cluster.log.RestoredLog;
 /**
  * The whole ledger after the entry at an index: what a checkpoint stores, and what an empty node starts from.
  *
- * @param kept the announced events that {@link Conditions} and {@link RecentActions} still need, and then all that are not announced
+ * @param kept the {@link RecentChanges}, the announced events that {@link Conditions} still needs, and then all that are not announced
  */
 public record LedgerState(
         long index,
@@ -89,6 +89,15 @@ public record LedgerState(
                         decisions.owed.getFirst().subject.policy().cutoff());
     }
 
+    /** A backup needs none, and earlier releases could not read them. */
+    public LedgerState withoutTraces() {
+        return with(
+                kept.stream()
+                        .filter(saved -> !(saved.event() instanceof Event.Traced))
+                        .toList(),
+                decisions);
+    }
+
     /** With a change made to each event that it holds. A live transfer must stay one. */
     public LedgerState withEvents(UnaryOperator<Event> change) {
         var owed = decisions.owed.stream().map(debt -> {
@@ -96,16 +105,22 @@ public record LedgerState(
             return new Debt(
                     new Subject(debt.subject.position(), transfer, debt.subject.policy()), debt.batch, debt.recorded);
         });
+        return with(
+                kept.stream()
+                        .map(saved -> new Saved(saved.position(), change.apply(saved.event())))
+                        .toList(),
+                new Decisions(decisions.liveTransfers, decisions.rows, decisions.alerts, owed.toList()));
+    }
+
+    private LedgerState with(List<Saved> newKept, Decisions newDecisions) {
         return new LedgerState(
                 index,
                 term,
                 lastPosition,
                 lastStampMicros,
                 announcedThrough,
-                kept.stream()
-                        .map(saved -> new Saved(saved.position(), change.apply(saved.event())))
-                        .toList(),
-                new Decisions(decisions.liveTransfers, decisions.rows, decisions.alerts, owed.toList()),
+                newKept,
+                newDecisions,
                 seen,
                 policy,
                 grants,

@@ -7,6 +7,6 @@ import ringwatch.base.model.Retention;
 public sealed interface Premise {
     record RetentionIs(Retention retention) implements Premise {}
 
-    /** Nothing but a note was done to this case or account after a position, and no flag that the ledger still keeps was changed. */
+    /** After a position, nothing but a note was done to this case or account, to its flags, or to its transfers. */
     record Untouched(Name subject, long readAt) implements Premise {}
 }

@@ -95,7 +95,8 @@ public final class LogTail {
                     Event.TokenRevoked _,
                     Event.Acted _,
                     Event.RetentionChanged _,
-                    Event.Condition _ -> false;
+                    Event.Condition _,
+                    Event.Traced _ -> false;
         };
     }
 }

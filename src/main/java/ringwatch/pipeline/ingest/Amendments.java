@@ -13,7 +13,9 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Saved;
+import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.RecentChanges.Finding;
 import ringwatch.cluster.uplink.Outbox;
 
 /**
@@ -21,7 +23,10 @@ import ringwatch.cluster.uplink.Outbox;
  *
  * <p>An offer has a life, which the ledger measures on the leader's monotonic clock from an entry that came before the offer.
  * Its fate is called unknown only when that life is over. So whatever anyone sends after that answer lies above it in the log,
- * or it has lapsed. Owned by the front loop.
+ * or it has lapsed.
+ *
+ * <p>A sender who does not wait for that answer is covered by position. No offer is saved above a change that contradicts it and
+ * came after the sender's bound, or after the first offer if she gave none. Owned by the front loop.
  */
 public final class Amendments {
     /** No offer is made later than this. */
@@ -37,6 +42,9 @@ public final class Amendments {
 
     /** For so long after a pause, a request may be one that lay in its socket throughout. */
     private static final long WAKING_NANOS = Nanos.seconds(1);
+
+    /** A barrier that takes longer may have met an outage, which can hide a hang-up too. */
+    private static final long SLOW_BARRIER_NANOS = Nanos.seconds(1);
 
     private static final Receipt UNREACHABLE = new Receipt.Refused("This node is behind, or cannot reach the log");
 
@@ -100,9 +108,13 @@ public final class Amendments {
         private final @Nullable Chunk chunk;
         private final Consumer<List<Saved>> onSaved;
         private final Consumer<Receipt> onFailed;
-        private final long lastOfferNanos = loop.nowNanos() + PATIENCE_NANOS;
+        private final long cameNanos = loop.nowNanos();
+        private final long lastOfferNanos = cameNanos + PATIENCE_NANOS;
         private long dueNanos = lastOfferNanos;
         private boolean isOffered;
+
+        /** The last position when it came, or was last offered. */
+        private long clearThrough = ledger.lastPosition();
 
         Pending(Amendment amendment, @Nullable Chunk chunk, Consumer<List<Saved>> onSaved, Consumer<Receipt> onFailed) {
             this.amendment = amendment;
@@ -134,12 +146,34 @@ public final class Amendments {
             } else if (!ledger.holds(amendment.premise())) {
                 return Optional.of(new Receipt.Outdated());
             }
-            return Optional.empty();
+            return contradiction(now);
+        }
+
+        /**
+         * What a prompt barrier brought may have been acknowledged before the request was sent, so only a bound is held against that.
+         * Without a bound, a flood of changes that hides some is no obstacle either.
+         */
+        private Optional<Receipt> contradiction(long now) {
+            var bound = amendment.author().bound();
+            if (bound != null) {
+                return find(isOffered ? clearThrough : bound.position(), bound.ownParts()) == Finding.CLEAR
+                        ? Optional.empty()
+                        : Optional.of(new Receipt.Overtaken());
+            }
+            boolean hasWaited = isOffered || now - cameNanos > SLOW_BARRIER_NANOS;
+            return hasWaited && find(clearThrough, Set.of()) == Finding.CONTRADICTED
+                    ? Optional.of(new Receipt.Refused("Another request changed the same thing meanwhile"))
+                    : Optional.empty();
+        }
+
+        private Finding find(long since, Set<Long> own) {
+            return ledger.recent().against(new Events.Plain(amendment.events()), chunk != null, since, own);
         }
 
         private void send(@Nullable String loggedToken, long now) {
             long lifeNanos = chunk == null ? LIFE_NANOS : CHUNK_LIFE_NANOS;
             isOffered = true;
+            clearThrough = ledger.lastPosition();
             dueNanos = now + lifeNanos + MARGIN_NANOS;
             var proviso = ledger.proviso(NANOSECONDS.toMicros(lifeNanos), loggedToken, amendment.premise());
             outbox.send(chunk, amendment.events(), proviso, this::succeed, this::offer);

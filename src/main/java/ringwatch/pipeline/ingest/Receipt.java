@@ -22,6 +22,9 @@ public sealed interface Receipt {
     /** Not saved, because their premise no longer holds. */
     record Outdated() implements Receipt {}
 
+    /** Not saved, because they could undo a change above their author's bound. */
+    record Overtaken() implements Receipt {}
+
     /** They may or may not be saved, but never above anything that is sent after this answer. */
     record Unknown() implements Receipt {}
 }

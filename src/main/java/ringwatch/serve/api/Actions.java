@@ -68,12 +68,8 @@ final class Actions {
         });
     }
 
-    /** Saves actions on subjects of one kind, and gives the entries of those whose condition held. */
-    CompletionStage<List<History.Entry>> save(Call call, List<Attempt> attempts) {
-        return save(call, attempts, null);
-    }
-
-    private CompletionStage<List<History.Entry>> save(Call call, List<Attempt> attempts, @Nullable Premise premise) {
+    /** Saves actions on subjects of one kind, and gives the entries of those whose condition held: none if the premise failed. */
+    CompletionStage<List<History.Entry>> save(Call call, List<Attempt> attempts, @Nullable Premise premise) {
         if (attempts.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }

@@ -83,7 +83,8 @@ public final class ApiServer implements AutoCloseable {
                 limits.overflowBytes() / EVENT_LOOPS,
                 server.doorway,
                 server.workers,
-                new HttpMetrics(metrics, budget));
+                new HttpMetrics(metrics, budget),
+                service::lastPosition);
         try {
             server.listen(shared, options);
             return server;

@@ -1,7 +1,10 @@
 package ringwatch.serve.api;
 
+import static ringwatch.client.Call.POSITION_HEADER;
+
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -37,7 +40,10 @@ record Call(
     }
 
     Author author() {
-        return new Author(caller().tokenHash(), arrivedNanos, isWaiting);
+        var position = request.getHeader(POSITION_HEADER);
+        var bound =
+                position == null ? null : new Author.Bound(CaseRoutes.number(POSITION_HEADER, position, 0), Set.of());
+        return new Author(caller().tokenHash(), arrivedNanos, isWaiting, bound);
     }
 
     /** What stands before the caller's transfer ids inside the hub. */

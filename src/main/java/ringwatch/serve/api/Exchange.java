@@ -1,5 +1,7 @@
 package ringwatch.serve.api;
 
+import static ringwatch.client.Call.POSITION_HEADER;
+
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -174,6 +176,25 @@ final class Exchange {
     private void handle(Routes.Route route, Grant grant) {
         checkNotRevoked();
         enter(Stage.HANDLING);
+        if (isRead() || isTransfers() || request.getHeader(POSITION_HEADER) != null) {
+            run(route, grant);
+        } else {
+            var _ = SignOfLife.of(request).thenAcceptAsync(isThere -> runIf(isThere, route, grant), listener);
+        }
+    }
+
+    private void runIf(boolean isSenderThere, Routes.Route route, Grant grant) {
+        try {
+            if (!isSenderThere) {
+                throw Problem.refused("the request may have been held up, and its sender shows no sign of life");
+            }
+            run(route, grant);
+        } catch (RuntimeException e) {
+            send(replyTo(e));
+        }
+    }
+
+    private void run(Routes.Route route, Grant grant) {
         var workers = shared.workers().of(grant.name());
         isLight = !isRead() && body.isLight() && !workers.isSloppy();
         if (isLight) {
@@ -220,6 +241,11 @@ final class Exchange {
         var response = request.response().setStatusCode(reply.status());
         response.putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType());
         reply.headers().forEach(response::putHeader);
+        if (trustedTokenHash != null && !isTransfers()) {
+            response.putHeader(
+                    POSITION_HEADER, Long.toString(shared.lastPosition().getAsLong()));
+            SignOfLife.onAnswered(request);
+        }
         // Such a client may or may not send its body now, so what follows on the connection cannot be understood.
         boolean hangUp = request.version() != HttpVersion.HTTP_2 && waitsToSendBody() && !bodyAskedFor;
         if (hangUp) {
@@ -326,6 +352,10 @@ final class Exchange {
 
     private boolean isWaiting() {
         return !hasHungUp;
+    }
+
+    private boolean isTransfers() {
+        return routeName.equals("/v1/transfers");
     }
 
     private boolean isRead() {

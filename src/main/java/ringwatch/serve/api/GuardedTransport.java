@@ -1,6 +1,8 @@
 package ringwatch.serve.api;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
 import io.vertx.core.impl.transports.EpollTransport;
 import io.vertx.core.impl.transports.TransportInternal;
 import io.vertx.core.net.TcpConfig;
@@ -21,6 +23,11 @@ final class GuardedTransport extends EpollTransport {
 
     @Override
     public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
-        super.configure(config, domainSocket, bootstrap.handler(doorway));
+        super.configure(config, domainSocket, bootstrap.handler(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel port) {
+                port.pipeline().addLast(doorway, new SignOfLife.OnAccept());
+            }
+        }));
     }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,8 @@ final class Listener extends VerticleBase implements Executor {
             long overflowBytes,
             Doorway doorway,
             Workers workers,
-            HttpMetrics metrics) {}
+            HttpMetrics metrics,
+            LongSupplier lastPosition) {}
 
     final Overflow overflow;
 

@@ -16,6 +16,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.wire.Codec;
 import ringwatch.pipeline.ingest.Amendment;
+import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
 
@@ -44,7 +45,7 @@ final class ReferenceRoutes {
 
     private CompletionStage<Reply> save(Call call, Function<Fields, Event> parse) {
         var batch = RequestRows.read(call.body().type(), call.body().take(), parse);
-        return names.ofEvents(call, batch.values(), events -> saveRest(call, events, new ArrayList<>()))
+        return names.ofEvents(call, batch.values(), events -> saveRest(call, call.author(), events, new ArrayList<>()))
                 .thenApply(batch::reply);
     }
 
@@ -52,18 +53,19 @@ final class ReferenceRoutes {
      * Saves the events that have no answer yet, one part after another, since a part has to fit in an entry of the log.
      * After a part that failed no other is tried, so no row overtakes an earlier one.
      */
-    private CompletionStage<List<Answer>> saveRest(Call call, List<Event> events, List<Answer> answers) {
+    private CompletionStage<List<Answer>> saveRest(Call call, Author author, List<Event> events, List<Answer> answers) {
         if (answers.size() == events.size()) {
             return CompletableFuture.completedFuture(answers);
         }
         var part = firstPart(events.subList(answers.size(), events.size()));
         return service.intake()
-                .save(new Amendment(part, call.author()))
+                .save(new Amendment(part, author))
                 .thenComposeAsync(
                         receipt -> {
                             if (receipt instanceof Receipt.Stored(long first)) {
                                 IntStream.range(0, part.size())
                                         .forEach(row -> answers.add(new Answer(200, Views.position(first + row))));
+                                return saveRest(call, author.afterPart(first + part.size() - 1), events, answers);
                             } else if (!(receipt instanceof Receipt.Unknown) && answers.isEmpty()) {
                                 throw OutcomeViews.failure(receipt);
                             } else {
@@ -74,7 +76,7 @@ final class ReferenceRoutes {
                                         .answer();
                                 answers.addAll(nCopies(events.size() - answers.size(), notTried));
                             }
-                            return saveRest(call, events, answers);
+                            return CompletableFuture.completedFuture(answers);
                         },
                         call.executor());
     }

@@ -10,8 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
+import ringwatch.cluster.ledger.Premise;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.History;
@@ -197,6 +199,9 @@ final class ResolutionRoutes {
                             .toList();
 
                     boolean more = file.next() != 0 && file.next() < through;
+                    if (seen != Long.MAX_VALUE) {
+                        bulk.untouchedCase = new Premise.Untouched(Name.of(id), file.readAt());
+                    }
                     // Only the first page looks at the whole case, or each would read all that those before it
                     // resolved.
                     return refuseIfColleagueResolved(service, call, id, Paging.after(call) == 0 ? seen : Long.MAX_VALUE)
@@ -258,6 +263,9 @@ final class ResolutionRoutes {
         /** Of the transfers that are meant. By the time of the save, an id may belong to a later one. */
         private final Set<Long> positions = new HashSet<>();
 
+        /** Null unless its author sent her view of a case. No colleague had resolved any of its transfers by this position. */
+        private Premise.@Nullable Untouched untouchedCase;
+
         private int resolved;
         private int passedOver;
 
@@ -292,7 +300,7 @@ final class ResolutionRoutes {
                         .filter(this::admit)
                         .map(this::attempt)
                         .toList();
-                return actions.save(call, attempts).thenCompose(entries -> {
+                return save(attempts, standings).thenCompose(entries -> {
                     resolved +=
                             (int) entries.stream().filter(History.Entry::counts).count();
                     var saved = entries.stream()
@@ -304,6 +312,19 @@ final class ResolutionRoutes {
                     return resolve(left.toList(), triesLeft - 1);
                 });
             });
+        }
+
+        private CompletionStage<List<History.Entry>> save(List<Actions.Attempt> attempts, List<Standing> standings) {
+            var earlier = untouchedCase;
+            if (earlier == null || attempts.isEmpty()) {
+                return actions.save(call, attempts, null);
+            }
+            var premise = new Premise.Untouched(
+                    earlier.subject(),
+                    standings.stream().mapToLong(Standing::readAt).min().orElseThrow());
+            untouchedCase = premise;
+            return refuseIfColleagueResolved(service, call, earlier.subject().toString(), earlier.readAt())
+                    .thenCompose(_ -> actions.save(call, attempts, premise));
         }
 
         private boolean admit(Standing standing) {

@@ -1,5 +1,7 @@
 package ringwatch.serve.api;
 
+import static ringwatch.client.Call.POSITION_HEADER;
+
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionStage;
@@ -81,6 +83,12 @@ final class RetentionRoutes {
                                     planned.after().edges(),
                                     planned.after().rows() - planned.before().rows(),
                                     planned.after().alerts() - planned.before().alerts()));
+        } else if (planned.retention().isShorterThan(planned.replaces())
+                && call.author().bound() == null) {
+            throw new Problem(
+                    428,
+                    POSITION_HEADER
+                            + ": got none, but a shorter retention needs this header, so that a late copy cannot undo a correction. Send it again with this answer's");
         }
         var change = new Amendment(
                 List.of(new Event.RetentionChanged(planned.retention())),

@@ -41,10 +41,14 @@ final class RetentionCommand extends Printing implements Runnable {
         put(change, "edges", edges);
         put(change, "records", records);
         try (var client = dir.connect()) {
-            var reply = change.isEmpty()
-                    ? client.get(PATH)
-                    : client.post(PATH, change.put("confirm", confirm).toString());
-            var shown = reply.join().orThrow().json();
+            // This also gives the client the position that a change is sent with.
+            var shown = client.get(PATH).join().orThrow().json();
+            if (!change.isEmpty()) {
+                shown = client.post(PATH, change.put("confirm", confirm).toString())
+                        .join()
+                        .orThrow()
+                        .json();
+            }
             print(shown, "edges");
             print(shown, "records");
         }

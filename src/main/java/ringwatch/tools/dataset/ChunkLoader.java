@@ -171,6 +171,7 @@ public final class ChunkLoader {
                     Event.TokenRevoked _,
                     Event.Acted _,
                     Event.Condition _,
+                    Event.Traced _,
                     Event.RetentionChanged _,
                     Event.Forgot _ ->
                 throw new IllegalArgumentException("Only history and reference data can be imported");

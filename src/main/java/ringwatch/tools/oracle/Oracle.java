@@ -51,6 +51,7 @@ public final class Oracle {
                     Event.TokenRevoked _,
                     Event.Acted _,
                     Event.Condition _,
+                    Event.Traced _,
                     Event.RetentionChanged _,
                     Event.Forgot _ -> {}
         }

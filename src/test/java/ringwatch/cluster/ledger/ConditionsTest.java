@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Action.Target;
 import ringwatch.base.model.Action.Verb;
@@ -86,7 +85,9 @@ class ConditionsTest {
     @Test
     void aPremiseFailsOnceTheActionsThatItAsksAboutAreForgotten() {
         save(acted(Target.CASE, "case", Verb.CONFIRM));
-        IntStream.range(0, RecentActions.KEPT).forEach(i -> save(acted(Target.CASE, "other" + i, Verb.TAKE)));
+        save(IntStream.range(0, RecentChanges.KEPT_TRACES / 2)
+                .mapToObj(i -> acted(Target.CASE, "other" + i, Verb.TAKE))
+                .toArray(Event[]::new));
 
         assertThat(ledger.holds(new Premise.Untouched(Name.of("case"), 0))).isFalse();
     }
@@ -103,7 +104,6 @@ class ConditionsTest {
     }
 
     @Test
-    @KnownBug("An action that is being saved can undo an imported flag, if 256 more flags land before the action does")
     void aPremiseFailsIfItsAccountIsAmongManyThatAreFlagged() {
         save(IntStream.range(0, 1000).mapToObj(i -> flag("F" + i)).toArray(Event[]::new));
 
@@ -111,7 +111,6 @@ class ConditionsTest {
     }
 
     @Test
-    @KnownBug("A colleague's resolution of one of a case's transfers does not stop a closing that is being saved")
     void aClosingsPremiseFailsIfATransferOfItsCaseIsResolvedAfterItWasRead() {
         save(condition(0), RELEASE);
 
@@ -119,12 +118,14 @@ class ConditionsTest {
     }
 
     @Test
-    @KnownBug("A colleague's resolution of one of a case's transfers does not stop a bulk action that is being saved")
     void aBulkActionIsNotSavedIfAnotherTransferOfItsCaseIsResolvedAfterItWasRead() {
         var rejection = new Action(Target.TRANSFER, Name.of("U"), Verb.REJECT, "ben", 1, "why", 0, 0);
         save(condition(0), new Event.Acted(rejection));
+        var bulk = new Proposal.Batch(new BatchId(7, ++batches), null, List.of(condition(0), RELEASE));
 
-        assertThat(save(condition(0), RELEASE)).doesNotContain(RELEASE);
+        assertThat(apply(new Proposal.Provided(
+                        bulk, ledger.proviso(1, null, new Premise.Untouched(Name.of("case"), 0)))))
+                .containsExactly(new Change.Lapsed(bulk.id()));
     }
 
     private List<Event> save(Event... events) {

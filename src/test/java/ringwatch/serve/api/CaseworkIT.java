@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 import static ringwatch.serve.api.Caller.tree;
@@ -322,6 +323,22 @@ class CaseworkIT {
         admin.post("/v1/flags", asReferenceData).ok();
         ana.post(path, second).isProblem(409, "as reference data");
         assertThat(neighbours("account", account).at("/account/flags")).isEqualTo(tree("['" + flag + "']"));
+    }
+
+    @Test
+    void aShorterRetentionNeedsAPositionAndUndoesNoCorrectionAboveIt() {
+        var shorter = "{'records':'P9D'}";
+        var refused = admin.post("/v1/retention", shorter);
+        refused.isProblem(428, "Ringwatch-Position");
+        admin.post("/v1/retention", "{'records':null}").ok();
+
+        admin.send(
+                        "POST",
+                        "/v1/retention",
+                        Caller.quoted(shorter).getBytes(UTF_8),
+                        request -> request.header("Ringwatch-Position", refused.header("Ringwatch-Position")))
+                .isProblem(412, "could undo");
+        assertThat(admin.get("/v1/retention").ok().get("records").isNull()).isTrue();
     }
 
     private static String action(String verb, Object seen) {

@@ -121,6 +121,11 @@ class FakeService implements Service, Intake, Results {
     }
 
     @Override
+    public long lastPosition() {
+        return 7;
+    }
+
+    @Override
     public long nowMicros() {
         return 1_799_143_200_000_000L;
     }

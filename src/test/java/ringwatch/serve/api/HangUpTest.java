@@ -8,16 +8,23 @@ import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import ringwatch.KnownBug;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Grant;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.query.Read;
 
 class HangUpTest {
     private final CompletableFuture<Author> author = new CompletableFuture<>();
@@ -55,10 +62,59 @@ class HangUpTest {
         client.close().await();
     }
 
-    /** After an outage, TCP delivers what a closed socket still held, and the close only a round trip later. */
+    /** As after an outage, when TCP delivers what a closed socket still held, and the close only later. */
     @Test
-    @KnownBug("A change that the network holds up is saved when it arrives, however long ago its sender gave up")
-    void aChangeThatTheNetworkHeldUpUndoesNoNewerOne() throws IOException {
+    void aChangeThatMayBeOldIsSavedOnlyIfItsSenderShowsASignOfLife() throws IOException {
+        var change = "{\"country\":\"IR\"}";
+        var head = "Content-Length: " + change.length() + "\r\n\r\n";
+        var reading = new ReentrantLock();
+        var service = new FakeService() {
+            @Override
+            public Read<Grant> grant(String tokenHash) {
+                reading.lock();
+                try {
+                    return super.grant(tokenHash);
+                } finally {
+                    reading.unlock();
+                }
+            }
+        };
+        try (var node = new Served(service, Optional.empty(), Limits.DEFAULT);
+                var waiting = Served.open(node.admin, "POST /v1/high-risk", head)) {
+            var gone = Served.open(node.admin, "POST /v1/high-risk", head);
+            LockSupport.parkNanos(Duration.ofMillis(1500).toNanos());
+            // The node's thread gets past the request only once its socket is closed, and has not seen the close by
+            // then.
+            reading.lock();
+            try (gone) {
+                gone.getOutputStream().write(change.replace("IR", "KP").getBytes(UTF_8));
+            } finally {
+                reading.unlock();
+            }
+            waiting.getOutputStream().write(change.getBytes(UTF_8));
+
+            assertThat(Served.replies(waiting).readLine()).isEqualTo("HTTP/1.1 200 OK");
+            assertThat(node.node.saved).containsExactly(new Event.HighRisk("IR", false));
+        }
+    }
+
+    @Test
+    void aChangesHeaderIsItsBoundAndEveryAnswerHasOne() {
+        var _ = CompletableFuture.runAsync(() -> served.admin.send(
+                "POST",
+                "/v1/high-risk",
+                "{\"country\":\"IR\"}".getBytes(UTF_8),
+                request -> request.header("Ringwatch-Position", "5")));
+
+        assertThat(author.join().bound()).isEqualTo(new Author.Bound(5, Set.of()));
+        assertThat(served.admin.get("/v1/rules").header("Ringwatch-Position")).isEqualTo("7");
+    }
+
+    /** The proxy's own connection is alive, so to the node this is a sender that still waits. */
+    @Test
+    @KnownBug(
+            "A change with no Ringwatch-Position is saved when a proxy delivers it, however long ago its sender gave up")
+    void aChangeThatAProxyHeldUpUndoesNoNewerOne() throws IOException {
         var removal = "{\"country\":\"IR\",\"remove\":true}";
         try (var node = new Served();
                 var heldUp = Served.open(

@@ -1,0 +1,106 @@
+package ringwatch.serve.api;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.util.AttributeKey;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Learns whether the sender of a request is still there. When a broken link returns, TCP delivers what a closed socket still held,
+ * and the close only later. So unless the request is certainly new, this takes a round trip to its sender. Call it on the connection's thread.
+ */
+final class SignOfLife {
+    private static final long NEW_NANOS = SECONDS.toNanos(1);
+    private static final long PATIENCE_SECONDS = 5;
+    private static final long POLL_MILLIS = 2;
+    private static final int PING_BYTES = 8;
+    private static final int TCP_ESTABLISHED = 1;
+
+    /** The connection's next request is sent after this moment. */
+    private static final AttributeKey<Long> SENT_AFTER_NANOS = AttributeKey.valueOf(SignOfLife.class, "sentAfter");
+
+    /** For the listening channel. */
+    @ChannelHandler.Sharable
+    static final class OnAccept extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext port, Object accepted) {
+            ((Channel) accepted).attr(SENT_AFTER_NANOS).set(System.nanoTime());
+            port.fireChannelRead(accepted);
+        }
+    }
+
+    private SignOfLife() {}
+
+    /** Only HTTP/1 sends one request after the answer to another. */
+    static void onAnswered(HttpServerRequest request) {
+        if (request.version() != HttpVersion.HTTP_2) {
+            Listener.channelOf(request.connection()).attr(SENT_AFTER_NANOS).set(System.nanoTime());
+        }
+    }
+
+    /** True once the sender is known to have been there a moment ago. It may complete on any thread. */
+    static CompletableFuture<Boolean> of(HttpServerRequest request) {
+        var channel = Listener.channelOf(request.connection());
+        if (System.nanoTime() - channel.attr(SENT_AFTER_NANOS).get() < NEW_NANOS) {
+            return CompletableFuture.completedFuture(true);
+        }
+        var isThere = new CompletableFuture<Boolean>().completeOnTimeout(false, PATIENCE_SECONDS, SECONDS);
+        if (request.version() == HttpVersion.HTTP_2) {
+            // A cancellation of the request that was sent earlier arrives before the answer to this.
+            request.connection()
+                    .ping(Buffer.buffer(new byte[PING_BYTES]))
+                    .onComplete(pong -> isThere.complete(pong.succeeded()));
+        } else if (channel.isWritable()) {
+            var _ = FirstByte.sendAhead(channel).addListener(_ -> awaitReceipt((EpollSocketChannel) channel, isThere));
+        } else {
+            isThere.complete(false); // An earlier answer may still be waiting to be written.
+        }
+        return isThere;
+    }
+
+    /** An open socket acknowledges what it is sent, and a closed one resets the connection. */
+    private static void awaitReceipt(EpollSocketChannel channel, CompletableFuture<Boolean> isThere) {
+        var tcp = channel.isActive() ? channel.tcpInfo() : null;
+        if (tcp == null || tcp.state() != TCP_ESTABLISHED) {
+            isThere.complete(false);
+        } else if (tcp.unacked() == 0) {
+            isThere.complete(true);
+        } else if (!isThere.isDone()) {
+            var _ = channel.eventLoop().schedule(() -> awaitReceipt(channel, isThere), POLL_MILLIS, MILLISECONDS);
+        }
+    }
+
+    /** HTTP/1 has no ping, and some clients take an interim answer for the last. But every answer begins with the same byte. */
+    private static final class FirstByte extends ChannelOutboundHandlerAdapter {
+        static ChannelFuture sendAhead(Channel channel) {
+            var pipeline = channel.pipeline();
+            var skipper = new FirstByte();
+            pipeline.addBefore(pipeline.context(HttpResponseEncoder.class).name(), null, skipper);
+            return pipeline.context(skipper)
+                    .writeAndFlush(channel.alloc().buffer(1).writeByte('H'));
+        }
+
+        @Override
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            if (message instanceof ByteBuf bytes && bytes.isReadable()) {
+                bytes.skipBytes(1);
+                context.pipeline().remove(this);
+            }
+            var _ = context.write(message, promise);
+        }
+    }
+}
