@@ -45,8 +45,8 @@ final class ActionRoutes {
         long seen = seenBy(action, row);
         return untilSaved(() -> tryOnCase(call, id, action, seen, readAt), MAX_TRIES)
                 .thenCompose(entry -> action.verb().closesCase()
-                        ? withOpenAlerts(call, id, entry)
-                        : reply(entry).now());
+                        ? withOpenAlerts(call, id, view(entry, row))
+                        : Reply.ok(view(entry, row)).now());
     }
 
     private CompletionStage<Optional<History.Entry>> tryOnCase(
@@ -71,13 +71,13 @@ final class ActionRoutes {
     }
 
     /** Alerts that its author had not seen keep a case open, and she must learn of them. */
-    private CompletionStage<Reply> withOpenAlerts(Call call, String id, History.Entry closing) {
+    private CompletionStage<Reply> withOpenAlerts(Call call, String id, Json.Members closing) {
         return call.after(service.casework().caseFile(id, 0, 1), read -> {
             if (!(read instanceof Read.Found<CaseFile>(CaseFile file))) {
                 throw Problem.unknown();
             }
             return Reply.ok(json -> {
-                CaseViews.action(closing).write(json);
+                closing.write(json);
                 json.writeNumberProperty("open_alert_count", file.state().openAlerts());
             });
         });
@@ -95,7 +95,8 @@ final class ActionRoutes {
             var _ = Names.account("id", call.parameter("id"));
         }
         long seen = seenBy(action, row);
-        return untilSaved(() -> tryOnAccount(call, action, seen), MAX_TRIES).thenApply(ActionRoutes::reply);
+        return untilSaved(() -> tryOnAccount(call, action, seen), MAX_TRIES)
+                .thenApply(entry -> Reply.ok(view(entry, row)));
     }
 
     private CompletionStage<Optional<History.Entry>> tryOnAccount(Call call, Action action, long seen) {
@@ -154,7 +155,19 @@ final class ActionRoutes {
                         : untilSaved(tryOnce, triesLeft - 1));
     }
 
-    private static Reply reply(History.Entry entry) {
-        return Reply.ok(CaseViews.action(entry));
+    /**
+     * The view to send with the next action moves on only past an action that was checked against it. A note is not, so its
+     * position would vouch for changes that its author has not seen.
+     */
+    private static Json.Members view(History.Entry entry, JsonRow row) {
+        long seen = Actions.seenIfGiven(row);
+        boolean wasChecked =
+                entry.action().verb() != Action.Verb.NOTE && entry.action().seen() == seen;
+        return json -> {
+            CaseViews.action(entry).write(json);
+            if (seen != Long.MAX_VALUE) {
+                json.writeNumberProperty("seen", wasChecked ? entry.position() : seen);
+            }
+        };
     }
 }

@@ -325,6 +325,20 @@ class CaseworkIT {
         assertThat(neighbours("account", account).at("/account/flags")).isEqualTo(tree("['" + flag + "']"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, confirm, false_alarm", "true, flag_mule, unflag_mule"})
+    void theViewInTheAnswerToANoteVouchesForNothingThatItsAuthorHasNotSeen(
+            boolean isAccount, String change, String undoing) throws Exception {
+        var id = muleCase("NOTED" + change, "noted" + change, "10");
+        var path = (isAccount ? "/v1/accounts/PAYER-noted" + change : "/v1/cases/" + id) + "/actions";
+        var bens = ben.post(path, action(change, 0)).ok().get("seen");
+        var anas = ana.post(path, action("note", 0)).ok().get("seen");
+
+        ana.post(path, action(undoing, anas)).isProblem(409, "ben chose " + change);
+        ben.post(path, action(undoing, ben.post(path, action("note", bens)).ok().get("seen")))
+                .ok();
+    }
+
     @Test
     void aShorterRetentionNeedsAPositionAndUndoesNoCorrectionAboveIt() {
         var shorter = "{'records':'P9D'}";
