@@ -129,6 +129,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A restore brought back revoked tokens, and did not say so](bug-a-restore-revived-tokens-unsaid.md)
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
 - [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
+- [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
+- [A note's position vouched for changes that its author had not seen](bug-a-note-vouched-for-unseen-changes.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
 - [A cluster that started under load timed out hundreds of transfers](bug-a-start-under-load-timed-out.md)
 - [A start of all nodes waits for a dead member (open)](bug-a-start-waits-for-a-dead-member.md)

@@ -7,12 +7,46 @@ was saved: 10 of 10 newer mule flags were removed, and a short retention landed 
 
 **Cause.** After a plain close the kernel goes on sending. A change's life begins when its node reads it, and the close arrives too late to stop it.
 
-**Fix, in part.** The Java client, and so every command, closes with a reset, which drops what is unsent. The manual now tells other clients to do so.
-The tester's script with that one change to its client lost 0 of 10 flags, in one run. The Java client itself was not run over a broken link.
+**First try.** The Java client closes with a reset, which drops what is unsent. That left plain closes, proxies, clients that stay open, and the 3 s of an offer's life.
 
-**What stays.** A client that closes plainly, a proxy, and a Java client that stays open can still deliver a change that was given up. A node cannot tell
-a request's age, so a cure needs a bound that the sender puts in each request. That was not built. An action with `seen` is safe.
+**Fix.** It has four parts.
 
-**Tests.** `DoubtTest.closingTheClientResetsItsConnections`, and what stays as a known bug in `HangUpTest`.
+1. The ledger keeps hashes of what the last minute's changes set, and to which value (`RecentChanges`). An offer lapses if a change since then gave one of its things another value. That closes the 3 s.
+2. Every answer names a position, and a change may carry one. The node then holds it against all changes above that position, and answers 412. No clock is involved, and nobody has to wait before a correction.
+   The Java client, and so every command, always sends it. The console's actions have `seen` already, or cannot be undone.
+3. A shorter retention must carry it. So no client, however plain, can make the cluster forget by a late copy.
+4. Without it, a node asks for a sign of life unless the connection, or its last answer, is under a second old (`SignOfLife`). HTTP/2 has a ping. For HTTP/1 the node sends the `H` of `HTTP/1.1` ahead,
+   and waits until the kernel has that acknowledged. A closed socket answers with a reset instead.
 
-**Cost.** A node or proxy sees a reset where it saw a close. Nothing changes while a connection is open.
+| Other design | Why not |
+| --- | --- |
+| A deadline in the cluster's time | A correction that is sent before the deadline can still be undone, and the client needs a round trip to learn the time |
+| Refuse if any change at all lies above the position | One writer would succeed in each trip |
+| Compare the retention with the value that was read | The correction sets just that value again |
+| An unasked `100 Continue` | Some clients take it for the final answer |
+| Always ask for a sign of life | A delayed acknowledgement can add 40 ms to each change of a loader that sends row by row |
+| Hold a plain request against all that its node's barrier brought | That includes changes that were acknowledged before the request was sent. It is done only after a barrier of over a second |
+| One window for all changes | An import of accounts would push out the flags, and fail every action. There are four |
+
+**Measured** on five nodes in a network namespace, with the client's packets dropped for about 10 s, and ten changes of each sort. One run each.
+
+| The held-up request | Newer flags removed before | Now |
+| --- | --- | --- |
+| HTTP/1.1 with no position, closed plainly | 10 | 0 |
+| HTTP/2 with no position, closed plainly | 0, so this case proves nothing about the ping | 0 |
+| With a position where there is one, left open | 10 | 0, all 412 |
+| With no position, left open and still waiting | 10 | 10, all 200 |
+
+Three short retentions that were held up with them forgot 60 of 60 transfers before, and none now. No proxy or TLS was in the path, and the Java client was not run over the broken link.
+
+**What cannot be closed.** Take a request with no position whose connection is alive when the node reads it: a proxy holds it, or its sender walked away without closing.
+The node sees the same bytes, and the same answers to anything that it sends, as from a sender that wrote it this moment and waits. The second must be saved, since the calls for reference data and
+rules need no header. So the first is saved too. The same holds if a link fails within a second of the connection's last answer and is back within that second.
+`HangUpTest.aChangeThatAProxyHeldUpUndoesNoNewerOne` shows it, as a known bug. A chunk is not held against another import's chunks, but the Java client resets those when it ends.
+
+**Tests.** `LateChangesTest`, `RecentChangesTest`, `HangUpTest`, `DoubtTest`, and `CaseworkIT.aShorterRetentionNeedsAPositionAndUndoesNoCorrectionAboveIt`.
+
+**Cost.** A program that shortens a retention over HTTP must send the header. Each node hashes every row of reference data, and keeps up to 6 MiB in each of four windows, in memory and in checkpoints, for a minute.
+Backups leave them out. A new Java client mostly sends its first change twice, since it knows no position yet. Of two plain requests that contradict each other at the same moment, one may get 429.
+A transfer's path gains one comparison of its route's name, and each entry one volatile write.
+Importing a million accounts and a million flags took 13.9 and 7.6 s, and 12.3 and 6.7 s before: one run each, on different cores of a busy machine.

@@ -23,10 +23,11 @@ by then, or for a request that was read within a second of a long pause. The bar
 | The same for each key | Every key of every import would have to be in the ledger and its checkpoints |
 | A bound on the log's index | An idle log hardly moves, so the bound would not have passed at the 504 |
 
-**What stays.** A sender that stops waiting has no answer to order anything by. A change that was already offered can then land for up
-to 3 s. And a resend of a flag or a row is a new request, which nothing can tell from a new wish.
+**What this left.** A sender that stops waiting has no answer to order anything by, so a change that was already offered could land for up
+to 3 s. [A later fix](bug-a-change-held-up-in-the-network.md) closed that with the third design above, on hashes of one minute's keys.
+A resend of a flag or a row is a new request, which nothing can tell from a new wish.
 
-**Tests.** `LateChangesTest`, with what stays as a known bug, and `HangUpTest`.
+**Tests.** `LateChangesTest` and `HangUpTest`.
 
 **Cost.** One more trip through the log for each change, and none for a transfer or a chunk. A new kind of proposal, in format 6. The batches of older
 releases have no proviso, and replay as before. A node that wakes from a pause refuses changes for a second.

@@ -14,9 +14,7 @@ Which saved actions count is worked out as before, so old histories read the sam
 
 Answering a resend with its twin, as the tester proposed for flags, would have left a first try from an old page free to clear the newer flag.
 
-**What stays.** The ledger keeps the last 256 flags. If an import pushes the account's flag out between the read and the save, the action is saved. Failing it
-then would bring back the bug that every action on an account fails during an import. A colleague's resolution can likewise cross a closing or a bulk action:
-one bulk action has 1,000 resolutions, which would push out all else. Both were weighed and not built, and are known bugs in `ConditionsTest`.
+**What this left** was two [races between the read and the save](bug-actions-crossed-imports-and-resolutions.md).
 
 **Tests.** `CaseworkIT`: `aCopyOfAnActionUndoesNothingThatItsAuthorDidToTheCaseLater` and `aStaleActionUndoesNoLaterFlagWhoeverSetItAndHowever`.
 `ConditionsTest.aPremiseFailsIfItsAccountIsFlaggedAsReferenceDataAlsoAfterACheckpoint`.

@@ -12,4 +12,4 @@ old histories would have changed.
 
 **Test.** `CaseworkIT.oneActionThatIsSentToTwoNodesAtOnceCountsOnce`.
 
-**Cost.** Checkpoints hold the last 256 actions on cases and accounts, among the events that they already kept for conditions.
+**Cost.** Checkpoints hold [hashes of the last minute's changes](bug-a-change-held-up-in-the-network.md).
