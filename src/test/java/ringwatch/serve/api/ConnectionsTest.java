@@ -75,6 +75,27 @@ class ConnectionsTest {
         }
     }
 
+    /** Such a change is saved only after a round trip to its sender, which must not disturb the answer. */
+    @Test
+    void savesAChangeThatComesOverAnIdleConnectionInBothVersionsOverTls(@TempDir Path dir) throws Exception {
+        var folder = withTls(dir);
+        try (var served = new Served(new FakeService(), folder.credentials(0), Limits.DEFAULT)) {
+            for (var version : List.of(HttpClient.Version.HTTP_1_1, HttpClient.Version.HTTP_2)) {
+                try (var client = HttpClient.newBuilder()
+                        .version(version)
+                        .sslContext(trusting(folder.authority().orElseThrow()))
+                        .build()) {
+                    var admin = new Caller(client, served.admin.node(), served.admin.token());
+                    for (int change = 0; change < 2; change++) {
+                        admin.get("/v1/rules").ok();
+                        Thread.sleep(1100);
+                        admin.post("/v1/high-risk", "{'country':'IR'}").ok();
+                    }
+                }
+            }
+        }
+    }
+
     /** Each of its 512 characters takes twelve in an address. */
     @Test
     void takesTheLongestIdentifierInAnAddressInBothVersions() {
