@@ -32,6 +32,26 @@ def shell(command: str) -> None:
     subprocess.run(["sh", "-ec", command], check=True)
 
 
+def call(target: Target, node: int, path: str, body: Json | None = None, after: int | None = None) -> tuple[int, Json]:
+    host, port = target.addresses[node]
+    url = f"{'https' if target.tls else 'http'}://{host}:{port}{path}"
+    request = urllib.request.Request(url, json.dumps(body).encode() if body else None)
+    request.add_header("Content-Type", "application/json")
+    request.add_header("Authorization", f"Bearer {target.token}")
+    if after is not None:
+        request.add_header("Ringwatch-Position", str(after))
+    direct = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=target.tls)
+    )
+    try:
+        with direct.open(request, timeout=2) as reply:
+            return reply.status, dict(json.load(reply))
+    except urllib.error.HTTPError as error:
+        return error.code, {}
+    except OSError:
+        return NO_REPLY, {}
+
+
 class Machines:
     def __init__(self, launcher: Path, folder: Path, count: int, options: list[str], gentle: bool) -> None:
         self.nodes = list(range(count))
@@ -41,10 +61,12 @@ class Machines:
         self.launcher, self._folder, self._gentle = launcher, folder, gentle
         self._running: dict[int, subprocess.Popen[bytes]] = {}
         self._cuts: list[str] = []
+        # More variables for a node's next start.
+        self.environments: dict[int, dict[str, str]] = {}
         hosts = ",".join(map(_address, self.nodes))
         init = [str(launcher), "init", "--dir", str(self.cluster), "--hosts", hosts, *options]
         subprocess.run(init, check=True, capture_output=True)
-        self._target = Target(self.cluster)
+        self.target = Target(self.cluster)
         shell("ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward")
         self._networks = [_plug_in(node) for node in self.nodes]
         # The last three disks can be filled.
@@ -61,8 +83,21 @@ class Machines:
         for node in nodes:
             enter = ["nsenter", "--net", "--target", str(self._networks[node].pid)]
             run = [str(self.launcher), "node", f"--dir={self.cluster}", f"--id={node}", f"--data={self.data(node)}"]
+            env = self.share() | self.environments.get(node, {})
             with (self._folder / f"node-{node}.log").open("ab") as log:
-                self._running[node] = subprocess.Popen(enter + run, stdout=log, stderr=log, env=self._share())
+                self._running[node] = subprocess.Popen(enter + run, stdout=log, stderr=log, env=env)
+
+    def command(self, *words: str | Path, seconds: float = 300) -> None:
+        """Runs one of the operator's commands, on this cluster unless the words name a folder."""
+        where: list[str | Path] = [] if "--dir" in words else ["--dir", self.cluster]
+        try:
+            done = subprocess.run(
+                [self.launcher, *words, *where], capture_output=True, text=True, timeout=seconds, env=self.share()
+            )
+        except subprocess.TimeoutExpired as expired:
+            raise Stuck(str(expired)) from expired
+        if done.returncode:
+            raise Stuck(f"`{words[0]}` ended with status {done.returncode}: {done.stderr[-600:]}")
 
     def kill(self, *nodes: int) -> None:
         self.signal(signal.SIGKILL, *nodes)
@@ -78,6 +113,9 @@ class Machines:
         for node in nodes:
             self._running[node].send_signal(number)
 
+    def running(self) -> list[int]:
+        return sorted(self._running)
+
     def pid(self, node: int) -> int:
         return self._running[node].pid
 
@@ -87,7 +125,7 @@ class Machines:
 
     def block_messages(self, callers: Iterable[int], listeners: list[int]) -> None:
         """Drops the connections to the listeners' port for messages, and leaves the log's alone."""
-        addresses = self._target.addresses
+        addresses = self.target.addresses
         for caller, listener in itertools.product(callers, listeners):
             self._drop(harm.connections(addresses[caller], addresses[listener], harm.MESSAGE_PORT))
 
@@ -114,22 +152,7 @@ class Machines:
         return self.call(node, path, body)[1]
 
     def call(self, node: int, path: str, body: Json | None = None, after: int | None = None) -> tuple[int, Json]:
-        host, port = self._target.addresses[node]
-        request = urllib.request.Request(f"https://{host}:{port}{path}", json.dumps(body).encode() if body else None)
-        request.add_header("Content-Type", "application/json")
-        request.add_header("Authorization", f"Bearer {self._target.token}")
-        if after is not None:
-            request.add_header("Ringwatch-Position", str(after))
-        direct = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self._target.tls)
-        )
-        try:
-            with direct.open(request, timeout=2) as reply:
-                return reply.status, dict(json.load(reply))
-        except urllib.error.HTTPError as error:
-            return error.code, {}
-        except OSError:
-            return NO_REPLY, {}
+        return call(self.target, node, path, body, after)
 
     def wait(self, what: str, seconds: float, done: Callable[[], object]) -> None:
         deadline = time.monotonic() + seconds
@@ -157,7 +180,7 @@ class Machines:
     def _resize(self, node: int, size: str) -> None:
         subprocess.run(["mount", "--options-mode=ignore", "-o", f"remount,{size}", self.data(node)], check=True)
 
-    def _share(self) -> dict[str, str]:
+    def share(self) -> dict[str, str]:
         """Each node takes itself for the only one on its machine, so it is told its share."""
         flags = f"-Xmx2g -XX:ActiveProcessorCount={min(max(CORES // len(self.nodes), 2), 4)}"
         # On a small machine, the optimising compilers of restarted nodes would take the whole machine.

@@ -12,15 +12,18 @@ from pathlib import Path
 
 import burdens
 import crush
+import parts
 import recorder
 import scenarios
 import timetable
+import upkeep
 from machines import CORES, Machines
 from suite import Load, Report, Suite
 
 PLANS: dict[str, list[tuple[int, list[str], list[scenarios.Scenario]]]] = {
     "short": [(5, [], scenarios.SHORT)],
     "rebuild": [(7, ["--rebuild-after=PT20S"], scenarios.REBUILD)],
+    "upkeep": [(5, [], parts.PLAN)],
 }
 PLANS["long"] = [(5, [], scenarios.LONG), *PLANS["rebuild"]]
 NEEDS = dict.fromkeys(["record", "flood", "hubs", "hard"], "dir record") | {
@@ -83,6 +86,9 @@ def run_plans(options: argparse.Namespace, report: Report) -> None:
             folder.mkdir(parents=True)
             machines = Machines(options.launcher, folder, count, settings, gentle)
             Suite(machines, folder, report, load).run(chosen, then_forget=plan is scenarios.REBUILD)
+    for story in upkeep.STORIES if options.command == "upkeep" else []:
+        if options.only.search(story.name):
+            report.add(story.name, upkeep.play(story, options.launcher, root, gentle))
     if not report.failed and not options.record:
         shutil.rmtree(root)
 

@@ -145,7 +145,7 @@ def swap_disks(scene: Scene, disks_after: str) -> Iterator[None]:
     machines.kill(*scene.victims)
     for node, fate in fates.items():
         if fate == "old":
-            disks.copy(_backup(machines, node), machines.data(node))
+            disks.copy(backup_of(machines, node), machines.data(node))
         else:
             disks.empty(machines.data(node))
     yield
@@ -157,11 +157,11 @@ def back_up(machines: Machines) -> None:
     for node in machines.nodes:
         machines.signal(signal.SIGSTOP, node)
         time.sleep(0.1)
-        disks.copy(machines.data(node), _backup(machines, node))
+        disks.copy(machines.data(node), backup_of(machines, node))
         machines.signal(signal.SIGCONT, node)
 
 
-def _backup(machines: Machines, node: int) -> Path:
+def backup_of(machines: Machines, node: int) -> Path:
     return machines.data(node).with_suffix(".old")
 
 
