@@ -2,7 +2,9 @@ package ringwatch.pipeline.check.mule.filter;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
@@ -19,11 +21,26 @@ public final class MuleLegs {
         public final Name name;
         public final long key;
         private final @Nullable Sketch sketch;
+        private final Map<Long, FarEnds> farEnds = new ConcurrentHashMap<>();
 
         private Hub(Name name, long key, @Nullable Sketch sketch) {
             this.name = name;
             this.key = key;
             this.sketch = sketch;
+        }
+
+        /** What searches have read of the names behind a key. */
+        public @Nullable FarEnds farEnds(long farKey) {
+            return farEnds.get(farKey);
+        }
+
+        /** Returns what was read, with as much of what was known as touches it. From any thread. */
+        public FarEnds learn(long farKey, FarEnds read, long forgottenThrough) {
+            if (farEnds.size() >= MOST_FAR_ENDS) {
+                farEnds.clear();
+            }
+            return read.join(farEnds.merge(
+                    farKey, read, (known, _) -> known.through() < forgottenThrough ? read : known.join(read)));
         }
     }
 
@@ -39,6 +56,8 @@ public final class MuleLegs {
 
     /** So many pages of a sketch are asked for at once, which bounds the size of a reply. */
     private static final int PAGES_AT_ONCE = 16;
+
+    private static final int MOST_FAR_ENDS = 16_384;
 
     private final LinkGraph.Context context;
     private final Keys keys;
@@ -63,10 +82,15 @@ public final class MuleLegs {
 
     /** A transfer in a range of positions between the account and one that is a mule at its end, hubs aside. */
     public @Nullable Leg toMule(Name account, long key, long after, long position) {
+        Name cleared = null;
         for (int entry = log.newest(LEG, key, account); entry != EntryLog.NONE; entry = log.older(entry, account)) {
             long at = log.number(entry);
-            if (at > after && at <= position && context.table().isMule(log.name(entry, 1), position)) {
-                return new Leg(log.name(entry, 2), account, log.name(entry, 1), at);
+            if (at > after && at <= position && (cleared == null || !log.hasName(entry, 1, cleared))) {
+                var mule = log.name(entry, 1);
+                if (context.table().isMule(mule, position)) {
+                    return new Leg(log.name(entry, 2), account, mule, at);
+                }
+                cleared = mule;
             }
         }
         return null;

@@ -35,15 +35,19 @@ public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hu
         return mayTouchHub(key);
     }
 
-    /** Whether every neighbour with a key passes a test. Those of a hub have no name here, so they fail it. */
-    public boolean hasOnly(long key, Predicate<Name> test) {
+    /** Whether every neighbour with a key passes a test, but for those of hubs, which have no name here. */
+    public boolean namesOnly(long key, Predicate<Name> test) {
         var log = filter.graph.log;
         for (int entry = log.newest(Level.NEIGHBOUR.ordinal(), key); entry != EntryLog.NONE; entry = log.older(entry)) {
             if (!test.test(log.name(entry, 0))) {
                 return false;
             }
         }
-        return !mayTouchHub(key);
+        return true;
+    }
+
+    public List<MuleLegs.Hub> hubsThatMayTouch(long key) {
+        return hubs.stream().filter(hub -> filter.legs.mayTouch(hub, key)).toList();
     }
 
     @Override

@@ -1,9 +1,5 @@
 package ringwatch.pipeline.check.mule.hubs;
 
-import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongComparators;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -99,15 +95,7 @@ final class KeptEdges {
             selections.put(wanted, selection);
         }
         boolean isSure = selection.catchUp(LOOKS_FOR_AN_EDGE * steps) && unread == null;
-        var refs = new LongArrayList();
-        for (var edge : selection.keysByRef.tailMap(probe.beforeRef() - 1).long2LongEntrySet()) {
-            if (refs.size() == probe.maxLeads() || !probe.wants(edge.getLongKey())) {
-                break;
-            } else if (probe.leadsTo(edge.getLongValue(), wanted)) {
-                refs.add(edge.getLongKey());
-            }
-        }
-        return probe.answer(refs, isSure);
+        return probe.answer(selection.edges.newest(probe, probe.leadsTo(wanted)), isSure);
     }
 
     private void keep(long other, long ref) {
@@ -132,12 +120,13 @@ final class KeptEdges {
         }
     }
 
-    /** The edges that lead to one set of keys, newest first. */
+    /** The edges that lead to one set of keys. */
     private final class Selection {
-        final Long2LongSortedMap keysByRef = new Long2LongRBTreeMap(LongComparators.OPPOSITE_COMPARATOR);
+        final EdgesByKey edges = new EdgesByKey();
         private final WantedKeys wanted;
         private int nextEdge;
         private int nextArrival;
+        private int edgesForArrivals;
 
         Selection(WantedKeys wanted) {
             this.wanted = wanted;
@@ -149,21 +138,32 @@ final class KeptEdges {
             int lastArrival = wanted.end();
             // Going through all edges again may be the shorter way.
             if (lastArrival - nextArrival > log.end() && nextEdge == log.end()) {
-                nextArrival = lastArrival;
-                nextEdge = 0;
+                startOver(lastArrival);
             }
             for (int left = steps; left > 0 && nextEdge < log.end(); left--, nextEdge = log.after(nextEdge)) {
                 if (wanted.everHas(log.key(nextEdge))) {
-                    keysByRef.put(log.number(nextEdge), log.key(nextEdge));
+                    edges.add(log.key(nextEdge), log.number(nextEdge));
                 }
             }
+            edgesForArrivals = steps;
             nextArrival = wanted.visitArrivals(nextArrival, steps, this::select);
+            // It is also the only way that can stop within the edges of one key.
+            if (edgesForArrivals < 0) {
+                startOver(Math.max(nextArrival, lastArrival));
+            }
             return nextEdge == log.end() && nextArrival >= lastArrival;
         }
 
+        private void startOver(int arrival) {
+            nextArrival = arrival;
+            nextEdge = 0;
+        }
+
         private void select(long key) {
-            for (int edge = log.newest(0, key); edge != EntryLog.NONE; edge = log.older(edge)) {
-                keysByRef.put(log.number(edge), key);
+            for (int edge = log.newest(0, key);
+                    edge != EntryLog.NONE && --edgesForArrivals >= 0;
+                    edge = log.older(edge)) {
+                edges.add(key, log.number(edge));
             }
         }
     }

@@ -2,6 +2,9 @@ package ringwatch.pipeline.check.mule.hubs;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Subject;
@@ -48,10 +51,10 @@ public record Probe(
     }
 
     public static final int MOST_SPENT = 1024;
+    public static final int LATER_LEADS = 256;
 
     private static final long[] NO_KEYS = {};
     static final int QUICK_ATTEMPTS = 16;
-    private static final int LATER_LEADS = 256;
     private static final int LONGEST_PAUSE_MILLIS = 20;
 
     public static Probe first(long account, @Nullable Long target, Subject subject, int maxLeads) {
@@ -82,6 +85,11 @@ public record Probe(
                 leads.retry);
     }
 
+    /** The same, for the transfers in this range of positions. */
+    public Probe between(long after, long through) {
+        return new Probe(account, target, after, position, Ref.of(through + 1, 0), spent, maxLeads, attempt, retry);
+    }
+
     @Override
     public Lane lane() {
         return retry == Retry.SLOWLY || (retry == Retry.AT_ONCE && attempt > QUICK_ATTEMPTS) ? Lane.SLOW : Lane.QUICK;
@@ -93,11 +101,27 @@ public record Probe(
     }
 
     boolean wants(long ref) {
-        return ref < beforeRef && Ref.position(ref) > forgottenThrough;
+        return ref < beforeRef && !isForgotten(ref);
     }
 
-    boolean leadsTo(long key, WantedKeys wanted) {
-        return Arrays.binarySearch(spent, key) < 0 && wanted.has(key, forgottenThrough, position);
+    boolean isForgotten(long ref) {
+        return Ref.position(ref) <= forgottenThrough;
+    }
+
+    /** For one answer. It judges each key once, since that can take as long as the key's transfers with mules are many. */
+    LongPredicate leadsTo(WantedKeys wanted) {
+        return new LongPredicate() {
+            private @Nullable Map<Long, Boolean> judged;
+
+            @Override
+            public boolean test(long key) {
+                if (!wanted.everHas(key) || Arrays.binarySearch(spent, key) >= 0) {
+                    return false;
+                }
+                judged = judged == null ? new HashMap<>() : judged;
+                return judged.computeIfAbsent(key, _ -> wanted.has(key, forgottenThrough, position));
+            }
+        };
     }
 
     boolean isSettledBy(Leads leads) {

@@ -114,13 +114,14 @@ public final class Prober {
 
     /** Null if the account has more edges than that, unless a first attempt has found a lead among them. */
     private Probe.@Nullable Leads scan(Probe probe, WantedKeys wanted, long maxEdges) {
+        var leads = probe.leadsTo(wanted);
         var scan = new Edges.Visitor() {
             final LongArrayList refs = new LongArrayList(0);
             long left = maxEdges;
 
             @Override
             public boolean visit(long other, long amountMinor, long timeMicros, long ref) {
-                if (probe.wants(ref) && probe.leadsTo(other, wanted)) {
+                if (probe.wants(ref) && leads.test(other)) {
                     refs.add(ref);
                 }
                 return --left >= 0 && (probe.attempt() > 0 || refs.size() < probe.maxLeads());

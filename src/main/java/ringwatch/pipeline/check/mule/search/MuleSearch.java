@@ -3,6 +3,8 @@ package ringwatch.pipeline.check.mule.search;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -59,6 +61,9 @@ public final class MuleSearch {
 
     /** The keys of neighbours to which no further transfer of the payee's is of use. */
     private final LongArrayList spent = new LongArrayList(0);
+
+    /** For each key that keeps coming up though its account was tried, the hubs that may have another account behind it. */
+    private final Map<Long, List<Unmasking>> masked = new LinkedHashMap<>(0);
 
     private @Nullable MuleNeighbours neighbours;
     private boolean hasListed;
@@ -129,6 +134,7 @@ public final class MuleSearch {
             if (awaited.equals(neighbours) && awaited.isClosed()) {
                 tried.clear();
                 spent.clear();
+                masked.clear();
                 begin();
             } else if (awaited.equals(neighbours)) {
                 var _ = filters.neighboursAt(position); // That keeps it in use.
@@ -216,8 +222,27 @@ public final class MuleSearch {
                 agenda.add(() -> read(path, probe.target() == null ? Level.NEIGHBOUR : Level.MULE, ref));
             }
             if (leads.beforeRef() != 0) {
-                agenda.defer(() -> ask(path, probe.after(leads, spent.toLongArray())));
+                Runnable next = () -> ask(path, probe.after(leads, spent.toLongArray()));
+                agenda.defer(probe.target() == null ? () -> unmaskThen(next) : next);
             }
+        });
+    }
+
+    /** A page of the hubs' transfers goes before each page of the payee's, so the shorter of the two lists ends the search. */
+    private void unmaskThen(Runnable next) {
+        if (masked.isEmpty()) {
+            next.run();
+            return;
+        }
+        masked.values().forEach(hubs -> hubs.forEach(hub -> agenda.add(() -> hub.readOn(agenda))));
+        agenda.defer(() -> {
+            for (long key : List.copyOf(masked.keySet())) {
+                if (Objects.requireNonNull(masked.get(key)).stream().allMatch(hub -> hub.hasOnly(tried::contains))
+                        && spend(key)) {
+                    masked.remove(key);
+                }
+            }
+            next.run();
         });
     }
 
@@ -238,11 +263,25 @@ public final class MuleSearch {
 
     private boolean isNewNeighbour(Name account) {
         long key = keys.key(account);
-        boolean isNew = neighbours().everHas(key) && tried.add(account);
-        if (isNew && spent.size() < Probe.MOST_SPENT && neighbours().hasOnly(key, tried::contains)) {
-            spent.add(key);
+        if (!neighbours().everHas(key)) {
+            return false;
+        }
+        boolean isNew = tried.add(account);
+        var hubs = neighbours().hubsThatMayTouch(key);
+        if (isNew && hubs.isEmpty()) {
+            var _ = spend(key);
+        } else if (!isNew && !hubs.isEmpty()) {
+            masked.computeIfAbsent(
+                    key,
+                    _ -> hubs.stream()
+                            .map(hub -> new Unmasking(keys, hub, key, subject))
+                            .toList());
         }
         return isNew;
+    }
+
+    private boolean spend(long key) {
+        return spent.size() < Probe.MOST_SPENT && neighbours().namesOnly(key, tried::contains) && spent.add(key);
     }
 
     private void unlessExempt(Path path, Consumer<Path> then) {
