@@ -5,7 +5,7 @@
 **Cause.** The filter may say yes wrongly, and did for SUPPLIER. The search refuted that after one lead, but leads are transfers, so it read the other 19,999 too.
 
 **Fix.** A search tells its next probe the keys of the neighbours that it has tried, and the shard leaves out their transfers. That covers any neighbour that fails, whatever the reason.
-A key is left out only once every name that the filter has under it was tried, so a collision still hides nothing. For the same reason, a key that a flagged hub's sketch lets through is never left out.
+A key is left out only once every name that the filter has under it was tried, so a collision still hides nothing. For the same reason, a key that a flagged hub's sketch lets through was never left out, which [showed later](bug-one-far-end-was-judged-for-each-edge.md).
 Dropping accounts whose row names another customer would have cured this case alone, and not a removed identifier.
 
 **Test.** `MuleCheckTest.manyTransfersWithOneWhoOnceHadAMulesCustomerAreRefutedTogether`. On real nodes all 60 were approved.
