@@ -163,6 +163,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [One bank's costly mule checks got all banks refused](bug-mule-checks-counted-against-nobody.md)
 - [A flag that a spreadsheet had rewritten landed on another account](bug-names-changed-by-spreadsheets.md)
 - [Names that are wrongly one or two, and flags that a changed file brings back](bug-names-that-cannot-be-mended.md)
+- [A lost node's copies went nowhere, or where they did not fit](bug-no-room-for-a-third-copy.md)
 - [Nodes that joined together got too few shards](bug-nodes-that-joined-together-got-too-few-shards.md)
 - [One old `facts/` folder gave wrong answers, and made three copies delete themselves](bug-old-facts-wiped-three-copies.md)
 - [In a stall, the resend of a transfer that 0.1.0 saved got 400](bug-old-resend-called-invalid.md)

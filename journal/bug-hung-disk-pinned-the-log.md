@@ -26,5 +26,4 @@ Both testers' scripts now pass, each once and narrowly: the small disks were abo
 **Cost.** A hung disk is noticed only after about 80 s to two minutes, in which the log grows. A sound node that takes no checkpoint for as long, such as one far behind the others in an upgrade's search,
 is treated alike, and loses its shards after `--rebuild-after`. No message changed, and nothing lies on a transfer's way.
 
-**Still open.** Where no graph node is left to take the copies, as with three graph nodes of which one is dead or hung, the log is not trimmed until one is added. Trimming at two disks would break the promise about losing any two.
-Lending the copies to log-only nodes was considered and not tried: they keep none of the checks' state up to date, yet would be asked the checks' questions. `LostNodesTest.aLostCopyDoesNotPinTheLogWhenNoGraphNodeIsSpare` shows it.
+Where no graph node was left to take the copies, the log [stayed pinned](bug-no-room-for-a-third-copy.md).

@@ -14,6 +14,15 @@ final class FreeSpace {
     /** A merge writes one shard's run before its old ones go. On 32 nodes this part of the edges is about two shards. */
     private static final int MERGE_RESERVE_DIVISOR = 12;
 
+    /** Further copies leave this part of the most room that the node has had, so that taking them makes it refuse nothing. */
+    private static final int MARGIN_DIVISOR = 10;
+
+    /** The log comes first there. */
+    private static final int LOG_ONLY_MARGIN_DIVISOR = 2;
+
+    /** A copy that is called off gives its room back, and must not be begun again at once. */
+    private static final int CHECKPOINTS_BEFORE_NEXT_TRY = 10;
+
     /** Each has its own forecast, since the one with the least room need not be the first to fill. */
     private record Watched(Volume volume, LongSupplier reserveBytes, Forecast forecast) {
         Watched(Volume volume, LongSupplier reserveBytes, long nowNanos) {
@@ -32,9 +41,17 @@ final class FreeSpace {
     private final EdgeStore edges;
     private final List<Watched> volumes = new ArrayList<>();
     private final Forecast memory;
+    private final long[] mostRoomBytes;
+    private final int marginDivisor;
     private volatile long freeDiskBytes;
+    private volatile boolean isTight;
+    private volatile boolean takesCopies;
+    private volatile boolean stoppedAFetch;
+    private long nextTryNanos;
 
-    FreeSpace(Machine machine, EdgeStore edges, long nowNanos) {
+    FreeSpace(Machine machine, EdgeStore edges, boolean onlyKeepsLog, long nowNanos) {
+        marginDivisor = onlyKeepsLog ? LOG_ONLY_MARGIN_DIVISOR : MARGIN_DIVISOR;
+        nextTryNanos = nowNanos;
         this.machine = machine;
         this.edges = edges;
         volumes.add(new Watched(
@@ -42,6 +59,7 @@ final class FreeSpace {
                 () -> Volume.RESERVE_BYTES + edges.runBytes() / MERGE_RESERVE_DIVISOR,
                 nowNanos));
         machine.otherVolumes().forEach(other -> volumes.add(new Watched(other, () -> Volume.RESERVE_BYTES, nowNanos)));
+        mostRoomBytes = new long[volumes.size()];
         memory = new Forecast(nowNanos, lookAtMemory());
         look(nowNanos);
     }
@@ -54,6 +72,39 @@ final class FreeSpace {
         }
         freeDiskBytes = least;
         memory.note(nowNanos, lookAtMemory());
+        lookAtMargins(nowNanos);
+    }
+
+    private void lookAtMargins(long nowNanos) {
+        boolean tight = memory.freeBytes() < machine.edgeMemoryBytes() / marginDivisor;
+        for (int i = 0; i < volumes.size(); i++) {
+            long room = volumes.get(i).forecast.freeBytes();
+            mostRoomBytes[i] = Math.max(mostRoomBytes[i], room);
+            tight |= room < Math.max(Volume.RESERVE_BYTES, mostRoomBytes[i] / marginDivisor);
+        }
+        if (stoppedAFetch) {
+            stoppedAFetch = false;
+            nextTryNanos = nowNanos
+                    + CHECKPOINTS_BEFORE_NEXT_TRY * machine.checkpointEvery().toNanos();
+        }
+        isTight = tight;
+        takesCopies = !tight && nowNanos - nextTryNanos >= 0;
+    }
+
+    boolean takesCopies() {
+        return takesCopies;
+    }
+
+    /**
+     * Asked before each page of a fetch. A node that has been whole fetches only what it can spare the room for. One that needs its
+     * shards in order to get ready goes on into the reserve, but not until a write fails.
+     */
+    boolean stopsFetch(boolean hasBeenWhole) {
+        if (hasBeenWhole && isTight) {
+            stoppedAFetch = true;
+            return true;
+        }
+        return freeDiskBytes < Volume.RESERVE_BYTES / 2;
     }
 
     /** On the volume that has the least. */

@@ -124,7 +124,8 @@ final class Parts {
         this.id = id;
         this.machine = machine;
         leadership = new Leadership(id);
-        storage = new Storage(config, id, machine);
+        boolean onlyKeepsLog = config.members().stream().anyMatch(member -> member.id() == id && !member.holdsGraph());
+        storage = new Storage(config, id, machine, onlyKeepsLog);
         front = machine.loop("front");
         ledger = new Ledger(storage.restoredFrom.ledger());
         mesh = new Mesh(id, machine.transport());
@@ -135,7 +136,6 @@ final class Parts {
         var kept = new Kept(stores.facts(), stores.cutoffs());
         var accounts = new AccountLookup(keys, kept.of(stores.edges()), kept);
         var readers = new Readers(keys, kept.of(stores.edges()), kept);
-        boolean onlyKeepsLog = config.members().stream().anyMatch(member -> member.id() == id && !member.holdsGraph());
         var slowLoop = machine.loop("slow");
         hardSearches = new HardSearches(keys, slowLoop);
         var mules = new MuleCheck(
@@ -160,7 +160,7 @@ final class Parts {
                 .toList();
         var readLoops = new Shards.Loops(
                 front, quickLoops, answerOnly, slowLoop, machine.loop("query"), machine.loop("background"));
-        var questions = questions(stores, kept, allChecks, accounts, readers);
+        var questions = questions(stores, kept, allChecks, accounts, readers, onlyKeepsLog);
         shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
 
         legExchange = new LegExchange(
@@ -198,7 +198,7 @@ final class Parts {
                 front, ledger, presence, sequencer::leads, sequencer::propose, handOver, config.rebuildAfter());
 
         var writeLoops = new Rebuilder.Loops(
-                storage.writeLoop, storage.upkeepLoop, machine.loop("fetch"), shards.background(), machine::awaitsRoom);
+                storage.writeLoop, storage.upkeepLoop, machine.loop("fetch"), shards.background(), this::awaitsRoom);
         var writerEvents = new WriterEvents(reporter, checks, shards.slow(), stores.cutoffs(), this::onHoldingsChanged);
         writer = new GraphWriter(id, stores, storage.copies, writeLoops, writerEvents);
         checkpointer = new Checkpointer(
@@ -268,18 +268,31 @@ final class Parts {
         presence.hear(ownStatus());
     }
 
+    private boolean awaitsRoom() {
+        return machine.awaitsRoom() || storage.room.stopsFetch(writer.hasCaughtUp());
+    }
+
     private void onHoldingsChanged() {
         checkpointer.onHoldingsChanged();
     }
 
     private Questions questions(
-            GraphWriter.Stores stores, Kept kept, List<Check> checks, AccountLookup accounts, Readers readers) {
+            GraphWriter.Stores stores,
+            Kept kept,
+            List<Check> checks,
+            AccountLookup accounts,
+            Readers readers,
+            boolean onlyKeepsLog) {
         var questions = new Questions();
+        new ShardPages(stores, machine.pageSize()).serve(questions);
+        if (onlyKeepsLog) {
+            // It keeps none of the checks' state, so a copy that is lent to it is only there to be copied.
+            questions.answerNoFurtherKinds();
+        }
         checks.forEach(check -> check.serve(questions));
         accounts.serve(questions);
         new RowSink(kept).serve(questions);
         new AlertSink(kept).serve(questions);
-        new ShardPages(stores, machine.pageSize()).serve(questions);
         readers.serve(questions);
         return questions;
     }
@@ -307,6 +320,7 @@ final class Parts {
                 durable.shards(),
                 storage.room.freeDiskBytes(),
                 storage.room.shortage(),
+                storage.room.takesCopies(),
                 !machine.isWarm(),
                 presence.reachesEveryShard(),
                 log.counts() ? machine.log().seats() : List.of());

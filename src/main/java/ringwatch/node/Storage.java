@@ -24,8 +24,7 @@ final class Storage {
 
     final FreeSpace room;
 
-    Storage(ClusterConfig config, int id, Machine machine) {
-
+    Storage(ClusterConfig config, int id, Machine machine, boolean onlyKeepsLog) {
         var disk = machine.disk();
         restoredFrom = Checkpoint.open(disk, machine.facts(), config, id);
         restoredFrom.requireOwnedBy(id);
@@ -38,7 +37,7 @@ final class Storage {
         writeLoop = machine.loop("write");
         upkeepLoop = machine.loop("upkeep");
         queue = new WriteQueue(writeLoop);
-        room = new FreeSpace(machine, stores.edges(), writeLoop.nowNanos());
+        room = new FreeSpace(machine, stores.edges(), onlyKeepsLog, writeLoop.nowNanos());
     }
 
     /** On a loop that may wait for the disk, but not for long. */

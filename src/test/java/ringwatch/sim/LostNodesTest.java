@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
@@ -173,7 +172,6 @@ class LostNodesTest {
     }
 
     @Test
-    @KnownBug("With only three graph nodes left to hold copies, one that stays away stops all trimming of the log")
     void aLostCopyDoesNotPinTheLogWhenNoGraphNodeIsSpare() {
         var hub = SimulatedCluster.withSeed(1, new Shape(8, 5, 8, Duration.ofMillis(500), Duration.ofSeconds(1)));
 

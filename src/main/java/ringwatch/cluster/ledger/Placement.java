@@ -42,6 +42,11 @@ public record Placement(
         return node % COPIES;
     }
 
+    /** The same, under the next version, which no other proposal can then take. */
+    public Placement renewed() {
+        return new Placement(version + 1, members, seats, copies, retired);
+    }
+
     /** The nodes that may hold shards and run checks. */
     public List<Integer> holders() {
         return holders(staying());
@@ -72,6 +77,13 @@ public record Placement(
         return staying().stream()
                 .filter(member -> !member.holdsGraph() && !seats.contains(member.id()))
                 .mapToInt(Member::id);
+    }
+
+    /** Whether a node that is there only for the log has a copy, for want of a graph node that could take it. */
+    public boolean lendsCopies() {
+        return members.stream()
+                .anyMatch(
+                        member -> !member.holdsGraph() && !shardsOf(member.id()).isEmpty());
     }
 
     /** How many shards are being copied to another node. */

@@ -14,6 +14,7 @@ import ringwatch.base.wire.WireId;
  * @param wholeShards those that it can answer for
  * @param durableShards those that its last checkpoint, at {@code checkpointIndex}, holds whole
  * @param shortage why it has no room for more, for people; empty if it has
+ * @param takesCopies it has room for more shards, with a margin
  * @param rehearsing its cores are busy with the warm-up
  * @param reachesEveryShard some copy of each answers it
  * @param seats who sits in the log, by what its own seat has committed; empty if it has none that counts
@@ -35,6 +36,7 @@ public record NodeStatus(
         int[] durableShards,
         long freeDiskBytes,
         String shortage,
+        boolean takesCopies,
         boolean rehearsing,
         boolean reachesEveryShard,
         List<Integer> seats) {
@@ -59,6 +61,7 @@ public record NodeStatus(
                 durableShards,
                 freeDiskBytes,
                 shortage,
+                takesCopies,
                 rehearsing,
                 reachesEveryShard,
                 seats);

@@ -13,7 +13,6 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Ledger;
-import ringwatch.cluster.ledger.Placement;
 
 /**
  * Which nodes answer, and what they say of themselves. It asks everyone a few times a second, and at once when work
@@ -42,6 +41,7 @@ public final class Presence {
         volatile @Nullable NodeStatus status;
         volatile boolean silent = true;
         volatile boolean doubted;
+        volatile boolean onlyKeepsLog;
         volatile long heardNanos;
         long askedNanos;
         /** Until then it needs no routine ping. */
@@ -87,6 +87,7 @@ public final class Presence {
         boolean wasPaused = now - tickedNanos > SILENT_NANOS / 2;
         tickedNanos = now;
         for (var member : members()) {
+            peer(member.id()).onlyKeepsLog = !member.holdsGraph();
             if (member.id() != mesh.self()) {
                 watch(member.id(), now, wasPaused);
             }
@@ -109,6 +110,10 @@ public final class Presence {
         return peer(node).silent;
     }
 
+    public boolean onlyKeepsLog(int node) {
+        return peer(node).onlyKeepsLog;
+    }
+
     /** It answers, and says that it is ready. */
     public boolean isUp(int node) {
         var peer = peer(node);
@@ -125,15 +130,15 @@ public final class Presence {
         return peers.keySet().stream().anyMatch(this::canCheck);
     }
 
-    /** Whether this node hears some copy of each. */
+    /** Whether this node hears some copy of each, on a graph node. */
     public boolean reachesEveryShard() {
         int silent = 0;
         for (var peer : peers.values()) {
             silent += peer.silent ? 1 : 0;
         }
-        return silent < Placement.COPIES
+        return silent == 0
                 || ledger.placement().copies().stream()
-                        .noneMatch(nodes -> nodes.stream().allMatch(this::isSilent));
+                        .noneMatch(nodes -> nodes.stream().allMatch(node -> isSilent(node) || onlyKeepsLog(node)));
     }
 
     /** It is up, and its writer kept pace when it last spoke. */

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -43,7 +44,9 @@ public final class PlacementController {
     private final Map<Integer, Long> logBytesWhenHeard = new HashMap<>();
     private final Set<Integer> declaredLost = ConcurrentHashMap.newKeySet();
     private final Standstills standstills;
+    private final Heard nodes = new Heard();
     private long logBytes;
+    private long proposedVersion;
     private int roundsLed;
 
     public PlacementController(
@@ -92,18 +95,23 @@ public final class PlacementController {
         if (roundsLed <= ROUNDS_TO_SETTLE || handOver.isOwed()) {
             return;
         }
+        var placement = ledger.placement();
+        // A placement that is still on its way may call off a copy that has become whole meanwhile.
+        boolean isPending = proposedVersion > placement.version();
         long trimPoint = trimPoint();
-        if (trimPoint > ledger.trimmedThrough()) {
+        if (trimPoint > ledger.trimmedThrough() && !isPending) {
             propose.accept(new Proposal.Trim(trimPoint));
         }
-        new Rebalance(ledger.placement(), this::isGone, this::isUp, presence.seated(), this::hasOnDisk)
+        new Rebalance(placement, nodes, presence.seated())
                 .next()
+                .or(() -> isPending ? Optional.of(placement.renewed()) : Optional.empty())
                 .ifPresent(next -> {
                     LOG.info(
                             "Placement {}: {} shards are moving, and the log's seats are {}",
                             next.version(),
                             next.moving(),
                             next.seats());
+                    proposedVersion = next.version();
                     propose.accept(new Proposal.Place(next));
                 });
     }
@@ -111,7 +119,7 @@ public final class PlacementController {
     /** Three disks hold every shard through it, and no node that is still waited for would have to start afresh. */
     private long trimPoint() {
         long point = presence.statuses()
-                .filter(status -> !isGone(status.id()))
+                .filter(status -> !nodes.isGone(status.id()))
                 .mapToLong(NodeStatus::checkpointIndex)
                 .min()
                 .orElse(0);
@@ -122,9 +130,9 @@ public final class PlacementController {
         return point;
     }
 
-    private long onThreeDisksThrough(int shard, List<Integer> nodes) {
-        return nodes.stream()
-                .filter(node -> hasOnDisk(node, shard))
+    private long onThreeDisksThrough(int shard, List<Integer> copies) {
+        return copies.stream()
+                .filter(node -> nodes.hasOnDisk(node, shard))
                 .map(node -> presence.lastStatus(node).orElseThrow().checkpointIndex())
                 .sorted(Comparator.reverseOrder())
                 .skip(Placement.COPIES - 1)
@@ -132,22 +140,47 @@ public final class PlacementController {
                 .orElse(0L);
     }
 
-    /** A status from before the placement may speak of a copy that has been dropped since. */
-    private boolean hasOnDisk(int node, int shard) {
-        return presence.lastStatus(node)
-                .filter(status -> status.writtenIndex() >= ledger.placementIndex())
-                .filter(status -> Arrays.binarySearch(status.durableShards(), shard) >= 0)
-                .isPresent();
-    }
+    private final class Heard implements Rebalance.Nodes {
+        @Override
+        public boolean isGone(int node) {
+            return declaredLost.contains(node)
+                    || standstills.isOverdue(node)
+                    || presence.awayNanos(node) > rebuildAfterNanos
+                    || logBytes - logBytesWhenHeard.computeIfAbsent(node, _ -> logBytes) > MAX_PINNED_BYTES;
+        }
 
-    private boolean isUp(int node) {
-        return presence.isUp(node) && !standsStill(node);
-    }
+        @Override
+        public boolean isUp(int node) {
+            return presence.isUp(node) && !standsStill(node);
+        }
 
-    private boolean isGone(int node) {
-        return declaredLost.contains(node)
-                || standstills.isOverdue(node)
-                || presence.awayNanos(node) > rebuildAfterNanos
-                || logBytes - logBytesWhenHeard.computeIfAbsent(node, _ -> logBytes) > MAX_PINNED_BYTES;
+        @Override
+        public boolean takesCopies(int node) {
+            return presence.lastStatus(node).filter(NodeStatus::takesCopies).isPresent();
+        }
+
+        @Override
+        public boolean hasOnDisk(int node, int shard) {
+            return current(node)
+                    .filter(status -> has(status.durableShards(), shard))
+                    .isPresent();
+        }
+
+        @Override
+        public boolean lacks(int node, int shard) {
+            return !presence.isSilent(node)
+                    && current(node)
+                            .filter(status -> !has(status.durableShards(), shard) && !has(status.wholeShards(), shard))
+                            .isPresent();
+        }
+
+        /** A status from before the placement may speak of a copy that has been dropped since. */
+        private Optional<NodeStatus> current(int node) {
+            return presence.lastStatus(node).filter(status -> status.writtenIndex() >= ledger.placementIndex());
+        }
+
+        private static boolean has(int[] shards, int shard) {
+            return Arrays.binarySearch(shards, shard) >= 0;
+        }
     }
 }

@@ -10,54 +10,64 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
 
 /**
  * Works out the next placement. A shard moves in two steps: a node is added, and the one that it replaces is removed
- * only when three that stay have the shard on disk.
+ * only when three that stay have the shard on disk. A move to a node that has no room is called off. A lost copy that no graph
+ * node can take is <i>lent</i> to a log-only node, so that three disks hold it and the log can be trimmed.
  */
 final class Rebalance {
+    /** What the leader knows of the nodes. */
+    interface Nodes {
+        boolean isGone(int node);
+
+        boolean isUp(int node);
+
+        boolean takesCopies(int node);
+
+        boolean hasOnDisk(int node, int shard);
+
+        /** It has just said so, which is more than not being known to have it. */
+        boolean lacks(int node, int shard);
+    }
+
     private final Placement current;
+    private final Nodes state;
     private final IntPredicate isGone;
     private final IntPredicate isUp;
     private final Set<Integer> seated;
-    private final BiPredicate<Integer, Integer> hasOnDisk;
     private final List<List<Integer>> copies = new ArrayList<>();
 
-    /** For each node that can take shards, how many are to stay on it. */
+    /** For each node, how many shards are to stay on it. */
     private final Map<Integer, Integer> load = new TreeMap<>();
 
-    /** {@code seated} are those who sit in the log now, and {@code hasOnDisk} takes a node and a shard. */
-    Rebalance(
-            Placement current,
-            IntPredicate isGone,
-            IntPredicate isUp,
-            Set<Integer> seated,
-            BiPredicate<Integer, Integer> hasOnDisk) {
+    /** {@code seated} are those who sit in the log now. */
+    Rebalance(Placement current, Nodes state, Set<Integer> seated) {
         this.current = current;
-        this.isGone = isGone.or(current.retired()::contains);
+        this.state = state;
+        this.isGone = node -> state.isGone(node) || current.retired().contains(node);
         this.seated = seated;
-        this.isUp = isUp;
-        this.hasOnDisk = hasOnDisk;
+        this.isUp = state::isUp;
         current.copies().forEach(nodes -> copies.add(new ArrayList<>(nodes)));
-        current.holders().stream().filter(isUp::test).forEach(node -> load.put(node, 0));
         copies.forEach(nodes -> staying(nodes).forEach(node -> count(node, 1)));
     }
 
     Optional<Placement> next() {
         for (int shard = 0; shard < copies.size(); shard++) {
             finishMove(shard);
-            replaceGone(copies.get(shard));
+            callOffWithoutRoom(shard);
+            replaceGoneAndLent(shard);
         }
         boolean isCalm = copies.stream()
                 .allMatch(nodes -> nodes.size() == COPIES && nodes.stream().allMatch(isUp::test));
         // Waiting for all who are on their way keeps a shard from moving twice.
         boolean allAreHere = current.holders().stream().allMatch(node -> isUp.test(node) || isGone.test(node));
-        if (isCalm && allAreHere && isUneven()) {
-            evenOut();
+        var here = current.holders().stream().filter(isUp::test).toList();
+        if (isCalm && allAreHere && isUneven(here)) {
+            evenOut(here);
         }
         var seats = nextSeats();
         var members = current.members().stream()
@@ -69,11 +79,13 @@ final class Rebalance {
         return Optional.of(new Placement(current.version() + 1, members, seats, copies, current.retired()));
     }
 
+    /** A lent copy answers no check, so it does not count as a graph node's replacement. */
     private boolean hasLeft(int node) {
         return current.retired().contains(node)
                 && current.shardsOf(node).isEmpty()
                 && !current.seats().contains(node)
-                && haveSeatsMoved();
+                && haveSeatsMoved()
+                && (isLogOnly(node) || !current.lendsCopies());
     }
 
     /** The log moves its seats at its own pace, and has done so when the five that are named sit in it, and no other. */
@@ -82,36 +94,78 @@ final class Rebalance {
     }
 
     /** By more than zones of unequal size are. */
-    private boolean isUneven() {
-        var loads = load.values().stream().mapToInt(Integer::intValue).summaryStatistics();
-        return !load.isEmpty() && loads.getMax() - loads.getMin() > Math.max(1, loads.getMax() / 4);
+    private boolean isUneven(List<Integer> here) {
+        var loads = here.stream().mapToInt(this::loadOf).summaryStatistics();
+        return !here.isEmpty() && loads.getMax() - loads.getMin() > Math.max(1, loads.getMax() / 4);
     }
 
     private void finishMove(int shard) {
         var staying = staying(copies.get(shard));
-        if (staying.stream().allMatch(node -> isUp.test(node) && hasOnDisk.test(node, shard))) {
+        if (staying.stream().allMatch(node -> isUp.test(node) && state.hasOnDisk(node, shard))) {
             copies.set(shard, new ArrayList<>(staying));
         }
     }
 
-    private void replaceGone(List<Integer> nodes) {
+    /** The copy that the node was to replace stays instead. */
+    private void callOffWithoutRoom(int shard) {
+        var nodes = copies.get(shard);
+        for (int node : staying(nodes).reversed()) {
+            if (nodes.size() > COPIES && !state.takesCopies(node) && state.lacks(node, shard)) {
+                staying(nodes).forEach(other -> count(other, -1));
+                nodes.removeAll(List.of(node));
+                staying(nodes).forEach(other -> count(other, 1));
+            }
+        }
+    }
+
+    private void replaceGoneAndLent(int shard) {
+        var nodes = copies.get(shard);
         for (int node : staying(nodes)) {
-            if (isGone.test(node)) {
-                load.keySet().stream()
-                        .filter(other -> !staying(nodes).contains(other))
-                        .min(Comparator.<Integer, Boolean>comparing(other -> !nodes.contains(other))
-                                .thenComparingInt(this::loadOf)
-                                .thenComparing(other -> Placement.zone(other) != Placement.zone(node)))
+            if (isGone.test(node) || isLogOnly(node)) {
+                taker(current.holders(), shard, node)
+                        .or(() -> mustLend(shard, node) ? taker(logOnly(), shard, node) : Optional.empty())
                         .ifPresent(other -> move(nodes, node, other));
             }
         }
     }
 
+    private Optional<Integer> taker(List<Integer> among, int shard, int from) {
+        var nodes = copies.get(shard);
+        return among.stream()
+                .filter(other -> isUp.test(other) && !staying(nodes).contains(other))
+                .filter(other -> state.takesCopies(other) || (nodes.contains(other) && state.hasOnDisk(other, shard)))
+                .min(Comparator.<Integer, Boolean>comparing(other -> !nodes.contains(other))
+                        .thenComparingInt(this::loadOf)
+                        .thenComparing(other -> Placement.zone(other) != Placement.zone(from)));
+    }
+
+    /** A graph node that is merely leaving keeps its copy until another graph node has it. */
+    private boolean mustLend(int shard, int from) {
+        var nodes = copies.get(shard);
+        boolean isOneOnItsWay = current.holders().stream()
+                .anyMatch(other -> !staying(nodes).contains(other) && !isGone.test(other) && !isUp.test(other));
+        return (isLogOnly(from) ? isGone.test(from) : state.isGone(from))
+                && !isOneOnItsWay
+                && nodes.stream().anyMatch(source -> isUp.test(source) && state.hasOnDisk(source, shard));
+    }
+
+    private List<Integer> logOnly() {
+        return current.staying().stream()
+                .map(Member::id)
+                .filter(this::isLogOnly)
+                .toList();
+    }
+
+    private boolean isLogOnly(int node) {
+        return current.members().stream().anyMatch(member -> member.id() == node && !member.holdsGraph());
+    }
+
     /** Moves shards from the fullest nodes to the emptiest, until they differ by one at most. If need be, several copies of one shard move. */
-    private void evenOut() {
-        while (true) {
-            int emptiest = Collections.min(load.keySet(), Comparator.comparingInt(this::loadOf));
-            int fullest = Collections.max(load.keySet(), Comparator.comparingInt(this::loadOf));
+    private void evenOut(List<Integer> here) {
+        var takers = here.stream().filter(state::takesCopies).toList();
+        while (!takers.isEmpty()) {
+            int emptiest = Collections.min(takers, Comparator.comparingInt(this::loadOf));
+            int fullest = Collections.max(here, Comparator.comparingInt(this::loadOf));
             var movable = copies.stream()
                     .filter(nodes ->
                             staying(nodes).contains(fullest) && !staying(nodes).contains(emptiest))
@@ -156,7 +210,7 @@ final class Rebalance {
     }
 
     private void count(int node, int change) {
-        load.computeIfPresent(node, (_, shards) -> shards + change);
+        load.merge(node, change, Integer::sum);
     }
 
     private int loadOf(int node) {

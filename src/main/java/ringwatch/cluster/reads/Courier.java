@@ -109,7 +109,7 @@ final class Courier {
         this.lane = lane;
         this.labels = labels;
         this.shards = shards;
-        this.peers = new Peers(shards.presence());
+        this.peers = new Peers(shards.presence(), lane);
         this.flushing = new Coalescer(loop, 0, this::flush);
         boolean isQuick = lane == Lane.QUICK;
         this.batchSize = isQuick ? 256 : 16;

@@ -34,11 +34,13 @@ final class Peers {
     }
 
     private final Presence presence;
+    private final Question.Lane lane;
     private final List<Peer> peers = new ArrayList<>();
     final Timings timings = new Timings();
 
-    Peers(Presence presence) {
+    Peers(Presence presence, Question.Lane lane) {
         this.presence = presence;
+        this.lane = lane;
     }
 
     Peer get(int node) {
@@ -51,6 +53,9 @@ final class Peers {
     Standing standing(int node) {
         if (presence.isSilent(node)) {
             return Standing.SILENT;
+        } else if (presence.onlyKeepsLog(node)) {
+            // A copy that is lent to it answers only rebuilds and backups, and should be the last to.
+            return lane == Question.Lane.BACKGROUND ? Standing.STALLED : Standing.SILENT;
         } else if (get(node).stalled) {
             return Standing.STALLED;
         }

@@ -18,8 +18,12 @@ public final class Questions implements Answers {
     /** Stands in place of a kind where a slot is empty. */
     private static final int NOTHING = 0;
 
-    /** One kind of question. */
-    record Kind(int tag, Codec<Object> question, Codec<Object> answer, Handler<Object, Object> handler) {}
+    /** One kind of question. With no handler, this node only asks it. */
+    record Kind(
+            int tag,
+            Codec<Object> question,
+            Codec<Object> answer,
+            @Nullable Handler<Object, Object> handler) {}
 
     /** Names one message. It has the asker's start in it, so that a reply to an earlier start is not taken for its own. */
     record Label(long incarnation, int router, Question.Lane lane, long id, boolean isUrgent) {
@@ -65,6 +69,12 @@ public final class Questions implements Answers {
 
     private final IdentityHashMap<Class<?>, Kind> byType = new IdentityHashMap<>();
     private final Int2ObjectOpenHashMap<Kind> byTag = new Int2ObjectOpenHashMap<>();
+    private boolean answers = true;
+
+    /** Kinds that are served from now on can be asked of others, and get no answer here. */
+    public void answerNoFurtherKinds() {
+        answers = false;
+    }
 
     @Override
     @SuppressWarnings("unchecked") // A kind only ever meets questions of the type that it is filed under.
@@ -73,7 +83,7 @@ public final class Questions implements Answers {
                 Mesh.tagOf(type),
                 (Codec<Object>) (Codec<?>) Codec.of(type),
                 (Codec<Object>) Codec.of(answerType),
-                (Handler<Object, Object>) (Handler<?, ?>) handler);
+                answers ? (Handler<Object, Object>) (Handler<?, ?>) handler : null);
         // Checks that share a search each serve its questions, in the same way.
         if (byType.putIfAbsent(type, kind) == null) {
             Invariant.check(byTag.put(kind.tag, kind) == null, "each kind of question has its own @WireId", kind.tag);

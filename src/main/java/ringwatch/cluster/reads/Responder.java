@@ -117,7 +117,8 @@ final class Responder {
     /** A question that fails gets no answer, so its asker tries other copies. */
     private @Nullable Object answer(Questions.Kind kind, int shard, Object question, BitSet whole) {
         try {
-            return kind.handler().answer(shard, question);
+            var handler = kind.handler();
+            return handler == null ? null : handler.answer(shard, question);
         } catch (RuntimeException | StackOverflowError failure) {
             onFailure(failure, whole);
             return null;

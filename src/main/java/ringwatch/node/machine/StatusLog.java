@@ -19,6 +19,7 @@ final class StatusLog {
     private final Set<Integer> missed = new TreeSet<>();
     private @Nullable String problem;
     private String shortage = "";
+    private boolean takesCopies = true;
     private int leader = ReplicatedLog.NOBODY;
 
     StatusLog(Duration rebuildAfter, BiConsumer<Level, String> log) {
@@ -37,6 +38,12 @@ final class StatusLog {
             log.accept(Level.INFO, "Node " + leader + " leads the log, in term " + own.term());
         }
         noteRoom(own.shortage());
+        if (takesCopies && !own.takesCopies()) {
+            log.accept(
+                    Level.WARN,
+                    "This node has no room for further shards, so a rebuild or a move may wait. Enlarge the machine, or add nodes");
+        }
+        takesCopies = own.takesCopies();
         notePeers(
                 peers.stream().map(NodeStatus::id).toList(),
                 staying.stream().map(Member::id).toList());

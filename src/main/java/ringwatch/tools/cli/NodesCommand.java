@@ -119,7 +119,8 @@ final class NodesCommand extends Printing {
                 int left = roster.refresh()
                         .required("items")
                         .valueStream()
-                        .filter(node -> ids.contains(node.path("id").asInt()))
+                        .filter(node -> ids.contains(node.path("id").asInt())
+                                || !node.path("holds_graph").asBoolean())
                         .mapToInt(node -> node.path("shards").asInt())
                         .sum();
                 var progress = progress(ids, left, new StatusPoll(dir.folder()).take(PATIENCE));

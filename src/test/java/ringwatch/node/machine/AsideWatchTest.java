@@ -117,6 +117,7 @@ class AsideWatchTest {
                 shards,
                 Long.MAX_VALUE,
                 shortage,
+                true,
                 false,
                 true,
                 List.of());

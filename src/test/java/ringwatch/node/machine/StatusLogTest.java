@@ -78,6 +78,7 @@ class StatusLogTest {
                 new int[0],
                 0,
                 shortage,
+                true,
                 false,
                 true,
                 List.of());

@@ -95,6 +95,7 @@ class WriterBacklogsTest {
                 shards,
                 freeDisk,
                 "",
+                true,
                 false,
                 true,
                 List.of());

@@ -162,6 +162,7 @@ class FakeService implements Service, Intake, Results {
                 new int[0],
                 0,
                 "",
+                true,
                 false,
                 true,
                 List.of());

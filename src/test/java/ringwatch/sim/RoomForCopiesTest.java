@@ -1,0 +1,136 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.files.Volume;
+import ringwatch.base.model.Reason;
+
+/** Where a lost node's copies go when graph nodes, or their room, are scarce. */
+class RoomForCopiesTest {
+    private static final Shape THREE_GRAPH_NODES = new Shape(8, 5, 8, ofMillis(500), ofSeconds(1));
+    private static final Shape FIVE = new Shape(5, 0, 8, ofMillis(500), ofSeconds(1));
+
+    /** Enough to take transfers, and too little for further copies. */
+    private static final long LITTLE_BYTES = Volume.RESERVE_BYTES + (70 << 20);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void copiesThatAreLentToLogOnlyNodesAnswerNoCheckAndAreGivenBack(int lost) {
+        var hub = SimulatedCluster.withSeed(lost, THREE_GRAPH_NODES);
+        var ring = hub.openRing(6);
+        hub.keepBusyFor(ofSeconds(15));
+
+        hub.hosts.subList(8 - lost, 8).forEach(hub.faults::kill);
+        awaitLoan(hub);
+        hub.runFor(ofSeconds(5));
+
+        assertThat(hub.decide(hub.hosts.get(5), ring.closingLeg()).reasons()).containsExactly(Reason.RING);
+        hub.faults.healAll();
+        hub.runUntil("all are given back", () -> !hub.witness.placement().lendsCopies());
+        hub.healAndCheck();
+    }
+
+    @Test
+    void whatWasTrimmedSurvivesOnTheLentCopiesWhenTheOtherTwoDisksAreLost() {
+        var hub = SimulatedCluster.withSeed(1, THREE_GRAPH_NODES);
+        var ring = hub.openRing(6);
+        hub.faults.kill(hub.hosts.get(7));
+        hub.keepBusyFor(ofSeconds(2));
+        awaitLoan(hub);
+
+        hub.hosts.subList(5, 7).forEach(hub.faults::emptyDisk);
+        hub.faults.healAll();
+
+        hub.save(List.of(ring.closingLeg()));
+        hub.runUntil("all are given back", () -> !hub.witness.placement().lendsCopies());
+        hub.healAndCheck();
+        assertThat(hub.alertsFor(ring.closingLeg())).hasSize(1);
+    }
+
+    @Test
+    void aLogOnlyNodeKeepsHalfOfItsRoomForTheLog() {
+        var hub = SimulatedCluster.withSeed(1, THREE_GRAPH_NODES);
+        hub.hosts.getFirst().drive.freeBytes = Drive.USUAL_FREE_BYTES / 3;
+
+        hub.faults.kill(hub.hosts.get(7));
+        awaitLoan(hub);
+
+        assertThat(hub.witness.placement().shardsOf(0).isEmpty()).isTrue();
+    }
+
+    @Test
+    void aGraphNodeHasNotLeftWhileItsCopiesAreOnlyLent() {
+        var hub = SimulatedCluster.withSeed(1, THREE_GRAPH_NODES.withLatecomers(1));
+        var operator = new Operator(hub);
+        hub.faults.kill(hub.hosts.get(7));
+        var start = hub.faults.kill(hub.hosts.get(8));
+        awaitLoan(hub);
+
+        operator.addLatecomers();
+        hub.runUntil("it is a member", operator::isSatisfied);
+        operator.remove(7);
+        hub.runFor(ofSeconds(5));
+
+        assertThat(operator.isSatisfied()).isFalse();
+        start.run();
+        hub.runUntil("it has left", operator::isSatisfied);
+        assertThat(hub.witness.placement().shardsOf(8).cardinality()).isEqualTo(8);
+    }
+
+    @Test
+    void survivorsWithLittleRoomTakeNoCopiesUntilTheyHaveMore() {
+        var cluster = SimulatedCluster.withSeed(1, FIVE);
+        var before = cluster.witness.placement().copies();
+        cluster.hosts.forEach(host -> host.drive.freeBytes = LITTLE_BYTES);
+
+        cluster.hosts.subList(3, 5).forEach(cluster.faults::kill);
+        cluster.runFor(ofSeconds(8));
+
+        assertThat(cluster.witness.placement().copies()).isEqualTo(before);
+        cluster.decide(cluster.hosts.getFirst(), cluster.world.harmless());
+        cluster.hosts.forEach(host -> host.drive.mend());
+        cluster.runUntil(
+                "they are rebuilt",
+                () -> cluster.witness.placement().shardsOf(4).isEmpty());
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void aCopyThatUsesUpItsNodesRoomIsCalledOffAndGoesToAnother() {
+        var cluster = SimulatedCluster.withSeed(1, FIVE);
+        var ring = cluster.openRing(6);
+        var small = cluster.hosts.getFirst();
+        var own = cluster.witness.placement().shardsOf(small.id);
+        small.drive.awaitsRoom = true;
+        cluster.faults.kill(cluster.hosts.getLast());
+        cluster.runUntil(
+                "it is given more",
+                () -> !cluster.witness.placement().shardsOf(small.id).equals(own));
+
+        small.drive.freeBytes = LITTLE_BYTES;
+        cluster.runFor(ofMillis(300));
+        small.drive.awaitsRoom = false;
+        cluster.runFor(ofSeconds(8));
+
+        assertThat(cluster.witness.placement().shardsOf(small.id)).isEqualTo(own);
+        assertThat(cluster.witness.placement().moving()).isZero();
+        assertThat(cluster.decide(small, ring.closingLeg()).reasons()).containsExactly(Reason.RING);
+        small.drive.mend();
+        cluster.healAndCheck();
+    }
+
+    private static void awaitLoan(SimulatedCluster hub) {
+        long lastSeen = hub.log.lastIndex();
+        hub.runUntil(
+                "the lost copies are lent, and the log is trimmed",
+                () -> hub.witness.trimmedThrough > lastSeen
+                        && hub.witness.placement().lendsCopies()
+                        && hub.witness.placement().moving() == 0);
+    }
+}
