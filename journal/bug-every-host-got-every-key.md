@@ -11,5 +11,16 @@ That folder has `admin.token`, the authority's key and the keys of all nodes. Wh
 
 **Cost.** Commands that need `admin.token`, such as `status`, run where the whole folder is, and no longer on every host. Hosts that were set up before keep their copies until an operator deletes them.
 
-**Still open.** A removed node's certificate stays good: `TcpTransportTest.aNodeThatHasLeftIsHeardNoMore`. We made no attempt. Hearing only members would not do,
-because a new node calls before the others know of it. The transport and the log's port both need the ids that have left, checked against the certificate's name, and a node that was away at its removal must still learn of it.
+## A removed node's certificate stayed good
+
+**Found by** the same reviewer. A host that had been removed could still follow the log, and send whatever a node may.
+
+**Fix.** `MutualTls` checks the certificate's name against the ids that have left, on the mesh's and the log's connections, whichever side dialled, and ends those that are open.
+The ids come from the placement: at the start from the checkpoint and `nodes.json`, and then from the log. Ids are never used again, so a node that is behind can only know too few, and keeps nobody out who belongs.
+Hearing only members would not do, because a new node calls before the others know of it. A trust manager would not do either, as it sees neither open connections nor resumed sessions.
+
+**Tests.** `TcpTransportTest.aNodeThatHasLeftIsHeardNoMore` and the one after it, and `TlsTest` for the log's port. The first used to announce the removal by a shorter list of members.
+A replay of old placements gives such lists too, so it now names who has left.
+
+**Cost.** A node that was away at its removal no longer learns of it: it stays unready until it is stopped. One that restarts from a checkpoint older than a removal, with an old `nodes.json`, lets the removed node in until it has caught up.
+Clients still trust the certificate for that node's own host name.

@@ -75,4 +75,10 @@ public interface Machine {
     default Duration checkpointEvery() {
         return Duration.ofSeconds(30);
     }
+
+    /** Closes both of the ports between nodes to those that have left. */
+    default void closePortsTo(List<Integer> left) {
+        transport().shutOut(left);
+        log().shutOut(left);
+    }
 }

@@ -132,6 +132,9 @@ public final class Node implements Service {
     @Override
     public NodeStatus statusForClients() {
         var last = status();
+        if (placement().left().contains(parts.id)) {
+            return last.withProblem("This node has left the cluster. Stop it");
+        }
         return last.ready() && !last.reachesEveryShard() && parts.presence.anyCanCheck()
                 ? last.withProblem("This node reaches no copy of some shard, while other nodes do")
                 : last;

@@ -2,6 +2,7 @@ package ringwatch.node;
 
 import java.util.List;
 import java.util.function.Consumer;
+import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.Alerted;
 import ringwatch.cluster.ledger.Change;
@@ -25,6 +26,9 @@ import ringwatch.cluster.reads.Reads;
  * </ol>
  */
 final class Pipeline {
+    /** A node that has left is heard for this long, in which it answers the requests that it has and its clients move on. */
+    private static final long FAREWELL_NANOS = Nanos.seconds(10);
+
     private final Parts parts;
     private final Machine machine;
     private final Ledger ledger;
@@ -88,6 +92,10 @@ final class Pipeline {
 
     private void onPlaced(Change.Placed placed) {
         machine.transport().meet(placed.placement().members());
+        var left = placed.placement().left();
+        if (!left.isEmpty()) {
+            parts.front.after(isReplaying ? 0 : FAREWELL_NANOS, () -> machine.closePortsTo(left));
+        }
         if (!isReplaying) {
             tellLog();
         }

@@ -65,6 +65,7 @@ final class Relay implements Follower.Listener {
     public void onLedgerCopy(LedgerState state) {
         ledger.load(state);
         machine.transport().meet(state.placement().members());
+        machine.closePortsTo(state.placement().left());
         begin(new BitSet());
     }
 

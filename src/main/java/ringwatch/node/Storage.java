@@ -30,6 +30,7 @@ final class Storage {
         restoredFrom.requireOwnedBy(id);
         // The log waits for this, and loading the edges may take minutes.
         var ledger = restoredFrom.ledger();
+        machine.closePortsTo(ledger.placement().left());
         machine.log().remember(ledger.term(), ledger.index(), ledger.placement().staying());
         var keys = new Keys(config.keySeed(), config.shards());
         stores = new GraphWriter.Stores(

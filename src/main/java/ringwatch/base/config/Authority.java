@@ -84,7 +84,7 @@ final class Authority {
         var uses = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         return sign(
                 nodeKeys,
-                certificate(new X500Name("CN=node-" + node.id()), nodeKeys.getPublic())
+                certificate(new X500Name(Credentials.subjectOf(node.id())), nodeKeys.getPublic())
                         .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                         .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses))

@@ -18,6 +18,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
@@ -125,6 +126,17 @@ public final class ClusterFolder {
     public List<Member> added() {
         return members().stream()
                 .filter(member -> !config().members().contains(member))
+                .toList();
+    }
+
+    /** The nodes that have left, as far as this folder shows. Ids only rise, so one that is missing below another never returns. */
+    public List<Integer> left() {
+        var ids = members().stream().map(Member::id).toList();
+        int highest = Stream.concat(ids.stream(), config().members().stream().map(Member::id))
+                .reduce(0, Math::max);
+        return IntStream.rangeClosed(0, highest)
+                .boxed()
+                .filter(id -> !ids.contains(id))
                 .toList();
     }
 

@@ -61,6 +61,13 @@ public record Placement(
                         .toList();
     }
 
+    /** The nodes that were told to leave, and have. */
+    public List<Integer> left() {
+        return retired.stream()
+                .filter(node -> members.stream().noneMatch(member -> member.id() == node))
+                .toList();
+    }
+
     /** Above every id that was ever used. */
     public int nextId() {
         return 1

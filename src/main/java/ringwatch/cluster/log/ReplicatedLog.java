@@ -77,6 +77,9 @@ public interface ReplicatedLog {
         return true;
     }
 
+    /** These nodes have left, so their certificates count no more. A log without certificates has no use for it. */
+    default void shutOut(List<Integer> left) {}
+
     /** Asks the leader, on this node or another, to pass the lead to a member. Only the state tells whether it did. */
     void handOver(int successor);
 

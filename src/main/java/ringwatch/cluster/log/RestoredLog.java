@@ -72,6 +72,11 @@ public final class RestoredLog implements ReplicatedLog {
     }
 
     @Override
+    public void shutOut(List<Integer> left) {
+        beneath.shutOut(left);
+    }
+
+    @Override
     public void handOver(int successor) {
         beneath.handOver(successor);
     }

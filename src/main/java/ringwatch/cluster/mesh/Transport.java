@@ -34,6 +34,9 @@ public interface Transport {
     /** States who the nodes are. Called before the first send, and again when they change. */
     void meet(List<Member> members);
 
+    /** These nodes have left, so their certificates count no more. A transport without certificates has no use for it. */
+    default void shutOut(List<Integer> left) {}
+
     /** From any thread, to another node. Never blocks. */
     void send(int to, byte[] frame);
 

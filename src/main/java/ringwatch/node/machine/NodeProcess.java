@@ -91,6 +91,9 @@ public final class NodeProcess {
                     tls,
                     Founding.marker(folder.foundingMarker(self.id())),
                     NodeProcess::halt);
+            // An empty or old disk knows of no removal until it has caught up.
+            transport.shutOut(folder.left());
+            ratis.shutOut(folder.left());
             ReplicatedLog log = config.restoredFrom() == null ? ratis : new RestoredLog(ratis);
             var graph = new GraphFiles(data.resolve(GraphFolder.NAME));
             while (true) {

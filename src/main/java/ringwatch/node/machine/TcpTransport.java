@@ -129,6 +129,11 @@ final class TcpTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public void shutOut(List<Integer> left) {
+        tls.ifPresent(mutual -> mutual.shutOut(left));
+    }
+
+    @Override
     public void send(int to, byte[] frame) {
         send(to, frame, Way.NEXT_PACKET);
     }
@@ -179,8 +184,7 @@ final class TcpTransport implements Transport, AutoCloseable {
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, line.waterMark())
                 .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
                 .handler(initializer(channel -> {
-                    tls.ifPresent(contexts -> channel.pipeline()
-                            .addLast(contexts.connecting().newHandler(channel.alloc(), peer.host(), peer.meshPort())));
+                    tls.ifPresent(mutual -> mutual.secureDialled(channel, peer.host(), peer.meshPort()));
                     addFraming(channel, peer.id());
                 }));
         return new PeerLink(
@@ -188,8 +192,7 @@ final class TcpTransport implements Transport, AutoCloseable {
     }
 
     private void setUpInbound(Channel channel) {
-        tls.ifPresent(
-                contexts -> channel.pipeline().addLast(contexts.accepting().newHandler(channel.alloc())));
+        tls.ifPresent(mutual -> mutual.secureAccepted(channel));
         addFraming(channel, UNKNOWN);
     }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import ringwatch.KnownBug;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Member;
@@ -182,7 +182,6 @@ class TcpTransportTest {
     }
 
     @Test
-    @KnownBug("A removed node's certificate still opens the other nodes' ports")
     void aNodeThatHasLeftIsHeardNoMore(@TempDir Path dir) throws InterruptedException {
         var folder = new ClusterFolder(dir);
         folder.create(new Blueprint(
@@ -191,10 +190,37 @@ class TcpTransportTest {
                 var staying = new TcpTransport(CLUSTER, higher, folder.credentials(1))) {
             staying.meet(List.of(lower, higher));
             staying.meet(List.of(higher));
+            staying.shutOut(List.of(lower.id()));
 
             removed.meet(List.of(higher));
 
             assertThat(reaches(removed, higher, staying)).isFalse();
+        }
+    }
+
+    /** The certificate decides, not the id in the hello. A newcomer calls before the others know of it. */
+    @Test
+    void shuttingOutEndsOpenConnectionsAndKeepsNoOtherNodeOut(@TempDir Path dir) throws InterruptedException {
+        var folder = new ClusterFolder(dir);
+        folder.create(new Blueprint(
+                Blueprint.loopbackHosts(5), 1, true, false, Blueprint.DEFAULT_CURRENCY, UTC, Duration.ofHours(1)));
+        try (var disguised = new TcpTransport(CLUSTER, member(3, 0), folder.credentials(0));
+                var staying = new TcpTransport(CLUSTER, higher, folder.credentials(1));
+                var newcomer = new TcpTransport(CLUSTER, member(4, 2), folder.credentials(4))) {
+            disguised.meet(List.of(higher));
+            newcomer.meet(List.of(higher));
+            assertThat(reaches(disguised, higher, staying)).isTrue();
+
+            staying.shutOut(List.of(0));
+
+            assertThat(reaches(newcomer, higher, staying)).isTrue();
+            var senders = ConcurrentHashMap.<Integer>newKeySet();
+            staying.listen((from, _) -> senders.add(from));
+            for (int i = 0; i < 50; i++) {
+                disguised.send(higher.id(), new byte[1]);
+                Thread.sleep(10);
+            }
+            assertThat(senders).doesNotContain(3);
         }
     }
 

@@ -6,7 +6,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.tls.MutualTls;
 
 /**
  * This member's calls to another, on one connection, which is dialled when a call needs it. Every call gets an answer or
@@ -33,12 +33,12 @@ final class Link {
     private final LogLoop loop;
     private final Seat seat;
     private final Message.Hello hello;
-    private final Optional<SslContext> tls;
+    private final Optional<MutualTls> tls;
     private @Nullable Connection connection;
     private long calls = Frame.NO_CALL;
     private boolean refused;
 
-    Link(LogLoop loop, Seat seat, Message.Hello hello, Optional<SslContext> tls) {
+    Link(LogLoop loop, Seat seat, Message.Hello hello, Optional<MutualTls> tls) {
         this.loop = loop;
         this.seat = seat;
         this.hello = hello;
@@ -88,7 +88,7 @@ final class Link {
         var fresh = new Connection();
         connection = fresh;
         var pipeline = fresh.channel.pipeline();
-        tls.ifPresent(context -> pipeline.addLast(context.newHandler(fresh.channel.alloc(), seat.host(), seat.port())));
+        tls.ifPresent(mutual -> mutual.secureDialled(fresh.channel, seat.host(), seat.port()));
         pipeline.addLast(new Frame.Decoder(), fresh);
         fresh.channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis());
         var _ = loop.sockets().register(fresh.channel);

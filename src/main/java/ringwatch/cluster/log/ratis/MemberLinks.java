@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import ringwatch.base.tls.MutualTls;
 
 /** A {@link Link} to each member that this one has called. */
 final class MemberLinks {
@@ -27,7 +26,7 @@ final class MemberLinks {
                         context.loop(),
                         Seat.find(context.knownNodes(), node).orElse(seat),
                         new Message.Hello(context.config().id().toString(), context.node(), seat.node()),
-                        context.tls().map(MutualTls::connecting)));
+                        context.tls()));
     }
 
     /** On the loop. */

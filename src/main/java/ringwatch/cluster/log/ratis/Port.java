@@ -62,8 +62,7 @@ final class Port implements AutoCloseable {
 
     private void accept(Channel channel) {
         channels.add(channel);
-        context.tls()
-                .ifPresent(tls -> channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc())));
+        context.tls().ifPresent(tls -> tls.secureAccepted(channel));
         channel.pipeline()
                 .addLast(new ReadTimeoutHandler(UNUSED_SECONDS), new Progress(), new Frame.Decoder(), new Calls());
     }

@@ -201,6 +201,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
+    public void shutOut(List<Integer> left) {
+        context.tls().ifPresent(tls -> tls.shutOut(left));
+    }
+
+    @Override
     public void handOver(int successor) {
         context.loop()
                 .execute(() -> onReplica(running -> {

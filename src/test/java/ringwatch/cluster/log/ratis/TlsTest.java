@@ -36,6 +36,24 @@ class TlsTest {
         }
     }
 
+    @Test
+    void aNodeThatHasLeftGetsNeitherAnswersNorEntries() throws IOException {
+        var ours = issue("ours");
+        var staying = List.of(1, 2, 3, 4);
+        try (var members = new Members(root)) {
+            FIVE.forEach(node -> members.useTls(node, ours.credentials(node).orElseThrow()));
+            members.found();
+            members.stop(0);
+            staying.forEach(node -> members.log(node).shutOut(List.of(0)));
+            members.commit("secret", staying);
+
+            members.start(0);
+            members.await(
+                    "nobody answers", () -> members.log(0).state().waitingFor().equals(staying));
+            members.watch(() -> assertThat(members.texts(0)).isEmpty());
+        }
+    }
+
     private ClusterFolder issue(String name) {
         var folder = new ClusterFolder(root.resolve(name));
         folder.create(new Blueprint(
