@@ -26,6 +26,23 @@ On real nodes, the first case held 40 MiB of the budget and failed no transfer, 
 
 **Cost.** Each request's headers are walked once. A stranger's connection can be closed while it is idle, if thousands of newer ones come. We now extend one more of Vert.x's internal classes, its epoll transport.
 
-**Still open.** Memory and files are bounded, but time is not. An independent tester (a model) of this fix asked for `/openapi.json` on 4,000 streams five times a second. Nobody lost a reply, but a bank's median went from 45 to 328 ms.
-Before the fix it went to 163 ms, since most of those calls were refused, along with the health checks. A pace for strangers' bytes would also have to let many analysts open the console at once, and is not built.
-One that holds a good token can still fill the limit on connections.
+## Their time was not bounded
+
+**Found by** an independent tester (a model) of the fix above, who asked for `/openapi.json` on 4,000 streams five times a second. Nobody lost a reply, but a bank's median went from 45 to 328 ms.
+
+**Cause.** Strangers are answered on the banks' thread, as fast as they ask.
+
+**Fix.** `Strangers` paces every reply to a request without a good token, whatever its path or status, and the discarding of its body. Replies wait in a fair queue by connection, which holds a flood back through its own limit on streams.
+A connection that has had 16 MiB of files gets 503 for more.
+
+| Option | Why not |
+| --- | --- |
+| Refuse above a rate | A refusal costs the thread nearly as much, and a browser does not ask again for a script. With most calls refused the median was still 163 ms |
+| A share for each address | Behind a proxy, all have one |
+| Stop reading the connection | A proxy's connection carries banks too |
+
+**Tests.** `StrangersTest`: `aStrangerIsNotServedFilesWithoutEnd`, and the two after it.
+
+**Cost.** One HTTP thread answers about 2,000 health checks a second, and serves the whole console about ten times a second.
+
+**Not covered.** TLS handshakes and the reading of requests come before any token can be seen, so a caller that keeps dialling, or cancels what it asks, still takes time. One that holds a good token can fill the limit on connections.

@@ -55,6 +55,10 @@ public final class Doorway extends ChannelInboundHandlerAdapter {
         }
     }
 
+    public boolean knows(Channel channel) {
+        return known.contains(channel);
+    }
+
     /** Cuts every connection, now and from now on. */
     public synchronized void close() {
         isClosed = true;

@@ -2,6 +2,7 @@ package ringwatch.serve.api;
 
 import static ringwatch.client.Call.POSITION_HEADER;
 
+import io.netty.channel.Channel;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -53,6 +54,7 @@ final class Exchange {
     private boolean bodyAskedFor;
     private boolean endedUnidentified;
     private boolean isLight;
+    private boolean isFinished;
 
     private volatile boolean hasHungUp;
 
@@ -70,7 +72,7 @@ final class Exchange {
 
     void begin() {
         request.exceptionHandler(_ -> onClientGone());
-        request.response().closeHandler(_ -> hasHungUp = true);
+        request.response().closeHandler(_ -> onHungUp());
         whileReading(() -> {
             var route = shared.routes().find(request.method().name(), String.valueOf(request.path()));
             routeName = route.template();
@@ -91,7 +93,7 @@ final class Exchange {
 
     void drop() {
         stage = Stage.REPLYING;
-        Doorway.drop(Listener.channelOf(request.connection()));
+        Doorway.drop(channel());
         finish();
     }
 
@@ -104,10 +106,20 @@ final class Exchange {
             route.handler()
                     .handle(new Call(
                             request, route, null, body, stageBeganNanos, memory, workers, workers, this::isWaiting))
-                    .whenCompleteAsync((reply, failure) -> send(reply != null ? reply : replyTo(failure)), listener);
+                    .whenCompleteAsync(
+                            (reply, failure) -> send(reply != null ? rationed(reply) : replyTo(failure)), listener);
         } catch (RuntimeException e) {
             send(replyTo(e));
         }
+    }
+
+    /** Scrapes and health checks are never refused. */
+    private Reply rationed(Reply reply) {
+        boolean isFile = reply.body().length > REQUEST_BYTES && !routeName.equals(NodeRoutes.METRICS);
+        return isFile && !Strangers.mayFetch(channel(), reply.body().length)
+                ? Problem.unavailable("this connection has fetched too many files")
+                        .reply()
+                : reply;
     }
 
     private void identify(Routes.Route route, String tokenHash) {
@@ -131,7 +143,7 @@ final class Exchange {
 
     private void admit(Routes.Route route, Grant grant) {
         trustedTokenHash = grant.tokenHash();
-        shared.doorway().keep(Listener.channelOf(request.connection()));
+        shared.doorway().keep(channel());
         if (!route.access().admits(grant.role())) {
             var role = grant.role().name().toLowerCase(Locale.ROOT);
             throw new Problem(403, "Authorization: the role " + role + " may not " + route.method() + " " + routeName);
@@ -238,6 +250,29 @@ final class Exchange {
         enter(Stage.REPLYING);
         body.discard();
         holdUntilSent(requestBytes + reply.body().length);
+        // A proxy's connection may carry banks' bodies too, which a pause would hold up.
+        boolean isKnown = shared.doorway().knows(channel());
+        if (!request.isEnded()) {
+            request.handler(isKnown ? null : this::discardInTurn);
+        }
+        // A node that is out of touch can judge no token, and its banks must hear so at once.
+        if (trustedTokenHash != null || (isKnown && reply.status() == 429)) {
+            write(reply);
+        } else {
+            inTurn(requestBytes + reply.body().length, () -> write(reply));
+        }
+    }
+
+    private void discardInTurn(Buffer piece) {
+        request.pause();
+        inTurn(PIECE_BYTES + (long) piece.length(), request::resume);
+    }
+
+    private void inTurn(long bytes, Runnable work) {
+        listener.strangers().inTurn(channel(), bytes, () -> !isFinished, work);
+    }
+
+    private void write(Reply reply) {
         var response = request.response().setStatusCode(reply.status());
         response.putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType());
         reply.headers().forEach(response::putHeader);
@@ -250,9 +285,6 @@ final class Exchange {
         boolean hangUp = request.version() != HttpVersion.HTTP_2 && waitsToSendBody() && !bodyAskedFor;
         if (hangUp) {
             response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
-        }
-        if (!request.isEnded()) {
-            request.handler(null);
         }
         response.end(Buffer.buffer(reply.body())).onComplete(sent -> onSent(sent.succeeded(), hangUp));
     }
@@ -278,6 +310,13 @@ final class Exchange {
         }
     }
 
+    private void onHungUp() {
+        hasHungUp = true;
+        if (stage == Stage.REPLYING) {
+            finish();
+        }
+    }
+
     private void onClientGone() {
         if (stage != Stage.HANDLING) {
             enter(Stage.REPLYING);
@@ -286,6 +325,7 @@ final class Exchange {
     }
 
     private void finish() {
+        isFinished = true;
         memory.resize(0);
         listener.forget(this);
     }
@@ -348,6 +388,10 @@ final class Exchange {
                     PIECE_BYTES + header.getKey().length() + header.getValue().length();
         }
         return REQUEST_BYTES + Math.max(0, headerBytes - USUAL_HEADER_BYTES);
+    }
+
+    private Channel channel() {
+        return Listener.channelOf(request.connection());
     }
 
     private boolean isWaiting() {

@@ -51,6 +51,7 @@ final class Listener extends VerticleBase implements Executor {
     private final Set<Exchange> open = new HashSet<>();
     private volatile @Nullable HttpServer server;
     private @Nullable Turns turns;
+    private @Nullable Strangers strangers;
 
     Listener(Shared shared, HttpServerOptions options) {
         this.shared = shared;
@@ -64,7 +65,9 @@ final class Listener extends VerticleBase implements Executor {
 
     @Override
     public Future<?> start() {
-        turns = new Turns((SingleThreadEventLoop) ((ContextInternal) context).nettyEventLoop());
+        var loop = (SingleThreadEventLoop) ((ContextInternal) context).nettyEventLoop();
+        turns = new Turns(loop);
+        strangers = new Strangers(loop);
         var patience = shared.limits().patience();
         vertx.setPeriodic(patience.toMillis() / SWEEPS_PER_PATIENCE, _ -> {
             long since = System.nanoTime() - patience.toNanos();
@@ -97,6 +100,10 @@ final class Listener extends VerticleBase implements Executor {
     /** A small write has come or been answered. */
     void onLightWork() {
         Objects.requireNonNull(turns).onWork();
+    }
+
+    Strangers strangers() {
+        return Objects.requireNonNull(strangers);
     }
 
     void forget(Exchange exchange) {

@@ -15,6 +15,8 @@ import tools.jackson.core.JsonGenerator;
 
 /** What one node says of itself. All of it is answered from the node alone, so it works while the cluster does not. */
 final class NodeRoutes {
+    static final String METRICS = "/metrics";
+
     private final Service service;
     private final ClusterConfig config;
     private final PrometheusRegistry metrics;
@@ -33,7 +35,7 @@ final class NodeRoutes {
         routes.add("GET", "/readyz", Access.ANYONE, _ -> readiness().now());
         routes.add(
                 "GET",
-                "/metrics",
+                METRICS,
                 Access.ANYONE,
                 call -> scrapes.ask(() -> CompletableFuture.supplyAsync(this::scrape, call.executor())));
         routes.add("GET", "/openapi.json", Access.ANYONE, _ -> description.now());

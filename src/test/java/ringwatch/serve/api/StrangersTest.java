@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
@@ -16,12 +18,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 
 /** Callers with no token cost a bounded amount, and keep neither banks nor health checks out. */
 class StrangersTest {
@@ -78,11 +83,7 @@ class StrangersTest {
     void aClientThatTakesNoRefusalLosesItsConnectionAtTheBound() {
         var vertx = Vertx.vertx();
         try {
-            var options = new HttpClientOptions()
-                    .setProtocolVersion(HttpVersion.HTTP_2)
-                    .setHttp2ClearTextUpgrade(false)
-                    .setDefaultHost(served.admin.node().getHost())
-                    .setDefaultPort(served.admin.node().getPort());
+            var options = http2();
             options.getInitialSettings().setInitialWindowSize(0);
             var isCut = new AtomicBoolean();
             var client = vertx.httpClientBuilder()
@@ -110,7 +111,6 @@ class StrangersTest {
 
     /** Each of these replies is sent by the thread that also reads the banks' transfers. */
     @Test
-    @KnownBug("A caller with no token may fetch files as fast as it likes, which slows the node's banks")
     void aStrangerIsNotServedFilesWithoutEnd() {
         var stranger = served.admin.with("none");
 
@@ -118,6 +118,62 @@ class StrangersTest {
                 .mapToObj(_ -> stranger.get("/openapi.json").status());
 
         assertThat(statuses.distinct()).contains(503);
+    }
+
+    /** At 4 KiB a reply, the pace allows 2,048 a second after a burst of 512. Only a lower bound is put on the time. */
+    @ParameterizedTest
+    @CsvSource({"/healthz,", "/readyz,", "/nothing,", "/console/none.js,", "/v1/me,", "/v1/me,Bearer wrong"})
+    void everyCallWithoutAGoodTokenIsPacedAndKeepsNobodyWaiting(String path, @Nullable String authorization) {
+        var vertx = Vertx.vertx();
+        try {
+            var client = vertx.createHttpClient(http2());
+            var answered = new AtomicInteger();
+            long began = System.nanoTime();
+            for (int round = 0; round < 8; round++) {
+                var calls = Stream.generate(() -> client.request(HttpMethod.GET, path)
+                                .compose(request -> (authorization == null
+                                                ? request
+                                                : request.putHeader("authorization", authorization))
+                                        .send()
+                                        .compose(HttpClientResponse::body))
+                                .onSuccess(_ -> answered.incrementAndGet()))
+                        .limit(800)
+                        .toList();
+                served.admin.with("none").get("/healthz").ok();
+                assertThat(served.admin.with("none").get("/console/main.js").status())
+                        .isEqualTo(200);
+                served.admin.submit(transfer("T" + round)).ok();
+                Future.all(calls).await();
+            }
+
+            assertThat(answered).hasValue(6400);
+            assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(2800));
+        } finally {
+            vertx.close().await();
+        }
+    }
+
+    @Test
+    void aBodyWithoutATokenIsThrownAwayAtTheSamePace() throws IOException {
+        var socket = connect();
+        int bytes = 30 << 20;
+        var head = "POST /v1/transfers HTTP/1.1\r\nHost: t\r\nContent-Length: " + bytes + "\r\n\r\n";
+        long began = System.nanoTime();
+
+        socket.getOutputStream().write(head.getBytes(UTF_8));
+        socket.getOutputStream().write(new byte[bytes]);
+        socket.getOutputStream().write("GET /healthz HTTP/1.1\r\nHost: t\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
+
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).containsSubsequence("401", "200 OK");
+        assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofSeconds(3));
+    }
+
+    private HttpClientOptions http2() {
+        return new HttpClientOptions()
+                .setProtocolVersion(HttpVersion.HTTP_2)
+                .setHttp2ClearTextUpgrade(false)
+                .setDefaultHost(served.admin.node().getHost())
+                .setDefaultPort(served.admin.node().getPort());
     }
 
     private Socket connect() throws IOException {
