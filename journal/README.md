@@ -143,6 +143,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A caller with no token could end a node, or keep everybody out](bug-callers-with-no-token.md)
 - [The console paid from stale pages, and paid a case that was not on screen](bug-console-paid-from-stale-pages.md)
 - [The console said untrue things](bug-console-said-untrue-things.md)
+- [Disks that filled one after another ended three nodes](bug-dead-full-disks-did-not-count.md)
 - [Correcting a short `records` left `edges` short](bug-edges-stayed-short.md)
 - [A cursor from an empty feed never got 410](bug-empty-feed-cursor-missed-the-retention.md)
 - [The install recipe put every key on every host](bug-every-host-got-every-key.md)
@@ -151,6 +152,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`export --once` never ended beside another exporter, and lost commits stayed lost](bug-export-waited-for-nothing.md)
 - [Former members started a second log](bug-former-members-started-a-second-log.md)
 - [A node whose disk hung stayed ready, and pinned the log](bug-hung-disk-pinned-the-log.md)
+- [A member whose log volume hung stayed ready, and kept its seat](bug-hung-log-volume-kept-its-seat.md)
 - [After an upgrade, `import` called unsaved rows saved, and known files new](bug-import-counts-across-an-upgrade.md)
 - [*Release all clean* paid legs of a confirmed ring, and a mule's own payments](bug-known-fraud-was-called-clean.md)
 - [One local number in 97 was taken for an IBAN](bug-local-numbers-taken-for-ibans.md)

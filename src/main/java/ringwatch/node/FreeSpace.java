@@ -96,15 +96,15 @@ final class FreeSpace {
     }
 
     /**
-     * Asked before each page of a fetch. A node that has been whole fetches only what it can spare the room for. One that needs its
-     * shards in order to get ready goes on into the reserve, but not until a write fails.
+     * Asked before each page of a fetch. A node that has been whole fetches only what it can spare the room for. One that needs
+     * the shards in order to get ready goes on into the reserve, and if it began with nothing, to the end.
      */
-    boolean stopsFetch(boolean hasBeenWhole) {
+    boolean stopsFetch(boolean hasBeenWhole, boolean beganEmpty) {
         if (hasBeenWhole && isTight) {
             stoppedAFetch = true;
             return true;
         }
-        return freeDiskBytes < Volume.RESERVE_BYTES / 2;
+        return !beganEmpty && freeDiskBytes < Volume.RESERVE_BYTES / 2;
     }
 
     /** On the volume that has the least. */

@@ -269,7 +269,9 @@ final class Parts {
     }
 
     private boolean awaitsRoom() {
-        return machine.awaitsRoom() || storage.room.stopsFetch(writer.hasCaughtUp());
+        return machine.awaitsRoom()
+                || storage.room.stopsFetch(
+                        writer.hasCaughtUp(), storage.restoredFrom.ledger().index() == 0);
     }
 
     private void onHoldingsChanged() {

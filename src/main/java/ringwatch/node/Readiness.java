@@ -30,6 +30,7 @@ final class Readiness {
     private final Checkpointer checkpointer;
     private final PlacementController placement;
     private final List<Check> checks;
+    private final SeatWatch seatWatch;
     private int barriersLeft;
     private boolean hasBeenReady;
     private boolean stopping;
@@ -57,6 +58,7 @@ final class Readiness {
         this.outbox = outbox;
         this.writer = writer;
         this.checks = checks;
+        this.seatWatch = new SeatWatch(machine.log(), clock.getAsLong());
     }
 
     /** The rehearsal has a stand-in for the log, so the real one is kept busy with barriers meanwhile. */
@@ -80,8 +82,12 @@ final class Readiness {
 
     private String find() {
         var seat = machine.log().state();
+        boolean hasSeat = seat.counts() && ledger.placement().seats().contains(id);
+        boolean seatStandsStill = seatWatch.standsStill(hasSeat, outbox.isInTouch(), clock.getAsLong());
         if (stopping) {
             return "This node is stopping";
+        } else if (seatStandsStill) {
+            return NodeStatus.LOG_STANDS_STILL;
         } else if (placement.standsStill(id)) {
             return "This node has taken no checkpoint while the others took several. Its disk may hang";
         } else if (!hasBeenReady && ledger.placement().seats().contains(id) && !seat.counts()) {

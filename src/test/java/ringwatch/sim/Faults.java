@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -159,6 +160,11 @@ final class Faults {
             host.drive.hangs = false;
             upkeep.setHung(false);
         });
+    }
+
+    Runnable hangLog(Host host) {
+        host.logMember.hungAt = OptionalLong.of(host.logMember.known);
+        return curable("hang log " + host.id, () -> host.logMember.hungAt = OptionalLong.empty());
     }
 
     Runnable fillDisk(Host host) {

@@ -95,6 +95,7 @@ final class Health {
                 || host.bug != null
                 || host.lingerNanos > 0
                 || host.logMember.lagNanos > 0
+                || host.logMember.hungAt.isPresent()
                 || scheduler.now() < host.otherwiseStalledUntilNanos;
     }
 }

@@ -43,6 +43,24 @@ class HungDisksTest {
         assertThat(cluster.alertsFor(ring.closingLeg())).hasSize(1);
     }
 
+    @Test
+    void aMemberWhoseLogAloneHangsBecomesUnreadyAndLosesItsSeat() {
+        var cluster = SimulatedCluster.withSeed(1, new Shape(6, 0, 8, EVERY, ofSeconds(15)));
+        var hung = cluster.followers().getFirst();
+
+        var mend = cluster.faults.hangLog(hung);
+        cluster.runFor(ofSeconds(55));
+        assertThat(hung.isReady()).isTrue();
+        cluster.runFor(ofSeconds(10));
+        assertThat(hung.status().orElseThrow().problem()).contains("part of the log");
+        cluster.runFor(ofSeconds(25));
+
+        assertThat(cluster.log.seats()).doesNotContain(hung.id);
+        assertThat(hung.isReady()).isFalse();
+        mend.run();
+        cluster.healAndCheck();
+    }
+
     /** Three of the others' checkpoints take under 90 s, and the usual patience is ten minutes. */
     @Test
     void aHungNodeIsGivenUpSoonerIfItsLogWouldFillTheOtherDisks() {

@@ -1,6 +1,7 @@
 package ringwatch.sim;
 
 import java.util.List;
+import java.util.OptionalLong;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -26,6 +27,11 @@ final class LogMember implements ReplicatedLog {
 
     /** It keeps all its entries, whatever it is allowed to forget. */
     boolean hoards;
+
+    /** Its disk has taken nothing since it knew this much. It still hears of commits, as a real node does through the others. */
+    OptionalLong hungAt = OptionalLong.empty();
+
+    private boolean isRemembering;
 
     /** The seats that this process last asked for. */
     List<Integer> wish = List.of();
@@ -80,6 +86,21 @@ final class LogMember implements ReplicatedLog {
         if (!wish.contains(host.id) && !log.isSeated(this)) {
             seated = false;
         }
+    }
+
+    @Override
+    public OptionalLong progress() {
+        return OptionalLong.of(hungAt.orElse(known));
+    }
+
+    @Override
+    public void remember(long term, long index, List<Member> nodes) {
+        isRemembering = hungAt.isPresent();
+    }
+
+    @Override
+    public boolean hasRemembered() {
+        return !isRemembering || hungAt.isEmpty();
     }
 
     @Override

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.files.Volume;
 import ringwatch.base.model.Reason;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** Where a lost node's copies go when graph nodes, or their room, are scarce. */
 class RoomForCopiesTest {
@@ -122,6 +123,22 @@ class RoomForCopiesTest {
         assertThat(cluster.witness.placement().moving()).isZero();
         assertThat(cluster.decide(small, ring.closingLeg()).reasons()).containsExactly(Reason.RING);
         small.drive.mend();
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void ingestRefusesRatherThanFillTheDiskOfAThirdNode() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var healthy = cluster.hosts.getFirst();
+        cluster.faults.fillDisk(cluster.hosts.get(2));
+        cluster.faults.kill(cluster.hosts.get(3));
+        cluster.runFor(ofSeconds(3));
+        cluster.decide(healthy, cluster.world.harmless());
+
+        cluster.faults.kill(cluster.hosts.get(4));
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(cluster.submit(healthy, cluster.world.harmless())).isInstanceOf(Outcome.Refused.class);
         cluster.healAndCheck();
     }
 

@@ -1,6 +1,7 @@
 package ringwatch.cluster.log;
 
 import java.util.List;
+import java.util.OptionalLong;
 import ringwatch.base.model.Member;
 
 /**
@@ -71,6 +72,11 @@ public interface ReplicatedLog {
      * A log that keeps nothing on disk has no use for it.
      */
     default void remember(long term, long index, List<Member> nodes) {}
+
+    /** Rises for as long as this member's own disk takes what is committed. Only its changes mean anything. */
+    default OptionalLong progress() {
+        return OptionalLong.empty();
+    }
 
     /** Whether a restart would lose nothing that {@link #remember} was told. */
     default boolean hasRemembered() {

@@ -1,6 +1,7 @@
 package ringwatch.cluster.log;
 
 import java.util.List;
+import java.util.OptionalLong;
 import ringwatch.base.model.Member;
 
 /**
@@ -69,6 +70,11 @@ public final class RestoredLog implements ReplicatedLog {
     @Override
     public boolean hasRemembered() {
         return beneath.hasRemembered();
+    }
+
+    @Override
+    public OptionalLong progress() {
+        return beneath.progress();
     }
 
     @Override

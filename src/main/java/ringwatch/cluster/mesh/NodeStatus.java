@@ -40,6 +40,10 @@ public record NodeStatus(
         boolean rehearsing,
         boolean reachesEveryShard,
         List<Integer> seats) {
+    /** The one problem for which the leader gives a node up, as if it were silent. */
+    public static final String LOG_STANDS_STILL =
+            "This node's part of the log stands still while the log goes on. The volume of log/ may hang, or its port be cut off";
+
     public boolean ready() {
         return problem.isEmpty();
     }

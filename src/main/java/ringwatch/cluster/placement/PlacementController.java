@@ -42,6 +42,7 @@ public final class PlacementController {
     private final HandOver handOver;
     private final long rebuildAfterNanos;
     private final Map<Integer, Long> logBytesWhenHeard = new HashMap<>();
+    private final Map<Integer, Long> logStillSinceNanos = new HashMap<>();
     private final Set<Integer> declaredLost = ConcurrentHashMap.newKeySet();
     private final Standstills standstills;
     private final Heard nodes = new Heard();
@@ -90,6 +91,7 @@ public final class PlacementController {
                 presence.statuses().toList(), ledger.placement().holders()::contains, logBytes, loop.nowNanos());
         presence.statuses().forEach(status -> declaredLost.remove(status.id()));
         presence.statuses().forEach(status -> logBytesWhenHeard.put(status.id(), logBytes));
+        presence.statuses().forEach(this::noteItsLog);
         roundsLed = leads.getAsBoolean() ? roundsLed + 1 : 0;
         // A leader that moved its own seat away would leave the log without one until the next election.
         if (roundsLed <= ROUNDS_TO_SETTLE || handOver.isOwed()) {
@@ -114,6 +116,14 @@ public final class PlacementController {
                     proposedVersion = next.version();
                     propose.accept(new Proposal.Place(next));
                 });
+    }
+
+    private void noteItsLog(NodeStatus status) {
+        if (status.problem().equals(NodeStatus.LOG_STANDS_STILL)) {
+            logStillSinceNanos.putIfAbsent(status.id(), loop.nowNanos());
+        } else {
+            logStillSinceNanos.remove(status.id());
+        }
     }
 
     /** Three disks hold every shard through it, and no node that is still waited for would have to start afresh. */
@@ -145,6 +155,7 @@ public final class PlacementController {
         public boolean isGone(int node) {
             return declaredLost.contains(node)
                     || standstills.isOverdue(node)
+                    || loop.nowNanos() - logStillSinceNanos.getOrDefault(node, loop.nowNanos()) > rebuildAfterNanos
                     || presence.awayNanos(node) > rebuildAfterNanos
                     || logBytes - logBytesWhenHeard.computeIfAbsent(node, _ -> logBytes) > MAX_PINNED_BYTES;
         }

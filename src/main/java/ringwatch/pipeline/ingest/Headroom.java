@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Member;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Placement;
@@ -170,15 +171,31 @@ public final class Headroom {
         return shortage(own, cause -> !cause.isEmpty()).orElse(isBehind ? "Every copy of some shard is behind" : null);
     }
 
-    /** This node's, or that of as many nodes as a shard has copies. */
+    /**
+     * This node's, or that of as many nodes as a shard has copies. A full disk ends its node if the others go on, so the nodes that
+     * are down count with those: the cluster cannot lose a third.
+     */
     private Optional<String> shortage(NodeStatus own, Predicate<String> counts) {
         if (counts.test(own.shortage())) {
             return Optional.of(own.shortage());
         }
-        return presence.statuses()
-                .map(NodeStatus::shortage)
-                .filter(counts)
-                .skip(Placement.COPIES - 1)
-                .findFirst();
+        var causes =
+                presence.statuses().map(NodeStatus::shortage).filter(counts).toList();
+        long full = causes.stream().filter(DISKS_FULL::equals).count();
+        if (full > 0 && full + neededAndDown() >= Placement.COPIES) {
+            return Optional.of(DISKS_FULL);
+        }
+        return causes.stream().skip(Placement.COPIES - 1).findFirst();
+    }
+
+    private long neededAndDown() {
+        var placement = ledger.placement();
+        var heard = presence.statuses().map(NodeStatus::id).toList();
+        return placement.members().stream()
+                .map(Member::id)
+                .filter(node -> !heard.contains(node))
+                .filter(node -> placement.seats().contains(node)
+                        || !placement.shardsOf(node).isEmpty())
+                .count();
     }
 }

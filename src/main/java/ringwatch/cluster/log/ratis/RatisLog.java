@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -198,6 +199,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public boolean hasRemembered() {
         return context.witness().isStored();
+    }
+
+    @Override
+    public OptionalLong progress() {
+        var running = keeper.replica();
+        return running == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(running.log().getFlushIndex());
     }
 
     @Override
