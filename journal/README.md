@@ -127,6 +127,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)
 - [The resend of a saved `unflag_mule` got 404](bug-a-resent-unflag-got-404.md)
 - [A restore brought back revoked tokens, and did not say so](bug-a-restore-revived-tokens-unsaid.md)
+- [A shorter retention needed room before it gave any](bug-a-retention-needed-room-first.md)
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
 - [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
 - [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
@@ -136,6 +137,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A start of all nodes waits for a dead member (open)](bug-a-start-waits-for-a-dead-member.md)
 - [A short stall early in a load passed for a surge](bug-an-early-stall-passed-for-a-surge.md)
 - [During an import of flags, an analyst was told that a colleague had acted](bug-an-import-passed-for-a-colleague.md)
+- [A peer's old disk could vouch for files that were then deleted](bug-an-old-disk-vouched-for-a-copy.md)
 - [An outage in which the log kept its leader counted as age](bug-an-outage-counted-as-age.md)
 - [After the upgrade, `audit` called a sound cluster broken](bug-audit-after-an-upgrade.md)
 - [One line with the payee `N/A` timed out the good lines of its request](bug-bad-line-timed-out-its-neighbours.md)
@@ -166,6 +168,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A flag that a spreadsheet had rewritten landed on another account](bug-names-changed-by-spreadsheets.md)
 - [Names that are wrongly one or two, and flags that a changed file brings back](bug-names-that-cannot-be-mended.md)
 - [A lost node's copies went nowhere, or where they did not fit](bug-no-room-for-a-third-copy.md)
+- [`nodes add` started a node that was declared lost](bug-nodes-add-started-a-lost-node.md)
 - [Nodes that joined together got too few shards](bug-nodes-that-joined-together-got-too-few-shards.md)
 - [One old `facts/` folder gave wrong answers, and made three copies delete themselves](bug-old-facts-wiped-three-copies.md)
 - [In a stall, the resend of a transfer that 0.1.0 saved got 400](bug-old-resend-called-invalid.md)

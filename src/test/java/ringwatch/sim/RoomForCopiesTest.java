@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.files.Volume;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Retention;
 import ringwatch.pipeline.ingest.Outcome;
 
 /** Where a lost node's copies go when graph nodes, or their room, are scarce. */
@@ -140,6 +141,25 @@ class RoomForCopiesTest {
 
         assertThat(cluster.submit(healthy, cluster.world.harmless())).isInstanceOf(Outcome.Refused.class);
         cluster.healAndCheck();
+    }
+
+    @Test
+    void aRetentionOnANearlyFullDiskDoesNotRewriteAllRunsBeforeItDeletesAny() {
+        var cluster = SimulatedCluster.withSeed(1, Shape.FIVE_NODES.withShards(20));
+        var drive = cluster.hosts.getFirst().drive;
+        cluster.flood(400, ofSeconds(4));
+        cluster.runFor(ofSeconds(8));
+        int files = drive.disk.list().size();
+        drive.freeBytes = 1000;
+
+        cluster.retain(new Retention(7_000_000, Retention.FOREVER));
+
+        int most = files;
+        for (int i = 0; i < 500; i++) {
+            cluster.runFor(ofMillis(10));
+            most = Math.max(most, drive.disk.list().size());
+        }
+        assertThat(most).isBetween(files + 1, files + 2);
     }
 
     private static void awaitLoan(SimulatedCluster hub) {

@@ -47,7 +47,7 @@ final class AsideWatch {
         long fewest = IntStream.range(0, shards)
                 .filter(shard -> !hasOnDisk(own, shard))
                 .mapToLong(shard ->
-                        peers.stream().filter(peer -> hasOnDisk(peer, shard)).count())
+                        peers.stream().filter(peer -> vouchesFor(peer, shard)).count())
                 .min()
                 .orElse(0);
         lackedOneNanos = fewest < 1 ? nowNanos : lackedOneNanos;
@@ -82,6 +82,11 @@ final class AsideWatch {
         } catch (IOException e) {
             LOG.warn("Cannot delete the files that were set aside, which are no longer needed", e);
         }
+    }
+
+    /** Until it is ready, its checkpoint may be from an old disk, and of no use since the log was trimmed. */
+    private static boolean vouchesFor(NodeStatus peer, int shard) {
+        return peer.ready() && hasOnDisk(peer, shard);
     }
 
     private static boolean hasOnDisk(NodeStatus status, int shard) {

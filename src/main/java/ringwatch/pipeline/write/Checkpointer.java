@@ -29,6 +29,8 @@ public final class Checkpointer {
     /** Merges wait for a checkpoint to delete what they have replaced, before that fills the disk. */
     private static final long MAX_REPLACED_BYTES = 512 << 20;
 
+    private static final int FREE_BYTES_PER_REPLACED = 4;
+
     private static final long SOON_NANOS = Nanos.seconds(2);
 
     /** With no live transfer for this long, there is no check to spare. */
@@ -212,7 +214,11 @@ public final class Checkpointer {
     }
 
     private void merge() {
-        if (stores.edges().replacedBytes() >= MAX_REPLACED_BYTES) {
+        long replacedBytes = stores.edges().replacedBytes();
+        if (replacedBytes > disk.freeBytes() / FREE_BYTES_PER_REPLACED) {
+            // A retention rewrites every run, and is set just when the disk is nearly full.
+            wantedSoon = true;
+        } else if (replacedBytes >= MAX_REPLACED_BYTES) {
             if (quiet && stores.edges().recentBytes() == 0) {
                 wantedSoon = true;
             }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Member;
@@ -44,15 +45,20 @@ public final class LocalNodes {
 
     /** Starts each node that is not running, and returns when all are ready that still belong to the cluster. */
     public void up(Duration patience) throws IOException, InterruptedException {
+        up(_ -> true, patience);
+    }
+
+    /** The same for some nodes. The others may be down on purpose. */
+    void up(IntPredicate chosen, Duration patience) throws IOException, InterruptedException {
         try (var lock = FileChannel.open(folder.dir().resolve("up.lock"), CREATE, WRITE);
                 var _ = lock.lock()) {
             var started = new ArrayList<Started>();
             for (var claim : claims()) {
-                if (claim.process().isEmpty()) {
+                if (chosen.test(claim.id()) && claim.process().isEmpty()) {
                     started.add(start(claim));
                 }
             }
-            awaitReady(started, patience);
+            awaitReady(started, chosen, patience);
         }
     }
 
@@ -118,7 +124,8 @@ public final class LocalNodes {
         return new Started(claim, process, logStart);
     }
 
-    private void awaitReady(List<Started> started, Duration patience) throws IOException, InterruptedException {
+    private void awaitReady(List<Started> started, IntPredicate chosen, Duration patience)
+            throws IOException, InterruptedException {
         var survey = new StatusPoll(folder);
         long startNanos = System.nanoTime();
         for (var remindAt = REMIND_EVERY; ; Thread.sleep(POLL)) {
@@ -130,7 +137,8 @@ public final class LocalNodes {
                 }
             }
             var nodes = survey.take(ANSWER_PATIENCE);
-            var waiting = problems(nodes);
+            var waiting = problems(
+                    nodes.stream().filter(node -> chosen.test(node.id())).toList());
             if (waiting.isEmpty()) {
                 return;
             }

@@ -92,7 +92,8 @@ final class NodesCommand extends Printing {
             }
         }
         if (isLocal) {
-            new LocalNodes(folder, err()).up(START_PATIENCE);
+            new LocalNodes(folder, err())
+                    .up(id -> added.stream().anyMatch(member -> member.id() == id), START_PATIENCE);
         } else {
             HostSteps.print(folder, added, out());
         }

@@ -67,6 +67,13 @@ class AsideWatchTest {
     }
 
     @Test
+    void aPeerThatHasNotCaughtUpVouchesForNothing() {
+        var fromAnOldDisk = status("This node is behind the log", "", 0, 1);
+        freeForEdges = 0;
+        assertThat(isKeptAfter(600, FULL, fromAnOldDisk, fromAnOldDisk)).isTrue();
+    }
+
+    @Test
     void theFactsOwnVolumeCountsToo() {
         freeForEdges = Long.MAX_VALUE;
         freeForFacts = BYTES - 1;

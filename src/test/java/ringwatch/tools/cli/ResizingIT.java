@@ -12,6 +12,22 @@ import ringwatch.tools.command.NodeReport;
 
 class ResizingIT {
     @Test
+    void addingANodeStartsNoOther(@TempDir Path scratch) throws Exception {
+        try (var cluster = new LocalCluster(scratch, 6)) {
+            cluster.run("up", "--base-port", cluster.basePort()).succeeded();
+            cluster.kill(4);
+            cluster.run("nodes lost", 4).succeeded();
+
+            cluster.run("nodes add").succeeded();
+
+            assertThat(cluster.status())
+                    .filteredOn(node -> node.pid() == null)
+                    .map(NodeReport::id)
+                    .containsExactly(4);
+        }
+    }
+
+    @Test
     void aLocalClusterGrowsAndLosesItsLeaderUnderLoadAndStartsAgainAsItIs(@TempDir Path scratch) throws Exception {
         try (var cluster = new LocalCluster(scratch, 6)) {
             cluster.run("up", "--base-port", cluster.basePort()).succeeded();
