@@ -23,9 +23,19 @@ holds the event, and A can be late by any time. So they wait in the first run to
 | Commit on four, and on three only after noting that | The note is on A, B and C, and goes back with the disks of B and C |
 | Mark each disk as in use, or count its starts | A copy has the mark that the disk had at T |
 | Compare clocks | The time from T to the start is the same in both runs |
-| Seal the log on four members at a planned stop, and unseal it on four | It would be sound, but helps only after a stop that all members agree on, which is a new protocol. Not built |
 
 A cure needs something that cannot be put back with a disk, or a word from outside. `nodes lost` is that word.
+
+**After a planned stop.** A third developer (a model) worked through three kinds of seal on paper, and built none. Each time B to E start, and A is late with the only copy of an event.
+
+| The four go on if | What happens |
+| --- | --- |
+| Each has marked its disk at a clean stop | B and C are stopped, copied and started again, one after the other, as for a backup of their machines. D and E stop cleanly. A, B and C save the event, and stop. B and C are put back. All four show a mark, and the event is lost |
+| That, and none has been seen to start since its mark. The three who vouch for a start note it on disk | This holds while the seats stand still, since one of the three is D or E. But let F have D's seat, and E be down. D passes the guard as a newcomer. B and C restart, noted by A, F and each other. The seat moves from F to D, and the first story goes on. No disk in reach knows of the restarts |
+| All four show the same numbered seal, and nothing is committed until four have broken it on disk | Sound. Of four that broke it, one is at most late and two put back, so one in reach shows a later state. That holds for a disk that goes back to an earlier seal too, and an empty one shows no seal |
+
+The last needs four members to stop at the same entry. But nodes are stopped one by one, and the cluster must go on saving after the first two, so no more than three share the last entry.
+It would take a new command that freezes the log before the stop: an operator's word beforehand, in place of `nodes lost` afterwards. The second might be mended by handing the notes on with each move of a seat. We have no proof of that.
 
 **Tests.** `OldDisksTest.fourMembersGoOnByThemselvesAfterAllHaveStopped` is the first run, marked as expected to fail.
 `aClusterThatStartsTogetherWaitsForTheLateHolderOfAnEntry` with two old disks is the second, which a cure must keep passing.
