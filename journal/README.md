@@ -193,6 +193,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`submit` ignored its options for NDJSON and XML](bug-submit-ignored-its-options.md)
 - [Over a slow link the Java client took healthy nodes for frozen](bug-the-client-floods-a-slow-link.md)
 - [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
+- [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
+- [A changed file undid later changes](bug-a-changed-file-undid-later-changes.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)
 - [Trails that met at one account were tried in pairs, in one step](bug-trails-joined-in-pairs.md)
 - [Two changes of the retention at once undid each other](bug-two-changes-of-retention-undid-each-other.md)

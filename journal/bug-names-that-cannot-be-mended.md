@@ -8,4 +8,3 @@
 | An account in two Unicode forms is two | `NamesTest` | Stored accounts would have to be respelt, and the upgrade that does so runs only once, from 0.1.0. Refusing one form would refuse a stored account's payments |
 | A padded customer is another | `NamesTest` | Customers' ids compare exactly. One that is stored with its padding would lose its identifiers and other accounts |
 | `+44 (0)20…` is not `+44 20…` | `NamesTest` | It is stored as `+44020…`, with no brackets. New rows would no longer meet that, and in Italy such a zero is part of the number |
-| A changed `flags.csv` sets removed flags again | `ImporterTest` | Such a row may be left over, or a new report of the same mule, and the bytes are the same. To drop it could approve a payment to a mule, while to keep it holds one for an analyst |

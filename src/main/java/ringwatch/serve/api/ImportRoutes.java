@@ -22,8 +22,16 @@ final class ImportRoutes {
     }
 
     void addTo(Routes routes) {
+        routes.add("POST", "/v1/imports", Access.ADMIN, this::compare);
         routes.add("GET", "/v1/imports/{digest}", Access.ADMIN, this::savedChunks);
         routes.add("PUT", "/v1/imports/{digest}/{chunk}", Access.ADMIN, this::load);
+    }
+
+    private CompletionStage<Reply> compare(Call call) {
+        return names.ofEvents(
+                call,
+                eventsOf(call),
+                stored -> call.read(service.results().replacedAmong(stored), rows -> numbers("replaced", rows)));
     }
 
     private CompletionStage<Reply> savedChunks(Call call) {
@@ -34,6 +42,10 @@ final class ImportRoutes {
         // Every node's ledger keeps a bit for each number up to a file's highest, for ever.
         var chunk = new Chunk(
                 digest(call), Integer.parseInt(matching(call, "chunk", "[0-9]{1,6}", "a number of 1 to 6 digits")));
+        return names.ofEvents(call, eventsOf(call), stored -> save(call, chunk, stored));
+    }
+
+    private List<Event> eventsOf(Call call) {
         var body = call.body().take();
         // Whatever type the body claims, it has to fit in one entry of the log.
         BodyType.BINARY.checkSize(body.length);
@@ -42,7 +54,7 @@ final class ImportRoutes {
         if (events.size() > Intake.MAX_EVENTS) {
             throw new Problem(413, "body: got over " + Intake.MAX_EVENTS + " rows. Send them in several chunks");
         }
-        return names.ofEvents(call, events, stored -> save(call, chunk, stored));
+        return events;
     }
 
     private CompletionStage<Reply> save(Call call, Chunk chunk, List<Event> events) {

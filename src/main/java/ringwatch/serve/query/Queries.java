@@ -113,4 +113,10 @@ public final class Queries implements Results {
     public CompletableFuture<Read<List<Integer>>> loadedChunks(String fileDigest) {
         return inquiries.ofLedger(ledger -> ledger.chunksOf(fileDigest));
     }
+
+    @Override
+    public CompletableFuture<Read<List<Integer>>> replacedAmong(List<Event> events) {
+        return inquiries.ofShards((moment, reads, done) -> accounts.findReplaced(
+                events, moment.lastPosition(), reads, found -> done.accept(new Read.Found<>(found))));
+    }
 }

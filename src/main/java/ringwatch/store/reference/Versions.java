@@ -106,6 +106,19 @@ final class Versions {
         return new EventPage(events, next[0]);
     }
 
+    /** Whether, as of a fact's position, its topic once had its value and has another now. */
+    boolean wasReplaced(FactStore.Fact fact) {
+        var stem = Arrays.copyOf(fact.key(), fact.key().length - Long.BYTES);
+        int[] newer = {0};
+        boolean[] had = {false};
+        facts.scan(fact.shard(), Table.REFERENCE, stem, fact.key(), (_, value) -> {
+            had[0] = Arrays.equals(value, fact.value());
+            newer[0] += had[0] ? 0 : 1;
+            return !had[0];
+        });
+        return had[0] && newer[0] > 0;
+    }
+
     static Topic topicOf(byte[] key) {
         var in = new Input(key);
         var _ = OWNER.read(in);

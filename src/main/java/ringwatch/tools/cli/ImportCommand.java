@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.base.input.EventParser;
 import ringwatch.tools.command.DirOption;
@@ -19,6 +20,11 @@ final class ImportCommand extends Printing implements Callable<Integer> {
     @Mixin
     private FileOptions files = new FileOptions();
 
+    @Option(
+            names = "--overwrite",
+            description = "Also save a new file's rows that bring back what has been changed or removed.")
+    private boolean overwrite;
+
     @Parameters(paramLabel = "DATASET", description = "A folder of CSV files, plain or .gz.")
     private Path dataSet = Path.of("");
 
@@ -28,7 +34,7 @@ final class ImportCommand extends Printing implements Callable<Integer> {
         var parser = new EventParser(config.currency(), config.zone());
         try (var client = dir.connect()) {
             return new Importer(client, parser, new ImportProgress(out(), err()))
-                            .load(dataSet, files.options(config.currency()))
+                            .load(dataSet, files.options(config.currency()), overwrite)
                     ? 0
                     : 1;
         }

@@ -178,7 +178,7 @@ public final class ChunkLoader {
         };
     }
 
-    private static List<Integer> numbers(Reply reply, String field) {
+    static List<Integer> numbers(Reply reply, String field) {
         return reply.orThrow()
                 .json()
                 .required(field)

@@ -35,8 +35,12 @@ public final class Importer {
         this.listener = listener;
     }
 
-    /** Returns when all that can be saved is, and tells whether that was everything. */
-    public boolean load(Path dataSet, ReadOptions options) throws IOException {
+    /**
+     * Returns when all that can be saved is, and tells whether that was everything.
+     *
+     * @param overwrites a new file may bring back what has been changed or removed
+     */
+    public boolean load(Path dataSet, ReadOptions options, boolean overwrites) throws IOException {
         var folder = new DataSetFolder(dataSet);
         folder.unread()
                 .forEach(file -> listener.problem(BadInput.shown(String.valueOf(file.getFileName()))
@@ -60,7 +64,7 @@ public final class Importer {
             Table.requireMapped(options, tables);
         }
         for (var table : tables) {
-            clean &= new TableImport(client, parser, listener, table).run();
+            clean &= new TableImport(client, parser, listener, table).run(overwrites);
         }
         return clean;
     }

@@ -31,6 +31,10 @@ final class TableImport {
     private static final String UNKNOWN = "an earlier import of this file may have left this row out, and it is not in"
             + " force. Unless it was changed, removed or forgotten since, import it in a new file";
 
+    private static final String STALE =
+            "the cluster had this before, and it has been changed or removed since. Take it out"
+                    + " of the file, or give --overwrite to save it again";
+
     /** A chunk's valid rows, with their lines, and the causes of the others by line. */
     private record Parsed(List<Event> events, List<Long> lines, SortedMap<Long, String> problems) {
         Parsed(SortedMap<Long, String> problems) {
@@ -56,8 +60,8 @@ final class TableImport {
         this.table = table;
     }
 
-    /** Tells whether every row is saved. */
-    boolean run() throws IOException {
+    /** Tells whether every row is saved. If it {@code overwrites}, so are {@link StaleRows}. */
+    boolean run(boolean overwrites) throws IOException {
         var path = table.file().path();
         listener.started(path, Files.size(path));
         table.notes().forEach(listener::problem);
@@ -67,15 +71,42 @@ final class TableImport {
                         Stream.of(own), digests.others().stream().map(digest -> new ChunkLoader(client, digest)))
                 .max(Comparator.comparingInt(it -> it.savedEarlier().size()))
                 .orElseThrow();
-        var stopped =
-                loader.equals(own) ? loadAll(own) : resume(loader, new ChunkLoader(client, digests.own() + "-rest"));
+        boolean mayBeStale = !overwrites && loader.savedEarlier().isEmpty() && table.kind() != FileKind.HISTORY;
+        var stale = mayBeStale ? findStale() : Set.<Event>of();
+        // Chunks that lack the stale rows have a name of their own, so a later run names those rows again, or
+        // overwrites.
+        var stopped = loader.equals(own)
+                ? loadAll(stale.isEmpty() ? own : new ChunkLoader(client, digests.own() + "-fresh"), stale)
+                : resume(loader, new ChunkLoader(client, digests.own() + "-rest"));
         stopped.ifPresent(listener::problem);
         listener.finished(path, tally);
         return stopped.isEmpty() && tally.bad() == 0;
     }
 
-    private Optional<String> loadAll(ChunkLoader loader) throws IOException {
-        return pass(loader, (rows, _) -> loader.add(() -> part(parse(rows.stream()))));
+    private Set<Event> findStale() throws IOException {
+        var stale = new StaleRows(client);
+        // The reading that counts stops at the same place, and says why.
+        var _ = read((rows, _) -> stale.add(() -> parse(rows.stream()).events));
+        return stale.finish();
+    }
+
+    private Optional<String> loadAll(ChunkLoader loader, Set<Event> stale) throws IOException {
+        return pass(loader, (rows, _) -> loader.add(() -> part(without(stale, parse(rows.stream())))));
+    }
+
+    private static Parsed without(Set<Event> stale, Parsed all) {
+        if (stale.isEmpty()) {
+            return all;
+        }
+        var fresh = new Parsed(all.problems);
+        for (int i = 0; i < all.events.size(); i++) {
+            if (stale.contains(StaleRows.subjectOf(all.events.get(i)))) {
+                fresh.problems.put(all.lines.get(i), STALE);
+            } else {
+                fresh.add(all.events.get(i), all.lines.get(i));
+            }
+        }
+        return fresh;
     }
 
     private Optional<String> resume(ChunkLoader begun, ChunkLoader rest) throws IOException {
@@ -112,8 +143,14 @@ final class TableImport {
         return missing;
     }
 
-    /** Hands over each chunk's rows with its number, and waits for the loader. Gives the cause if reading stopped early. */
     private Optional<String> pass(ChunkLoader loader, ObjIntConsumer<List<Table.Row>> each) throws IOException {
+        var stopped = read(each);
+        loader.finish();
+        return stopped;
+    }
+
+    /** Hands over each chunk's rows with its number. Gives the cause if reading stopped early. */
+    private Optional<String> read(ObjIntConsumer<List<Table.Row>> each) throws IOException {
         var chunk = new ArrayList<Table.Row>();
         var stopped = Optional.<String>empty();
         try (var rows = table.rows()) {
@@ -136,7 +173,6 @@ final class TableImport {
                             ? ""
                             : ". Nothing from line " + chunk.getFirst().line() + " on is loaded"));
         }
-        loader.finish();
         return stopped;
     }
 

@@ -152,6 +152,13 @@ class CallsTest {
 
         assertThat(put(chunk(new Event.HighRisk("IR", false))).ok()).isEqualTo(tree("{'conflicts':[3]}"));
         assertThat(admin.get("/v1/imports/abc").ok()).isEqualTo(tree("{'chunks':[0,2]}"));
+        assertThat(admin.send(
+                                "POST",
+                                "/v1/imports",
+                                chunk(new Event.HighRisk("IR", false)),
+                                request -> request.header("Content-Type", "application/octet-stream"))
+                        .ok())
+                .isEqualTo(tree("{'replaced':[0]}"));
     }
 
     @Test

@@ -245,6 +245,11 @@ class FakeService implements Service, Intake, Results {
         return found(List.of(0, 2));
     }
 
+    @Override
+    public CompletableFuture<Read<List<Integer>>> replacedAmong(List<Event> events) {
+        return found(List.of(events.size() - 1));
+    }
+
     private static <T> CompletableFuture<Read<T>> found(T value) {
         return completedFuture(new Read.Found<>(value));
     }

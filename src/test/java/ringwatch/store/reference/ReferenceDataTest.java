@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -88,6 +90,33 @@ class ReferenceDataTest {
     @Test
     void aLookupOfAnUnknownAccountIsEmpty() {
         assertThat(lookUp(ACCOUNT, 0)).isEqualTo(new AccountView(ACCOUNT, null, List.of(), List.of()));
+    }
+
+    @Test
+    void anEventWasReplacedOnlyWhileAnotherHasTakenItsPlace() {
+        var lookup = new AccountLookup(keys, graph.edges(), graph.facts());
+        graph.serve(lookup::serve);
+        var phone = Name.of("phone:1");
+        IntFunction<List<Event>> version = n -> List.of(
+                new Event.Account(ACCOUNT, ANN, n == 0 ? "Alpha" : "Beta", null),
+                new Event.Identifier(ANN, phone, n == 1),
+                new Event.Flagged(ACCOUNT, Flag.MULE, n == 1),
+                new Event.Flagged(ACCOUNT, Flag.EXEMPT_ACCOUNT, n == 0),
+                new Event.Flagged(phone, Flag.EXEMPT_IDENTIFIER, n == 1),
+                new Event.HighRisk("IR", n == 1));
+        var both = Stream.concat(version.apply(0).stream(), version.apply(1).stream())
+                .toList();
+        Stream.of(0, 1, 0).flatMap(n -> version.apply(n).stream()).forEach(graph::save);
+        var found = new ArrayList<List<Integer>>();
+
+        for (long position : List.of(0, 6, 12, 18)) {
+            lookup.findReplaced(both, position, graph.reads(), found::add);
+            while (found.size() <= position / 6) {
+                assertThat(graph.reads().runRound()).isTrue();
+            }
+        }
+
+        assertThat(found).containsExactly(List.of(), List.of(), List.of(0, 1, 2, 3, 4, 5), List.of(6, 7, 8, 9, 10, 11));
     }
 
     private AccountView lookUp(Name account, long position) {

@@ -90,6 +90,13 @@ class CommandsIT {
 
         assertThat(second.err()).isEqualTo(first.err());
         assertThat(get("/v1/accounts/IA").toString()).doesNotContain("mule");
+
+        write("flags.csv", "subject,flag\nIB,mule\nIA,mule\n");
+        assertThat(cluster.run("import", files).err()).contains("flags.csv:3: ", "--overwrite");
+        assertThat(get("/v1/accounts/IA").toString()).doesNotContain("mule");
+        assertThat(get("/v1/accounts/IB").toString()).contains("mule");
+        cluster.run("import", "--overwrite", files);
+        assertThat(get("/v1/accounts/IA").toString()).contains("mule");
     }
 
     @Test

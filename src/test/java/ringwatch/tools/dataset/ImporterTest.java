@@ -21,11 +21,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import ringwatch.KnownBug;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Digests;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
 import ringwatch.client.FakeNode;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.dataset.Importer.Tally;
@@ -42,6 +43,7 @@ class ImporterTest {
     private final Map<String, Set<Integer>> chunks = new ConcurrentHashMap<>();
     private final Map<String, String> readable = new ConcurrentHashMap<>();
     private final List<Event> saved = new CopyOnWriteArrayList<>();
+    private final List<Event> replaced = new CopyOnWriteArrayList<>();
     private final FakeNode node = new FakeNode(this::serve);
     private final List<String> problems = new ArrayList<>();
     private final List<Tally> tallies = new ArrayList<>();
@@ -156,16 +158,37 @@ class ImporterTest {
     }
 
     @Test
-    @KnownBug("a changed flags.csv sets all its flags again, also those that were removed since it was last imported")
-    void aChangedFileSavesOnlyItsNewRows() throws IOException {
+    void aChangedFileBringsBackNothingThatWasRemovedUntilTheUserSaysSo() throws IOException {
         Files.writeString(dir.resolve("flags.csv"), "subject,flag\nA,mule\n");
         load(ReadOptions.NONE);
-        saved.clear();
-
+        replaced.add(saved.removeFirst());
         Files.writeString(dir.resolve("flags.csv"), "subject,flag\nA,mule\nB,mule\n");
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(saved).containsExactly(new Event.Flagged(Name.of("B"), Flag.MULE, false));
+        assertThat(problems).hasSize(2).allMatch(it -> it.contains("flags.csv:2: ") && it.contains("--overwrite"));
+        assertThat(load(ReadOptions.NONE, true)).isTrue();
+        assertThat(saved).containsAll(replaced);
+        assertThat(load(ReadOptions.NONE)).isTrue();
+    }
+
+    @Test
+    void anAccountsLastRowSaysWhetherTheFileWouldSetItBack() throws IOException {
+        var others = "X,x\n".repeat(ChunkLoader.CHUNK_EVENTS);
+        Files.writeString(dir.resolve("accounts.csv"), "account,customer\nA,old\nB,new\n" + others + "A,new\nB,old\n");
+        replaced.add(new Event.Account(Name.of("A"), Name.of("old"), null, null));
+        replaced.add(new Event.Account(Name.of("B"), Name.of("old"), null, null));
+
         load(ReadOptions.NONE);
 
-        assertThat(saved).hasSize(1);
+        assertThat(saved)
+                .map(event -> (Event.Account) event)
+                .map(row -> row.account() + " " + row.customer())
+                .filteredOn(row -> !row.startsWith("X"))
+                .containsExactly("A old", "A new");
+        assertThat(problems).hasSize(2);
     }
 
     private static String row(String id, String rest) {
@@ -199,6 +222,10 @@ class ImporterTest {
     }
 
     private boolean load(ReadOptions options) throws IOException {
+        return load(options, false);
+    }
+
+    private boolean load(ReadOptions options, boolean overwrites) throws IOException {
         var listener = new Importer.Listener() {
             @Override
             public void started(Path file, long bytes) {}
@@ -218,7 +245,7 @@ class ImporterTest {
         };
         try (var client = new RingwatchClient(FakeNode.settings(node))) {
             return new Importer(client, new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC), listener)
-                    .load(dir, options);
+                    .load(dir, options, overwrites);
         }
     }
 
@@ -229,6 +256,10 @@ class ImporterTest {
             call.answer(200, "{\"records_forgotten_through\":" + forgottenThrough + "}");
         } else if (!steps[2].equals("imports")) {
             call.answer(readable.containsKey(path) ? 200 : 404, readable.getOrDefault(path, "{}"));
+        } else if (steps.length == 3) {
+            var events = ImportChunk.decodeChecked(call.body().getBytes()).events();
+            var found = IntStream.range(0, events.size()).filter(i -> replaced.contains(events.get(i)));
+            call.answer(200, "{\"replaced\":" + found.boxed().toList() + "}");
         } else if (steps.length == 4) {
             call.answer(200, "{\"chunks\":" + chunksOf(steps[3]) + "}");
         } else {
