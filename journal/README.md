@@ -111,6 +111,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 - [A caller in a port's first moment could end its node](bug-a-caller-in-a-ports-first-moment.md)
 - [A change that the network held up undid a newer one, though its sender did as the manual said](bug-a-change-held-up-in-the-network.md)
+- [A changed file undid later changes](bug-a-changed-file-undid-later-changes.md)
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](bug-a-cheap-ring-behind-hard-searches.md)
 - [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
 - [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
@@ -166,7 +167,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node that was given another's data folder dropped its shards](bug-mixed-up-folders-lost-shards.md)
 - [One bank's costly mule checks got all banks refused](bug-mule-checks-counted-against-nobody.md)
 - [A flag that a spreadsheet had rewritten landed on another account](bug-names-changed-by-spreadsheets.md)
-- [Names that are wrongly one or two, and flags that a changed file brings back](bug-names-that-cannot-be-mended.md)
+- [Names that are wrongly one, and why they stay](bug-names-that-cannot-be-mended.md)
 - [A lost node's copies went nowhere, or where they did not fit](bug-no-room-for-a-third-copy.md)
 - [`nodes add` started a node that was declared lost](bug-nodes-add-started-a-lost-node.md)
 - [Nodes that joined together got too few shards](bug-nodes-that-joined-together-got-too-few-shards.md)
@@ -193,9 +194,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`submit` ignored its options for NDJSON and XML](bug-submit-ignored-its-options.md)
 - [Over a slow link the Java client took healthy nodes for frozen](bug-the-client-floods-a-slow-link.md)
 - [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
-- [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
-- [A changed file undid later changes](bug-a-changed-file-undid-later-changes.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)
 - [Trails that met at one account were tried in pairs, in one step](bug-trails-joined-in-pairs.md)
 - [Two changes of the retention at once undid each other](bug-two-changes-of-retention-undid-each-other.md)
+- [Unicode forms, `(0)` in a phone, and padded customers](bug-unicode-forms-trunk-zeros-and-padded-customers.md)
 - [`up` waited for a node that had left](bug-up-waited-for-a-node-that-had-left.md)

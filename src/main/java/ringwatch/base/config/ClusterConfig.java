@@ -73,6 +73,10 @@ public record ClusterConfig(
         this(id, keySeed, shards, currency, zone, members, adminTokenHash, rebuildAfter, null);
     }
 
+    public boolean mayHaveOldNames() {
+        return !Boolean.TRUE.equals(currentNamesOnly);
+    }
+
     public List<Member> firstSeats() {
         return members.subList(0, LOG_SEATS);
     }

@@ -86,12 +86,7 @@ public final class ClusterFolder {
     /** Comes last, so that a crash leaves either a whole cluster or none. */
     public void complete(ClusterConfig config, boolean tls) {
         // A backup does not say which release stored its names.
-        write(new ConfigFile.Settings(tls, config, config.restoredFrom() != null));
-    }
-
-    /** False only if all of the cluster's data was saved by a release after 0.1.0. */
-    public boolean mayHaveOldNames() {
-        return !Boolean.FALSE.equals(settings().oldNames());
+        write(new ConfigFile.Settings(tls, config));
     }
 
     private void write(ConfigFile.Settings next) {
@@ -179,7 +174,7 @@ public final class ClusterFolder {
         var old = settings();
         var token = Tokens.create();
         writeToken(token);
-        write(new ConfigFile.Settings(old.tls(), old.cluster().withAdminTokenHash(Tokens.hash(token)), old.oldNames()));
+        write(new ConfigFile.Settings(old.tls(), old.cluster().withAdminTokenHash(Tokens.hash(token))));
         settings = null;
     }
 

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Member;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -28,13 +27,8 @@ final class ConfigFile {
         return (file.toPrettyString() + "\n").getBytes(UTF_8);
     }
 
-    /**
-     * What the file holds.
-     *
-     * @param oldNames whether names may be stored as release 0.1.0 spelt them. That release left it out
-     */
-    record Settings(
-            boolean tls, ClusterConfig cluster, @Nullable Boolean oldNames) {}
+    /** What the file holds. */
+    record Settings(boolean tls, ClusterConfig cluster) {}
 
     /** The members, when they are no longer those of the settings. */
     record Roster(List<Member> members) {}

@@ -14,8 +14,9 @@ public final class Accounts {
 
     private Accounts() {}
 
-    /** An IBAN loses its dashes, its dots and a bank's id before it. A head office's BIC loses its {@code XXX}. */
-    static String spelling(String id) {
+    /** In Unicode's composed form. An IBAN loses its dashes, its dots and a bank's id before it, a head office's BIC its {@code XXX}. */
+    static String spelling(String given) {
+        var id = Names.composed(given);
         int colon = id.lastIndexOf(':');
         var iban = ibanFrom(id, colon + 1);
         if (!iban.isEmpty()) {

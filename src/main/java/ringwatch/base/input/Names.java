@@ -21,6 +21,14 @@ public final class Names {
 
     private static final Pattern ROUNDED_PHONE = Pattern.compile("\\+?\\d[\\d,]*e\\+?\\d+");
 
+    /**
+     * A country's code and the zero that is dialled only within it, as in {@code +44 (0)20}. No number in these countries starts
+     * with a zero of its own, as Italy's do. Stored names depend on the list, so a longer one needs an upgrade that respells.
+     */
+    private static final Pattern TRUNK_ZERO =
+            Pattern.compile("^(phone:\\+(?:2[07]|3[0-3]|4[013469]|5[145]|6[0-46]|8[1246]|9[0-248]"
+                    + "|21[23]|23[34]|25[456]|26[03]|35[3589]|38[0156]|421|880|886|96[126]|97[12]))0(?=[1-9])");
+
     /** What a form is filled with, and what a device reports in place of its id. */
     private static final Pattern ZEROS = Pattern.compile("phone:\\+?0*|\\w+:(?:0[ .:-]?){4}[0 .:-]*");
 
@@ -112,9 +120,11 @@ public final class Names {
         return withPlus(composed(name.toString()));
     }
 
-    /** Writes a phone's international prefix one way, and leaves any other identifier as it is. */
+    /** Writes a phone's international prefix one way, with no zero after it that is not dialled, and leaves any other identifier as it is. */
     static String withPlus(String identifier) {
-        return identifier.startsWith("phone:00") ? "phone:+" + identifier.substring("phone:00".length()) : identifier;
+        var plus =
+                identifier.startsWith("phone:00") ? "phone:+" + identifier.substring("phone:00".length()) : identifier;
+        return TRUNK_ZERO.matcher(plus).replaceFirst("$1");
     }
 
     /** Takes an identifier in its normal form, in which a rounded phone has lost its point. */
@@ -128,8 +138,13 @@ public final class Names {
     }
 
     /** A letter and its accent may be one character or two, depending on the system that wrote them. */
-    private static String composed(String text) {
-        return Normalizer.normalize(text, Normalizer.Form.NFC);
+    static String composed(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) > '~') {
+                return Normalizer.normalize(text, Normalizer.Form.NFC);
+            }
+        }
+        return text;
     }
 
     /** Takes the identifier as one text, {@code kind:value}. */

@@ -6,7 +6,7 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 
-/** Turns what release 0.1.0 made of an input into what is made of it today. Doing so twice changes nothing. */
+/** Turns what an earlier release made of an input into what is made of it today. Doing so twice changes nothing. */
 public final class OldNames {
     private OldNames() {}
 

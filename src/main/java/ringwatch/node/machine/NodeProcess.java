@@ -99,7 +99,7 @@ public final class NodeProcess {
             while (true) {
                 var aside = new AsideWatch(graph.aside, Volume::of, config.shards(), System.nanoTime());
                 var end = serve(aside, onFailure -> {
-                    if (folder.mayHaveOldNames()) {
+                    if (config.mayHaveOldNames()) {
                         respell(graph.folder);
                     }
                     return new RealMachine(

@@ -26,13 +26,17 @@ final class Findings {
 
     private static final int PAGE_EVENTS = 4096;
     private static final Codec<Action> ACTION = Codec.of(Action.class);
-    private static final Sealed<Index> INDEX = new Sealed<>(Index.class, 1);
+
+    /** The format rises with each release that spells names anew, so that a node searches again. */
+    private static final Sealed<Index> INDEX = new Sealed<>(Index.class, 2);
+
+    private static final Sealed<Index> EARLIER_INDEX = new Sealed<>(Index.class, 1);
     private static final Sealed<Page> PAGE = new Sealed<>(Page.class, 1);
 
     /** How far this node's upgrade has come. The order is part of the stored format. */
     enum Stage {
         SEARCHING,
-        /** All shards are listed, and the checkpoint is past the last entry that 0.1.0 wrote. */
+        /** All shards are listed, and the checkpoint is past the last entry that an earlier release wrote. */
         LISTED,
         DONE
     }
@@ -51,11 +55,23 @@ final class Findings {
     Findings(Disk disk) {
         this.disk = disk;
         disk.read(FILE)
+                .filter(bytes -> !isOfEarlierUpgrade(bytes))
                 .map(bytes -> INDEX.open(bytes).orElseThrow(() -> damaged(FILE)))
                 .ifPresent(index -> {
                     stage = index.stage;
                     index.listings.forEach(listing -> listings.put(listing.shard, listing));
                 });
+    }
+
+    /** Stores that it left half rewritten would hide some old names from a new search. */
+    private static boolean isOfEarlierUpgrade(byte[] bytes) {
+        if (!EARLIER_INDEX.isOf(bytes)) {
+            return false;
+        } else if (EARLIER_INDEX.open(bytes).orElseThrow(() -> damaged(FILE)).stage == Stage.LISTED) {
+            throw new IllegalStateException("An earlier release has not finished respelling this node's names."
+                    + " Start the node with that release until it is ready, or empty its folder");
+        }
+        return true;
     }
 
     Stage stage() {

@@ -89,9 +89,9 @@ final class NameSearch {
         return findings;
     }
 
-    /** The given shards must hold every event that 0.1.0 saved, as it spelt them. */
+    /** The given shards must hold every event that earlier releases saved, as they spelt them. */
     void start(BitSet ownShards, long announcedThrough, Runnable whenListed) {
-        LOG.info("Looking for names that release 0.1.0 spelt in another way. This is done once");
+        LOG.info("Looking for names that an earlier release spelt in another way. This is done once");
         this.whenListed = whenListed;
         // Each copy goes in an order of its own, so that the three share the work.
         var shards = ownShards.stream().boxed().collect(Collectors.toList());

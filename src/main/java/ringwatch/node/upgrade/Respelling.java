@@ -93,7 +93,7 @@ public final class Respelling {
                 .writeTo(disk, facts);
         edges.onCheckpointed();
         findings.reach(Stage.DONE);
-        LOG.info("Respelt the names in {} events that release 0.1.0 stored", events[0]);
+        LOG.info("Respelt the names in {} events that an earlier release stored", events[0]);
     }
 
     private void rewriteFacts(List<Saved> page) {

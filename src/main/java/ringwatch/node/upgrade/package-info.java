@@ -1,5 +1,5 @@
 /**
- * Brings the names that release 0.1.0 stored to today's spelling, once. A name decides its shard, so a node needs what the
+ * Brings the names that earlier releases stored to today's spelling, once. A name decides its shard, so a node needs what the
  * other shards hold: first all nodes list the events with old names and exchange the lists ({@link
  * ringwatch.node.upgrade.NameSearch}), and then each rewrites its own stores ({@link ringwatch.node.upgrade.Respelling}). Until it
  * has, a node's copies answer nothing, so no check meets two spellings. Rows and alerts are not touched.

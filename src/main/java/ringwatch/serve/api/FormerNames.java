@@ -32,7 +32,7 @@ final class FormerNames {
 
     FormerNames(ClusterConfig config, Service service) {
         this.service = service;
-        this.mayHaveAny = !Boolean.TRUE.equals(config.currentNamesOnly());
+        this.mayHaveAny = config.mayHaveOldNames();
     }
 
     /** Whether an earlier release may have stored anything in this cluster. */

@@ -33,7 +33,9 @@ final class NameCells {
 
     /** Also looks at each part of {@code bank:branch:number}. A colon in an id or an identifier's value may be that of a time or a version. */
     static void requireUnchanged(String column, String cell) {
-        if (!mayBeChanged(cell)) {
+        if (column.equals("customer") && isPadded(cell)) {
+            throw new BadInput(column, cell, "no spaces around it, with which it would be another customer");
+        } else if (!mayBeChanged(cell)) {
             return;
         }
         int sides = column.equals("id") || column.equals("value")
@@ -63,6 +65,11 @@ final class NameCells {
             }
         }
         return cells.stream().noneMatch(isNone);
+    }
+
+    /** What stands for no customer is absent, with any padding. */
+    private static boolean isPadded(String cell) {
+        return NonValues.unpadded(cell).length() < cell.length() && !NonValues.isNoDetail(cell);
     }
 
     /** Spares nearly every row the patterns. */

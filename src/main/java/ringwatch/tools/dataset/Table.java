@@ -259,7 +259,7 @@ final class Table {
                 return "";
             } else if (NameCells.isName(name) && !cell("remove").strip().equalsIgnoreCase("true")) {
                 for (var cell : parts == null ? List.of(text) : parts) {
-                    NameCells.requireUnchanged(name, cell);
+                    NameCells.requireUnchanged(name, parts == null ? cell : cell.strip());
                 }
                 if (text.startsWith("\"") && quotes.equals(Optional.of(Quotes.NONE))) {
                     throw new BadInput(name, text, "no quote before it, since quotes are read as text");

@@ -1,6 +1,7 @@
 package ringwatch.node.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.ledger.BatchId;
 import ringwatch.cluster.ledger.Clusters;
 import ringwatch.cluster.ledger.LedgerState;
@@ -182,6 +184,22 @@ class RespellingTest {
                     .map(account -> node.isMule(account, events.size()))
                     .containsExactly(true, true, false, false, false);
         }
+    }
+
+    @Test
+    void aNodeThatAnEarlierReleaseRespeltSearchesAgainUnlessThatWasCutShort() {
+        record Index(Findings.Stage stage, List<Findings.Listing> listings) {}
+        var earlier = new Sealed<>(Index.class, 1);
+        var listings = List.of(new Findings.Listing(0, 0, 5));
+        var disk = new MemoryDisk();
+
+        disk.replace(Findings.FILE, earlier.seal(new Index(Findings.Stage.LISTED, listings)));
+        assertThatThrownBy(() -> Respelling.prepare(disk)).hasMessageContaining("with that release");
+        disk.replace(Findings.FILE, earlier.seal(new Index(Findings.Stage.DONE, listings)));
+        assertThat(Respelling.prepare(disk)).isFalse();
+
+        assertThat(new Findings(disk).stage()).isEqualTo(Findings.Stage.SEARCHING);
+        assertThat(new Findings(disk).listings()).isEmpty();
     }
 
     private static Event event(Random random, long number) {

@@ -13,7 +13,7 @@ import ringwatch.client.Call;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Opens what release 0.1.0 stored under names that are now spelt another way. {@link StoredMishaps} tells the story. */
+/** Opens what earlier releases stored under names that are now spelt another way. {@link StoredMishaps} tells 0.1.0's story. */
 class OldNamesIT {
     private static final Path ARCHIVE = Path.of("src/test/resources/stored/0.1.0-spellings.tar.gz");
 
@@ -55,6 +55,25 @@ class OldNamesIT {
     void itsBackupRestoresRespelt() throws Exception {
         try (var cluster = LocalCluster.up(folder.resolve("restored"), 5, "--restore", folder.resolve("backup"))) {
             assertIsRespelt(cluster);
+            cluster.run("audit").succeeded();
+        }
+    }
+
+    /** Its archive also holds the files that made it, in which some {@code Ë}s are two characters, and a phone has a {@code (0)}. */
+    @Test
+    void aClusterOfTheSecondReleaseIsRespeltToo(@TempDir Path second) throws Exception {
+        var archive = ARCHIVE.resolveSibling("fd837d6-spellings.tar.gz");
+        StoredCluster.tar(
+                second, "--no-same-owner", "-xzf", archive.toAbsolutePath().toString());
+        try (var _ = StoredCluster.takeTurn();
+                var cluster = new LocalCluster(second, 5)) {
+            cluster.restart();
+
+            cluster.run("submit", second.resolve("data-set/live.csv")).succeeded();
+            assertThat(reasons(
+                            cluster,
+                            "R3,B,A,90,2026-01-01T12:00:00\nN1,V,MZO\u00cb,5,\nN2,W,MZOE\u0308,5,\nN3,X,KIN,5,\n"))
+                    .containsExactly("R3 [\"ring\"]", "N1 [\"mule\"]", "N2 [\"mule\"]", "N3 [\"near_mule\"]");
             cluster.run("audit").succeeded();
         }
     }

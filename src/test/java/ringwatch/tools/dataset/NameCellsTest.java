@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Currency;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -96,6 +98,22 @@ class NameCellsTest {
         var account = parser.account(row(FileKind.ACCOUNTS, "account;customer\nA;" + cell, Map.of()));
 
         assertThat(Objects.toString(account.customer(), null)).isEqualTo(customer);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"C7   ", " C7", "C7\u00a0", "\"C7 \""})
+    void aPaddedCustomerIsRefusedUnlessTheHeaderShowsThatSpacesAreLayout(String padded) throws IOException {
+        var account = row(FileKind.ACCOUNTS, "account;customer\nA;" + padded, Map.of());
+        var phone = row(FileKind.IDENTIFIERS, "customer;kind;value\n" + padded + ";phone;12", Map.of());
+
+        assertThatThrownBy(() -> parser.account(account)).hasMessageContaining("no spaces around it");
+        assertThatThrownBy(() -> parser.identifier(phone)).hasMessageContaining("no spaces around it");
+        var read = new ArrayList<String>();
+        for (var text : List.of("account; customer\nA; C7 ", "account;customer\nA;N/A  ", "account;customer\nA;  ")) {
+            read.add(Objects.toString(
+                    parser.account(row(FileKind.ACCOUNTS, text, Map.of())).customer()));
+        }
+        assertThat(read).containsExactly("C7", "null", "null");
     }
 
     private Table.Row row(FileKind kind, String text, Map<String, String> mapping) throws IOException {
