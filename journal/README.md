@@ -109,6 +109,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 
 Each says who found it, how it showed, its cause, its fix, its test and its cost. The README lists those that are [still open](../README.md#known-issues).
 
+- [A bank's token read other banks' hard searches](bug-a-bank-saw-other-banks-searches.md)
 - [A caller in a port's first moment could end its node](bug-a-caller-in-a-ports-first-moment.md)
 - [A change that the network held up undid a newer one, though its sender did as the manual said](bug-a-change-held-up-in-the-network.md)
 - [A changed file undid later changes](bug-a-changed-file-undid-later-changes.md)

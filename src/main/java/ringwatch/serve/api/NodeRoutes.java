@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.model.Grant;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.serve.Service;
 import tools.jackson.core.JsonGenerator;
@@ -39,7 +40,11 @@ final class NodeRoutes {
                 Access.ANYONE,
                 call -> scrapes.ask(() -> CompletableFuture.supplyAsync(this::scrape, call.executor())));
         routes.add("GET", "/openapi.json", Access.ANYONE, _ -> description.now());
-        routes.add("GET", "/v1/status", Access.ANY_TOKEN, _ -> status().now());
+        routes.add(
+                "GET",
+                "/v1/status",
+                Access.ANY_TOKEN,
+                call -> status(call.caller()).now());
     }
 
     private Reply readiness() {
@@ -59,10 +64,10 @@ final class NodeRoutes {
         return Reply.ok(PrometheusTextFormatWriter.CONTENT_TYPE, out.toByteArray());
     }
 
-    private Reply status() {
+    private Reply status(Grant caller) {
         return Reply.ok(json -> {
             var status = service.statusForClients();
-            view(status).write(json);
+            view(status, caller).write(json);
             var toFetch = service.placement().shardsOf(status.id());
             Arrays.stream(status.wholeShards()).forEach(toFetch::clear);
             json.writeNumberProperty("shards_to_fetch", toFetch.cardinality());
@@ -74,7 +79,7 @@ final class NodeRoutes {
             json.writeNumberProperty("free_memory_bytes", outlook.freeMemoryBytes());
             hours(json, "disk_hours_left", outlook.hoursToFullDisk());
             hours(json, "memory_hours_left", outlook.hoursToFullMemory());
-            Json.objects(json, "peers", service.peers(), NodeRoutes::view);
+            Json.objects(json, "peers", service.peers(), peer -> view(peer, caller));
         });
     }
 
@@ -84,7 +89,11 @@ final class NodeRoutes {
         }
     }
 
-    private static Json.Members view(NodeStatus status) {
+    private static Json.Members view(NodeStatus status, Grant caller) {
+        var hardChecks = status.hardChecks().stream()
+                .filter(hard ->
+                        caller.role() != Grant.Role.BANK || hard.sender().equals(caller.name()))
+                .toList();
         return json -> {
             json.writeNumberProperty("id", status.id());
             json.writeBooleanProperty("ready", status.ready());
@@ -100,7 +109,7 @@ final class NodeRoutes {
             Json.numbers(json, "whole_shards", status.wholeShards());
             Json.numbers(json, "durable_shards", status.durableShards());
             json.writeNumberProperty("free_disk_bytes", status.freeDiskBytes());
-            Json.objects(json, "hard_checks", status.hardChecks(), hard -> row -> {
+            Json.objects(json, "hard_checks", hardChecks, hard -> row -> {
                 row.writeStringProperty("sender", hard.sender());
                 row.writeNumberProperty("count", hard.count());
                 row.writeBooleanProperty("over_quota", hard.overQuota());

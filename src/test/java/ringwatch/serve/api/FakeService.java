@@ -23,6 +23,7 @@ import ringwatch.base.model.Policy;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Intake;
@@ -52,6 +53,7 @@ class FakeService implements Service, Intake, Results {
     volatile List<Alert> alerts = List.of();
     volatile @Nullable String refusal;
     volatile String problem = "";
+    volatile List<HardChecks> hardChecks = List.of();
     volatile long peerAnnouncedThrough = Long.MAX_VALUE;
     volatile boolean inTouch = true;
     volatile List<Member> members = List.of();
@@ -156,7 +158,7 @@ class FakeService implements Service, Intake, Results {
                 peerAnnouncedThrough,
                 0,
                 0,
-                List.of(),
+                hardChecks,
                 0,
                 new int[1],
                 new int[0],

@@ -17,6 +17,7 @@ import ringwatch.base.config.Tokens;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
+import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.query.Read;
@@ -45,6 +46,17 @@ class TokensTest {
         admin.with(node.know("ann", Grant.Role.ANALYST)).submit(transfer("T")).isProblem(403, "analyst");
         admin.with(node.know("north", Grant.Role.BANK)).get("/v1/alerts").isProblem(403, "bank");
         assertThat(node.saved).isEmpty();
+    }
+
+    @Test
+    void aBankSeesOnlyItsOwnHardSearchesInTheStatus() {
+        node.hardChecks =
+                List.of(new HardChecks("north", 1, false, List.of()), new HardChecks("south", 9, true, List.of()));
+
+        var status = admin.with(node.know("north", Grant.Role.BANK)).get("/v1/status");
+
+        assertThat(status.body()).contains("north").doesNotContain("south");
+        assertThat(admin.get("/v1/status").body()).contains("north", "south");
     }
 
     @Test
