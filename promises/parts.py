@@ -1,12 +1,13 @@
 """Faults of one part of a node's folder, which leave the rest as it was."""
 
+import random
 import shutil
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
 import disks
-from scenarios import Scenario, Scene, backup_of, fill, restart
+from scenarios import Scenario, Scene, backup_of, fill, pick, restart
 
 # Each pattern matches one file or folder.
 PARTS = {
@@ -63,26 +64,25 @@ def spoil(scene: Scene, pattern: str, fate: Fate) -> Iterator[None]:
 
 
 def unmount_facts(scene: Scene) -> Iterator[None]:
-    """The victims start once with an empty mount point, and then with their volume back."""
-    machines = scene.machines
-    folders = [machines.data(node) / PARTS["facts"] for node in scene.victims]
-    machines.kill(*scene.victims)
+    """Three nodes start once with an empty mount point, and then with their volume. They run, so are no victims."""
+    machines, nodes = scene.machines, scene.machines.nodes[:3]
+    folders = [machines.data(node) / PARTS["facts"] for node in nodes]
+    machines.kill(*nodes)
     for folder in folders:
         folder.rename(folder.with_suffix(".away"))
         folder.mkdir()
-    machines.start(*scene.victims)
+    machines.start(*nodes)
     yield
-    machines.kill(*scene.victims)
+    machines.kill(*nodes)
     for folder in folders:
         shutil.rmtree(folder)
         folder.with_suffix(".away").rename(folder)
-    machines.start(*scene.victims)
+    machines.start(*nodes)
 
 
 def elect_on_full_disks(scene: Scene) -> Iterator[None]:
-    """The first victim is restarted."""
     for _ in fill(scene, count=3):
-        list(restart(scene._replace(victims=scene.victims[:1])))
+        list(restart(scene._replace(victims=pick(scene.machines, "leader", random.Random(0)))))
         yield
 
 
@@ -94,6 +94,6 @@ def _spoilt(part: str, fate: str) -> Scenario:
 
 PLAN = [
     *(_spoilt(part, fate) for part in PARTS for fate in FATES),
-    Scenario("three nodes start without their facts' volume", "outage", "0 1 2", unmount_facts, 30),
-    Scenario("an election while three disks are full", "outage", "leader all", elect_on_full_disks, 20, may_exit=True),
+    Scenario("three nodes start without their facts' volume", "outage", "", unmount_facts, 30),
+    Scenario("an election while three disks are full", "outage", "", elect_on_full_disks, 20, may_exit=True),
 ]
