@@ -114,7 +114,6 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A change that the network held up undid a newer one, though its sender did as the manual said](bug-a-change-held-up-in-the-network.md)
 - [A changed file undid later changes](bug-a-changed-file-undid-later-changes.md)
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](bug-a-cheap-ring-behind-hard-searches.md)
-- [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
 - [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
 - [A clock that stepped back and forth made a retention forget early](bug-a-flapping-clock-forgot-early.md)
 - [A flipped bit in the list of seats spread to other members](bug-a-flipped-bit-in-the-seats.md)
@@ -125,6 +124,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A log that could not be read was deleted, and so was the copy of a damaged one](bug-a-log-that-was-out-of-reach-was-deleted.md)
 - [Under `ring_skips_exempt`, a search started again for each exempt account](bug-a-new-start-for-each-exempt-account.md)
 - [A node that the log had outrun gave up its data without looking for another copy](bug-a-node-gave-up-its-last-copy.md)
+- [A note's position vouched for changes that its author had not seen](bug-a-note-vouched-for-unseen-changes.md)
 - [A payroll run whose payments share one time stalled everybody's checks](bug-a-payroll-run-at-one-instant.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)
 - [The resend of a saved `unflag_mule` got 404](bug-a-resent-unflag-got-404.md)
@@ -132,11 +132,11 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A shorter retention needed room before it gave any](bug-a-retention-needed-room-first.md)
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
 - [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
-- [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
-- [A note's position vouched for changes that its author had not seen](bug-a-note-vouched-for-unseen-changes.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
 - [A cluster that started under load timed out hundreds of transfers](bug-a-start-under-load-timed-out.md)
 - [A start of all nodes waits for a dead member (open)](bug-a-start-waits-for-a-dead-member.md)
+- [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
+- [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
 - [A short stall early in a load passed for a surge](bug-an-early-stall-passed-for-a-surge.md)
 - [During an import of flags, an analyst was told that a colleague had acted](bug-an-import-passed-for-a-colleague.md)
 - [A peer's old disk could vouch for files that were then deleted](bug-an-old-disk-vouched-for-a-copy.md)
@@ -175,6 +175,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [One old `facts/` folder gave wrong answers, and made three copies delete themselves](bug-old-facts-wiped-three-copies.md)
 - [In a stall, the resend of a transfer that 0.1.0 saved got 400](bug-old-resend-called-invalid.md)
 - [One clock that was ahead for a moment moved all later stamps](bug-one-clock-moved-all-stamps.md)
+- [One payment to a cleared mule stopped other banks for over a minute](bug-one-far-end-was-judged-for-each-edge.md)
 - [One `reopen` that reached two nodes at once counted twice](bug-one-reopen-counted-twice.md)
 - [Equal payments under one `TxId` all got `ACCP`, and a lone resend got `RJCT`](bug-one-txid-in-a-message.md)
 - [Only the edges' volume was watched, so a damaged node never healed](bug-only-the-edges-volume-was-watched.md)
@@ -200,3 +201,4 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Two changes of the retention at once undid each other](bug-two-changes-of-retention-undid-each-other.md)
 - [Unicode forms, `(0)` in a phone, and padded customers](bug-unicode-forms-trunk-zeros-and-padded-customers.md)
 - [`up` waited for a node that had left](bug-up-waited-for-a-node-that-had-left.md)
+- [A copy could remember for good that a shard had no confirmation of fraud](bug-what-was-read-under-a-drop-was-remembered.md)

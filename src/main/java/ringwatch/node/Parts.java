@@ -135,7 +135,7 @@ final class Parts {
         var keys = stores.keys();
         var kept = new Kept(stores.facts(), stores.cutoffs());
         var accounts = new AccountLookup(keys, kept.of(stores.edges()), kept);
-        var readers = new Readers(keys, kept.of(stores.edges()), kept);
+        var readers = new Readers(keys, kept.of(stores.edges()), kept, storage.copies::whole);
         var slowLoop = machine.loop("slow");
         hardSearches = new HardSearches(keys, slowLoop);
         var mules = new MuleCheck(

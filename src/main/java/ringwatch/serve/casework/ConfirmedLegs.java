@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
@@ -41,17 +42,16 @@ final class ConfirmedLegs {
     record Citations(@Nullable List<Citation> found) {}
 
     private final Archive archive;
-    private final List<OnShard> shards;
+    private final ShardMemory<OnShard> shards;
 
-    ConfirmedLegs(Archive archive) {
+    ConfirmedLegs(Archive archive, Supplier<Object> holdings) {
         this.archive = archive;
-        this.shards =
-                IntStream.range(0, archive.keys.shards()).mapToObj(OnShard::new).toList();
+        this.shards = new ShardMemory<>(holdings, OnShard::new);
     }
 
     void serve(Answers answers) {
         answers.serve(
-                Citing.class, Citations.class, (shard, ask) -> shards.get(shard).answer(ask));
+                Citing.class, Citations.class, (shard, ask) -> shards.of(shard).answer(ask));
     }
 
     /** Gives the latest confirmation for each of the transfers that has one, by the transfer's position. */
@@ -85,7 +85,7 @@ final class ConfirmedLegs {
                     part.stream().mapToLong(TransferFile::position).toArray(),
                     readAt);
             ask(
-                    IntStream.range(0, shards.size()).boxed().toList(),
+                    IntStream.range(0, archive.keys.shards()).boxed().toList(),
                     question,
                     () -> goOn(files.subList(part.size(), files.size())));
         }

@@ -1,5 +1,6 @@
 package ringwatch.serve.casework;
 
+import java.util.function.Supplier;
 import ringwatch.base.model.Keys;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.store.Edges;
@@ -16,12 +17,12 @@ public final class Readers {
 
     private final ConfirmedLegs confirmedLegs;
 
-    public Readers(Keys keys, Edges edges, Facts facts) {
+    public Readers(Keys keys, Edges edges, Facts facts, Supplier<Object> holdings) {
         archive = new Archive(keys, facts);
         cases = new CaseQueue(archive);
-        confirmedLegs = new ConfirmedLegs(archive);
+        confirmedLegs = new ConfirmedLegs(archive, holdings);
         standings = new Standings(archive, confirmedLegs);
-        timeouts = new TimeoutQueue(archive, standings);
+        timeouts = new TimeoutQueue(archive, standings, holdings);
         resolutions = new Resolutions(archive);
         neighbours = new Neighbours(archive, edges);
     }

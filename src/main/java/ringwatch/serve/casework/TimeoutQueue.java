@@ -6,7 +6,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
@@ -50,13 +50,12 @@ public final class TimeoutQueue {
 
     private final Archive archive;
     private final Standings standings;
-    private final List<ResolvedRuns> resolved;
+    private final ShardMemory<ResolvedRuns> resolved;
 
-    TimeoutQueue(Archive archive, Standings standings) {
+    TimeoutQueue(Archive archive, Standings standings, Supplier<Object> holdings) {
         this.standings = standings;
         this.archive = archive;
-        this.resolved =
-                Stream.generate(ResolvedRuns::new).limit(archive.keys.shards()).toList();
+        this.resolved = new ShardMemory<>(holdings, _ -> new ResolvedRuns());
     }
 
     void serve(Answers answers) {
@@ -107,7 +106,7 @@ public final class TimeoutQueue {
 
     /** Seeks again after each run that it can jump over. */
     private Hits scan(int shard, Scan scan) {
-        var runs = resolved.get(shard);
+        var runs = resolved.of(shard);
         var boundedScan = new BoundedScan<Hit>(scan.wanted);
         long[] after = {runs.skip(Math.max(0, scan.from.major() - 1))};
         boolean[] jumped = {true};

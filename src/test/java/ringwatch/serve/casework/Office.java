@@ -24,7 +24,9 @@ import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.store.FactStore;
+import ringwatch.store.Facts;
 import ringwatch.store.MemoryDisk;
+import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.edges.RunEdgeStore;
 import ringwatch.store.reference.ReferenceData;
@@ -41,11 +43,14 @@ final class Office {
     private final Keys keys;
     private final FactStore facts;
     private long rows;
+    private Object holdings = new Object();
+    private boolean isAway;
 
     Office(long seed, int shards, FactStore facts) {
         this.keys = new Keys(seed, shards);
         this.facts = facts;
-        readers = new Readers(keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), facts);
+        readers = new Readers(
+                keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), new Leaving(), () -> holdings);
         var node = new OneProcessReads.Node();
         readers.serve(node);
         reads = new OneProcessReads(List.of(node), new SplittableRandom(seed));
@@ -143,6 +148,28 @@ final class Office {
 
     private static Checked checked(long through) {
         return new Checked(through, position -> position > through);
+    }
+
+    /** The lists are gone under the reads, whose answers a real node throws away, and then they are back. */
+    void whileTheShardsLeave(Runnable reads) {
+        isAway = true;
+        reads.run();
+        isAway = false;
+        holdings = new Object();
+    }
+
+    private final class Leaving implements Facts {
+        @Override
+        public byte[] get(int shard, Table table, byte[] key) {
+            return facts.get(shard, table, key);
+        }
+
+        @Override
+        public void scan(int shard, Table table, byte[] prefix, byte[] from, Visitor visitor) {
+            if (!isAway || table != Table.WORKLISTS) {
+                facts.scan(shard, table, prefix, from, visitor);
+            }
+        }
     }
 
     <T> T await(Consumer<Consumer<T>> query) {

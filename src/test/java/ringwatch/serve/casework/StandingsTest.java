@@ -44,6 +44,17 @@ class StandingsTest {
     }
 
     @Test
+    void aConfirmationThatWasMissedWhileItsShardLeftIsReadOnItsReturn() {
+        var leg = office.timeout("leg");
+        office.act(Target.CASE, office.ring("A", leg), Verb.CONFIRM);
+
+        office.whileTheShardsLeave(
+                () -> assertThat(office.objectionsTo(leg, office.position)).isEmpty());
+
+        assertThat(office.objectionsTo(leg, office.position)).containsExactly(Ground.CONFIRMED_FRAUD);
+    }
+
+    @Test
     void aLegIsNotCleanForAsLongAsAnAlertThatCitesItIsConfirmed() {
         for (int seed = 0; seed < 20; seed++) {
             var random = new SplittableRandom(seed);
