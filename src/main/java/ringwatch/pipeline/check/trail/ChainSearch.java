@@ -69,6 +69,11 @@ final class ChainSearch implements Search {
     }
 
     @Override
+    public long workLeft() {
+        return descent.workLeft();
+    }
+
+    @Override
     public Optional<List<Leg>> witness() {
         return Optional.ofNullable(found).map(Trail::path);
     }

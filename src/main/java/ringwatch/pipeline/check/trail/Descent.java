@@ -36,6 +36,14 @@ final class Descent {
         trails.forEach(trail -> byLegs.get(trail.legs).add(trail));
     }
 
+    long workLeft() {
+        return byLegs.stream()
+                .flatMap(ArrayDeque::stream)
+                .filter(Trail::isOpen)
+                .mapToLong(Probe::workLeft)
+                .sum();
+    }
+
     /** Trails stay until they close, or {@code worthwhile} turns them down. */
     List<Probe> nextRound(int mostWork, Predicate<Trail> worthwhile) {
         var round = new ArrayList<Probe>();

@@ -27,6 +27,9 @@ final class HardSearch {
     long hardSinceNanos;
     long leasedNanos;
 
+    /** The work that it knew to lie ahead when it proved hard. It is good to a factor of two at best. */
+    long workLeft;
+
     /** Since the search last started. */
     long work;
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
@@ -23,7 +24,7 @@ import ringwatch.pipeline.check.Turns;
  *
  * <p>A search that outgrows the checks' loops forgets its trails, and waits for a <em>lease</em> at the lowest <em>level</em>
  * that allows it more work. Only searches with a lease hold trails, so leases bound the memory. One that outgrows its level moves
- * up, and forgets again unless a lease is free there. It never loses a lease in any other way, so every search ends. Leased
+ * up, and forgets again unless a lease is free there. Otherwise it loses a lease only as {@link Leases} says. Leased
  * searches take one step at a time at a fixed pace: first the sender that has had least, and of its searches the one at the lowest level that
  * has done least. The first level is <em>cheap</em>: it allows what a search may do alone beside the ordinary checks. So a ring that is cheap to find
  * waits for no search that has proved large. A sender's {@link Prover} gets more of its share the more searches it has.
@@ -76,6 +77,7 @@ public final class HardSearches {
     private final Coalescer stepping;
     private final Map<String, SenderShare> shares = new LinkedHashMap<>();
     private final Map<String, Long> totals = new TreeMap<>();
+    private final Leases leases;
     private @Nullable Notice latest;
     private int quickClaims;
     private boolean reviewing;
@@ -97,6 +99,7 @@ public final class HardSearches {
         this.keys = keys;
         this.loop = loop;
         this.limits = limits;
+        this.leases = new Leases(limits.levels, shares.values());
         this.stepping = new Coalescer(loop, 0, this::step);
         this.busyUntilNanos = loop.nowNanos();
     }
@@ -135,14 +138,14 @@ public final class HardSearches {
         return claim;
     }
 
-    /** Whether a search that awaits no answer may come to this much work. If not, it must drop all that it holds. */
-    boolean mayGoOn(HardSearch claim, long work) {
+    /** Whether a search that awaits no answer may come to this much work. If not, it must drop all that it holds. {@code workLeft} is as {@link Search} has it, or 0 if unknown. */
+    boolean mayGoOn(HardSearch claim, long work, LongSupplier workLeft) {
         synchronized (this) {
             claim.work = work;
             if (!claim.share.claims.contains(claim)) {
                 return false;
             } else if (!claim.share.rulesOut(claim.ends)) {
-                return work <= mostWork(claim) || moveUp(claim);
+                return work <= mostWork(claim) || moveUp(claim, workLeft);
             }
             close(claim);
         }
@@ -153,7 +156,7 @@ public final class HardSearches {
     /** The search awaits no answer, and goes on when it has a lease. */
     synchronized void makeHard(HardSearch claim) {
         if (claim.share.claims.contains(claim)) {
-            moveUp(claim);
+            moveUp(claim, () -> 0);
         }
     }
 
@@ -207,10 +210,11 @@ public final class HardSearches {
     }
 
     /** Returns whether it has a lease, and so keeps its trails. */
-    private boolean moveUp(HardSearch claim) {
+    private boolean moveUp(HardSearch claim, LongSupplier workLeft) {
         var share = claim.share;
         boolean wasLeased = claim.leased;
         if (!claim.isHard()) {
+            claim.workLeft = workLeft.getAsLong();
             onProvedHard(claim);
         }
         share.endLease(claim, loop.nowNanos());
@@ -218,7 +222,7 @@ public final class HardSearches {
             claim.level++;
         } while (!isWorthAStart(claim));
         int level = claim.level;
-        if (wasLeased && nextToLease(level) == null && hasLease(share, level)) {
+        if (wasLeased && leases.isFreeFor(share, level)) {
             claim.leased = share.leased.add(claim);
         } else {
             share.waiting.get(level).add(claim);
@@ -253,39 +257,8 @@ public final class HardSearches {
         }
     }
 
-    private boolean hasLease(SenderShare share, int level) {
-        int taken = 0;
-        for (var other : shares.values()) {
-            taken += other.leasedAt(level);
-        }
-        int leases = limits.levels.get(level).leases;
-        return taken < leases && share.leasedAt(level) < leases / 2;
-    }
-
-    private @Nullable SenderShare nextToLease(int level) {
-        SenderShare next = null;
-        for (var share : shares.values()) {
-            if (!share.waiting.get(level).isEmpty() && hasLease(share, level)) {
-                next = lessServed(next, share);
-            }
-        }
-        return next;
-    }
-
-    private void grantLeases() {
-        for (int level = 0; level < limits.levels.size(); level++) {
-            for (var share = nextToLease(level); share != null; share = nextToLease(level)) {
-                var claim = share.waiting.get(level).removeFirst();
-                claim.leased = share.leased.add(claim);
-                claim.nextStep = claim.startAfresh;
-                claim.work = claim.chargedWork = 0;
-                claim.leasedNanos = loop.nowNanos();
-            }
-        }
-    }
-
     private synchronized void step() {
-        grantLeases();
+        leases.grant(loop.nowNanos());
         long restNanos = busyUntilNanos - loop.nowNanos() - BURST_NANOS;
         if (restNanos > 0) {
             rest(restNanos);
@@ -293,7 +266,7 @@ public final class HardSearches {
         }
         SenderShare next = null;
         for (var share : shares.values()) {
-            next = share.nextReady() != null || canProve(share) ? lessServed(next, share) : next;
+            next = share.nextReady() != null || canProve(share) ? share.orLessServed(next) : next;
         }
         if (next != null) {
             servedNanos = next.servedNanos = Math.max(servedNanos, next.servedNanos);
@@ -387,10 +360,6 @@ public final class HardSearches {
         if (reviewing) {
             loop.after(REVIEW_NANOS, this::review);
         }
-    }
-
-    private static SenderShare lessServed(@Nullable SenderShare best, SenderShare other) {
-        return best == null || other.servedNanos < best.servedNanos ? other : best;
     }
 
     /** An admin's token can make up any number of senders, so those beyond the first few count as one. */

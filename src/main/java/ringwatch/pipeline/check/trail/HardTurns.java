@@ -25,7 +25,7 @@ final class HardTurns implements Turns {
         workInLease += work;
         if (!claim.isHard()) {
             hard.makeHard(claim);
-        } else if (hard.mayGoOn(claim, workInLease)) {
+        } else if (hard.mayGoOn(claim, workInLease, () -> 0)) {
             hard.inTurn(claim, this::step);
         }
     }

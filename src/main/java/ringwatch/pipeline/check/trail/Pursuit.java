@@ -86,7 +86,7 @@ final class Pursuit {
         }
         if (!reader.isAnnounced() && needsNotice(reader.work() - workBefore + likelyWork)) {
             reader.whenAnnounced(() -> askIfItMay(probes, search, graph));
-        } else if (!mayGoOn(likelyWork, graph)) {
+        } else if (!mayGoOn(likelyWork, search, graph)) {
             return;
         } else if (reader.work() + likelyWork > SMALL_WORK && reader.isInTheWay()) {
             reader.slowly(() -> ask(probes, search, graph));
@@ -97,7 +97,7 @@ final class Pursuit {
 
     private void ask(List<Probe> probes, Search search, Graph graph) {
         graph.list(probes, slices -> {
-            if (mayGoOn(0, graph)) {
+            if (mayGoOn(0, search, graph)) {
                 inTurn(() -> {
                     search.absorb(probes, slices);
                     advance(search, graph);
@@ -112,7 +112,7 @@ final class Pursuit {
     }
 
     /** If not, the search is dropped with all that it holds. It then starts afresh later, or ends by a proof. */
-    private boolean mayGoOn(long likelyWork, Graph graph) {
+    private boolean mayGoOn(long likelyWork, Search search, Graph graph) {
         long work = reader.work() - workBefore + likelyWork;
         if (!reader.isAnnounced()) {
             return true;
@@ -123,7 +123,7 @@ final class Pursuit {
             var ends = kind == Reason.RING ? Ends.of(keys, judged()) : null;
             claim = hard.open(subject.sender(), reader, ends, () -> start(graph), () -> done.accept(Optional.empty()));
         }
-        return claim == null || hard.mayGoOn(claim, work);
+        return claim == null || hard.mayGoOn(claim, work, search::workLeft);
     }
 
     /** After a head start, {@code subject} has the base's position. */

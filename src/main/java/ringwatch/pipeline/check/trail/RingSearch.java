@@ -68,6 +68,11 @@ final class RingSearch implements Search {
     }
 
     @Override
+    public long workLeft() {
+        return overflow != null ? overflow.descent.workLeft() : Math.min(forward.workLeft(), backward.workLeft());
+    }
+
+    @Override
     public Optional<List<Leg>> witness() {
         return join.map(Join::legs);
     }

@@ -12,6 +12,9 @@ interface Search {
     /** Takes the answers to the last round's probes, in their order. */
     void absorb(List<Probe> probes, List<Edges.Slice> slices);
 
+    /** The likely work of the legs that it knows it must still list, if it is to find nothing. Those may lead to more. */
+    long workLeft();
+
     /**
      * What an ended search has found: the other legs, in an order that makes a path when the judged transfer
      * is put last.

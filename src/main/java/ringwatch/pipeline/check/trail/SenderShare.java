@@ -2,6 +2,8 @@ package ringwatch.pipeline.check.trail;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -58,6 +60,7 @@ final class SenderShare {
 
     long lastHardNanos;
     private boolean overQuota;
+    private int leasesWhileRefused;
 
     /** How long its last leases at the cheap level took, oldest first. */
     private final LongArrayList cheapLeaseNanos = new LongArrayList();
@@ -116,6 +119,38 @@ final class SenderShare {
 
     boolean hasHardSearches() {
         return !leased.isEmpty() || waiting.stream().anyMatch(level -> !level.isEmpty());
+    }
+
+    /** Whether its searches at this level must wait for its cheap ones. */
+    boolean restsAt(int level) {
+        return level != HardSearch.CHEAP && hasCheapQueue();
+    }
+
+    SenderShare orLessServed(@Nullable SenderShare other) {
+        return other == null || servedNanos < other.servedNanos ? this : other;
+    }
+
+    /**
+     * Starts the oldest search in a level's queue. But the cheap queue of a sender that is refused gets no longer, and may not
+     * end in time for all. Then every other lease goes to the search that looks least likely to use it up. Looks can
+     * deceive, so the oldest still get the rest.
+     */
+    void leaseNext(int level, long nowNanos) {
+        var queue = waiting.get(level);
+        var claim = level == HardSearch.CHEAP && overQuota && ++leasesWhileRefused % 2 == 0
+                ? Collections.min(queue, Comparator.comparingLong(waiter -> Long.highestOneBit(waiter.workLeft)))
+                : queue.getFirst();
+        queue.remove(claim);
+        claim.leased = leased.add(claim);
+        claim.nextStep = claim.startAfresh;
+        claim.work = claim.chargedWork = 0;
+        claim.leasedNanos = nowNanos;
+    }
+
+    /** The search forgets its trails, and is the next at its level. */
+    void takeBackLease(HardSearch claim, long nowNanos) {
+        endLease(claim, nowNanos);
+        waiting.get(claim.level).addFirst(claim);
     }
 
     /** Takes a hard search from its lease or its queue. */

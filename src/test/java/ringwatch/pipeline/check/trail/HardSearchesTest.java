@@ -166,8 +166,6 @@ final class HardSearchesTest {
 
     /** Hard searches do ten million units in five seconds. */
     @Test
-    @KnownBug(
-            "A cheap ring alerts after more than 5 s behind a burst of its bank's hard searches that came before any refusal")
     void aCheapRingAlertsInTimeBehindABurstThatNoRefusalCouldStop() {
         crowds("L", 10_000, false);
         var cheap = crowds("C", 1500, true);
@@ -178,6 +176,71 @@ final class HardSearchesTest {
         runWhile(() -> !ended.contains(cheap) && bank.work() < 10_000_000);
 
         assertThat(inRings).containsExactly(cheap);
+    }
+
+    /** Only its search tells this ring from the burst: the accounts at its ends have as many partners. */
+    @Test
+    @KnownBug("A cheap ring alerts after more than 5 s behind a burst of its bank's hard searches that look no larger")
+    void aCheapRingAlertsInTimeBehindABurstOfSearchesThatLookAlike() {
+        crowds("L", 10_000, false);
+        var cheap = crowdsWithAnEarlyRing("C");
+        begin(Stream.generate(() -> closing("L", 10_000)).limit(200).toList());
+        runWhile(() -> bank.hard.status().stream().mapToInt(HardChecks::count).sum() < 200);
+        begin(List.of(cheap));
+
+        runWhile(() -> !ended.contains(cheap) && bank.work() < 10_000_000);
+
+        assertThat(inRings).containsExactly(cheap);
+    }
+
+    @Test
+    void aRingBetweenLargeCrowdsCanBeCheapToFind() {
+        assertThat(bank.ring(crowdsWithAnEarlyRing("C"))).isPresent();
+        assertThat(bank.hard.totals()).isEmpty();
+    }
+
+    @Test
+    void largeSearchesThatRestBehindTheirSendersFloodsKeepNoLeaseFromAnotherSender() {
+        crowds("L", 40_000, false);
+        for (var sender : List.of("one", "two")) {
+            bank.sendAs(sender);
+            begin(Stream.generate(() -> closing("L", 40_000)).limit(150).toList());
+        }
+        runWhile(() -> bank.work() < 3_000_000);
+        bank.sendAs("third");
+        var third = crowds("T", 10_000, true);
+        long work = bank.work();
+        begin(List.of(third));
+
+        runWhile(() -> !ended.contains(third) && bank.work() - work < 10_000_000);
+
+        assertThat(inRings).containsExactly(third);
+    }
+
+    @Test
+    void aSearchThatHasLostItsLeaseStillFindsItsRing() {
+        crowds("L", 10_000, false);
+        var large = new ArrayList<Subject>();
+        for (var sender : List.of("one", "two")) {
+            bank.sendAs(sender);
+            large.add(crowds(sender, 80_000, true));
+        }
+        begin(large);
+        runWhile(() -> bank.work() < 2_000_000);
+        for (var sender : List.of("one", "two")) {
+            bank.sendAs(sender);
+            begin(Stream.generate(() -> closing("L", 10_000)).limit(40).toList());
+        }
+        bank.sendAs("third");
+        var third = crowds("T", 20_000, true);
+        begin(List.of(third));
+
+        runUntilEnded(83);
+
+        assertThat(ended.stream().filter(inRings::contains))
+                .startsWith(third)
+                .containsAll(large)
+                .hasSize(3);
     }
 
     @Test
@@ -235,6 +298,12 @@ final class HardSearchesTest {
         }
         bank.pay(name + "PAYEE" + (size - 1), name + "PAYER0", hasRing ? 100 : 1000, size);
         return closing(name, size);
+    }
+
+    private Subject crowdsWithAnEarlyRing(String name) {
+        crowds(name, 10_000, false);
+        bank.pay(name + "PAYEE300", name + "PAYER9700", 100, 10_000);
+        return closing(name, 10_000);
     }
 
     private Subject closing(String name, int size) {

@@ -1,0 +1,72 @@
+package ringwatch.pipeline.check.trail;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.pipeline.check.trail.HardSearches.Level;
+
+/**
+ * Deals out each level's leases among the senders, under the lock of {@link HardSearches}. A search keeps its lease for as long as
+ * it can use it. But one that rests behind its sender's cheap searches yields to another sender's that would run, so that no flood
+ * keeps others out. Floods end in refusals, and then it starts again.
+ */
+final class Leases {
+    private final List<Level> levels;
+    private final Collection<SenderShare> shares;
+
+    /** {@code shares} is a view of those that there are. */
+    Leases(List<Level> levels, Collection<SenderShare> shares) {
+        this.levels = levels;
+        this.shares = shares;
+    }
+
+    /** Whether the sender may have one that nobody waits for. */
+    boolean isFreeFor(SenderShare share, int level) {
+        return !isFull(level) && hasRoom(share, level) && nextAt(level) == null;
+    }
+
+    void grant(long nowNanos) {
+        for (int level = 0; level < levels.size(); level++) {
+            for (var share = nextAt(level); share != null && makeRoom(level, nowNanos); share = nextAt(level)) {
+                share.leaseNext(level, nowNanos);
+            }
+        }
+    }
+
+    /** Of the senders with a search that would run at this level, the one that has had least. */
+    private @Nullable SenderShare nextAt(int level) {
+        SenderShare next = null;
+        for (var share : shares) {
+            if (!share.waiting.get(level).isEmpty() && !share.restsAt(level) && hasRoom(share, level)) {
+                next = share.orLessServed(next);
+            }
+        }
+        return next;
+    }
+
+    /** Returns whether a lease is free now. Of the resting searches, the one that loses least gives way. */
+    private boolean makeRoom(int level, long nowNanos) {
+        if (isFull(level)) {
+            shares.stream()
+                    .filter(share -> share.restsAt(level))
+                    .flatMap(share -> share.leased.stream())
+                    .filter(claim -> claim.level == level && claim.isAtRest())
+                    .min(Comparator.comparingLong(claim -> claim.work))
+                    .ifPresent(claim -> claim.share.takeBackLease(claim, nowNanos));
+        }
+        return !isFull(level);
+    }
+
+    private boolean hasRoom(SenderShare share, int level) {
+        return share.leasedAt(level) < levels.get(level).leases() / 2;
+    }
+
+    private boolean isFull(int level) {
+        int taken = 0;
+        for (var share : shares) {
+            taken += share.leasedAt(level);
+        }
+        return taken >= levels.get(level).leases();
+    }
+}
