@@ -114,6 +114,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A change that the network held up undid a newer one, though its sender did as the manual said](bug-a-change-held-up-in-the-network.md)
 - [A changed file undid later changes](bug-a-changed-file-undid-later-changes.md)
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](bug-a-cheap-ring-behind-hard-searches.md)
+- [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
+- [Two banks' floods kept a third bank's search from starting](bug-resting-searches-kept-their-leases.md)
+- [A search that is itself too large (open)](bug-a-search-that-is-too-large.md)
 - [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
 - [A clock that stepped back and forth made a retention forget early](bug-a-flapping-clock-forgot-early.md)
 - [A flipped bit in the list of seats spread to other members](bug-a-flipped-bit-in-the-seats.md)

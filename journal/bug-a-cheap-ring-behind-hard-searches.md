@@ -33,4 +33,21 @@ The trace also showed that with two cheap levels the second never stepped while 
 The stories `nodesThatAreBusyWithASendersHardSearchesDoNotRunEachOthersAgain` and `oneRequestOfSearchesThatTakeASecondTogetherPutsNobodyOverAQuota` were not run on the old code.
 
 **Cost.** A bank with a flood of hard searches is refused much sooner. A search of under 16,384 units now queues with those of 65,536. A status carries up to 4,096 positions for each sender with hard searches.
-A ring that needs more than 65,536 units still waits for the large searches ahead of it, and so does one behind a burst that came before the refusals could begin (`aCheapRingAlertsInTimeBehindABurstThatNoRefusalCouldStop`, expected to fail).
+A ring that needs more than 65,536 units still waits for the large searches ahead of it.
+
+## Behind a burst that no refusal could stop
+
+**Mended in part.** By the time it proves hard, a search knows how many edges its open trails have left. While a sender is refused, every other cheap lease now goes to the search with the least of that, by powers of two.
+The rest go to the oldest, so a ring that only looks large waits at most about twice as long as before. `aCheapRingAlertsInTimeBehindABurstThatNoRefusalCouldStop` failed before and passes, unchanged.
+The tester's case then had 0 of 3 alerts over 5 s, the slowest at 2.6 s. That is one run, and no credit to this change: its rings look like its hopeless searches.
+
+**Open for searches that look alike** (`aCheapRingAlertsInTimeBehindABurstOfSearchesThatLookAlike`, expected to fail). No order mends that. Let N searches differ in nothing until each has done c units.
+Whichever one an order brings that far last may be the ring, so its alert can take N times c. A node does 10 million units in 5 s, which is 150 searches of 65,536.
+
+| Considered | Why not |
+| --- | --- |
+| Newest first, or from both ends | It passes both tests, whose ring comes last, and makes as many other rings late |
+| A level of 32,768 units before the cheap one | It moves the limit from 150 searches to 300 for some rings, and repeats work for all others |
+| A cap of 150 unchecked transfers for each sender and node | Only that bounds N, since a search is not known to be hard before its transfer is saved. But a bank that sends 2,000 plain transfers a second to a node would be refused at every pause of 75 ms |
+
+None of these three was built.
