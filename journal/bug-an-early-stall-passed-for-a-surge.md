@@ -6,4 +6,4 @@
 
 **Fix.** It looks at every period. A wave that lies across the middle of a pair would then pass for a rate, so the far halves of the two spans must show the rate too.
 
-**Test.** `OffersTest`. A wave of 250 ms leaves no trace. One of 400 ms still raises the usual rate by a tenth of its height, for some seconds. Before, it raised it by up to four tenths, for one period in ten.
+**Test.** `OffersTest`. A wave of 250 ms leaves no trace. One of 400 ms still raises the usual rate by a tenth of its height, for some seconds. Before, it raised it by up to four tenths, in some periods only.

@@ -10,7 +10,11 @@
 | `slowAnswersAndStalls…`, requests of 100 | 1 | A chance cluster of requests used up the budget of timeouts, which at that rate is less than two requests. The test for a surge allows for the size of requests, and the budget does not |
 | `slowAnswersAndStalls…`, single lines | 1 | The stall came 1.1 s into the load. `Offers` looks for the usual rate in spans half a second apart, counted back from now, and each either held the stall or began before the load. The steady rate then passed for a surge |
 
-**Not mended.** The first needs the index to hold many timeouts in one fact, which changes the stored format. It also lengthens the refusals after a long stall, we suppose.
-For the last, looking at every period would do, but a wave that straddles two spans would then pass for the usual rate for seconds. We reasoned that and did not run it.
+**The last is [mended](bug-an-early-stall-passed-for-a-surge.md).** The second failed on 2 of 12 seeds before [requests were cut to the window](bug-a-flood-timed-out-a-calm-bank.md), and on 1 after.
 
-**Test.** `OffersTest.aRateThatHasJustBecomeUsualStaysSoThroughAStall` shows the last, and is marked as expected to fail. The other three have none of their own.
+**Tried for the third:** a budget of at least four requests. The one seed in 40 that failed still did, 0.8 s later, so it was taken out.
+
+**Not mended.** The first needs the index to hold many timeouts in one fact, which changes the stored format. It also lengthens the refusals after a long stall, we suppose.
+Copies must store the same facts, so one could hold only the timeouts of one entry of the log on one shard, which are seldom more than one. We reasoned that and did not run it.
+
+**Test.** The first three have none of their own.

@@ -1,7 +1,8 @@
 # Promises of time that still miss (open)
 
 **Found by** independent testers (models) and by earlier runs on many machines. A developer (a model) gave each a seeded test at the promise's own limit, marked as expected to fail.
-Every figure here is from the simulator or from counted work. Nothing was timed on real processes, and none of these is mended.
+Every figure here is from the simulator or from counted work. Nothing was timed on real processes.
+Since then, [a start under load](bug-a-start-under-load-timed-out.md) and [costly mule checks](bug-mule-checks-counted-against-nobody.md) are mended, and so is [a flood](bug-a-flood-timed-out-a-calm-bank.md) but for its first second.
 
 | Miss | Test | Figure | Cause |
 | --- | --- | --- | --- |
@@ -19,6 +20,14 @@ Every figure here is from the simulator or from counted work. Nothing was timed 
 - **Timeouts for as long as a bridged partition lasts.** In 14 stories of five and eight nodes, with the leader, a follower or two nodes cut off, none came after the first second.
 - **Late alerts after three nodes were killed.** In six stories at 70 percent load, the last alert was read 1.9 to 3.9 s after the restart. One more story, with a quarter of the processors' speed during the start, had none late either.
 - **Refusals that never end.** At 95 percent load they ended within 5 s of the stall's end.
+
+## Why refusals outlast a stall
+
+A trace of that story shows three parts. The door shuts 1.25 s into the stall. The 2,250 transfers that got in take until 1.3 s after its end. Then the refused come back, and the cluster decides its full 2,000 a second until they are gone.
+So it is never idle, and no rule at the door can shorten this for senders that keep trying: a stall of 2 s at 90 percent leaves 3,600 transfers, and the spare 200 a second take 18 s over them.
+The story's banks give up after a second, which is the only reason that it ends in 3.5 s. Ending sooner means more of them giving up, or letting them in to time out. Nothing was changed.
+
+In the bridged partition, all transfers of the 450 ms before the lead moves time out, and none after.
 
 ## Tried: going on without a hub's sketch
 

@@ -53,6 +53,9 @@ final class Banks {
 
     int linesPerRequest = 1;
 
+    /** How many transfers are sent and not answered. */
+    int underWay;
+
     /** Its clock starts now. */
     Banks(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -103,7 +106,9 @@ final class Banks {
 
     private void send(String bank, List<Transfer> request, int attempt) {
         long sentNanos = scheduler.now();
+        underWay += request.size();
         cluster.clients.submitOnce(bank, scheduler.pick(nodes), request, 0, settled -> {
+            underWay -= request.size();
             for (var transfer : request) {
                 var outcome = cluster.clients.outcomes(transfer.id()).getLast();
                 tries.add(new Try(bank, sentNanos - startNanos, scheduler.now() - sentNanos, outcome));

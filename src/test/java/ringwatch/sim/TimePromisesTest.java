@@ -55,6 +55,28 @@ class TimePromisesTest {
         assertThat(flood.between(3, 6).inTime()).isGreaterThan(3L * bottleneck.percent(70));
     }
 
+    /** As on real machines, whose cores all threads share: the more is under way, the longer each hop takes, and no loop has a queue. */
+    @Test
+    void aFloodThatWaitsWhereNoLoopSeesItDelaysNoCalmBankOnceItIsRationed() {
+        var cluster = SimulatedCluster.withSeed(13);
+        var calm = new Banks(cluster);
+        var flood = new Banks(cluster);
+        flood.linesPerRequest = 20;
+        calm.begin(Banks.ALL.subList(1, 2), 100, ofSeconds(6));
+        cluster.runFor(ofSeconds(1));
+
+        flood.begin(Banks.ALL.subList(0, 1), 10_000, ofSeconds(5));
+        for (int step = 0; step < 600; step++) {
+            long hopNanos = Math.min(Nanos.millis(20), Nanos.micros(25) * flood.underWay);
+            cluster.hosts.forEach(host -> cluster.network.setExtraNanos(host.id, hopNanos));
+            cluster.runFor(ofMillis(10));
+        }
+
+        assertThat(calm.all().refused()).isZero();
+        assertThat(calm.between(4, 6).inTime()).isEqualTo(calm.between(4, 6).tries());
+        assertThat(flood.between(4, 6).inTime()).isGreaterThan(2000);
+    }
+
     @Test
     @KnownBug("Near capacity, refusals go on for seconds after a stall of all writers, fed by the resends")
     void refusalsEndWithinTwoSecondsOfAStallOfAllWriters() {

@@ -60,6 +60,7 @@ public final class Admission {
     private final FairShares shares = new FairShares();
     private final AnswerTimes answers = new AnswerTimes();
     private final Congestion congestion = new Congestion();
+    private final Allowance allowance = new Allowance();
     private final Window window = new Window(FLOOR, MAX_UNDER_WAY);
     private final AtomicInteger underWay = new AtomicInteger();
     private final AtomicLong squares = new AtomicLong();
@@ -115,15 +116,25 @@ public final class Admission {
             return true;
         }
         boolean fits = (all == 0 ? 0 : all + transfers / 2) < sender.windowPart * limit;
-        if (!fits && !refused) {
-            refused = true;
+        if (!fits) {
+            onRefused();
         }
         return fits;
     }
 
-    /** From any thread: the most lines to take of one request. More than the window holds would time out, and others with them. */
-    int mostLines(Sender sender) {
-        return isRationing(sender) ? Math.max(1, limit) : OPEN;
+    /** From any thread: how many of a request's lines find room. More than the whole window would time out, and others with them. */
+    int roomFor(Sender sender, int transfers) {
+        int lines = isRationing(sender) ? Math.clamp(limit, 1, transfers) : transfers;
+        if (lines < transfers) {
+            onRefused();
+        }
+        return hasRoomFor(sender, lines) ? lines : 0;
+    }
+
+    private void onRefused() {
+        if (!refused) {
+            refused = true;
+        }
     }
 
     /** From any thread: a request counts as demand, whether or not it finds room. */
@@ -140,9 +151,7 @@ public final class Admission {
         if (isRationing() || isUntried) {
             onOffered(sender, transfers);
         }
-        if (!refused) {
-            refused = true;
-        }
+        onRefused();
     }
 
     /**
@@ -267,6 +276,10 @@ public final class Admission {
         }
         congestion.endPeriod(nowNanos, elapsedNanos, delay, backlog);
         shares.fade(elapsedNanos, isRationing());
+        allowance.endPeriod(delay.lateShare(), isRationing() && shares.isSparingSome());
+        if (!isRationing() || window.size() <= leastWindow()) {
+            allowance.onBase(delay.slowNanos());
+        }
         if (isRationing()) {
             steer(nowNanos);
         } else if (isOverload(nowNanos)) {
@@ -290,12 +303,17 @@ public final class Admission {
     private void steer(long nowNanos) {
         if (limit > 0) {
             boolean wasNeeded = refused || 2 * underWay.get() > window.size();
-            window.steer(delay.totalNanos(), wasNeeded && window.size() < fitsDeadline());
-            window.growTo(LEAST_PERIODS * mostInTime);
+            long waitNanos = Math.max(delay.totalNanos(), delay.slowNanos() - allowance.nanos());
+            window.steer(waitNanos, wasNeeded && window.size() < fitsDeadline());
+            window.growTo(leastWindow());
         }
         shares.divide(nowNanos);
         rationsUntilNanos = refused ? nowNanos + CALM_NANOS : rationsUntilNanos;
         limit = rationsUntilNanos - nowNanos > 0 ? room() : OPEN;
+    }
+
+    private double leastWindow() {
+        return Math.max(FLOOR, LEAST_PERIODS * mostInTime);
     }
 
     /** The backlog of a stall drains soonest if nothing is added to it, and its alerts are due. */

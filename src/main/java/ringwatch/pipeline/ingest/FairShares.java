@@ -62,6 +62,11 @@ final class FairShares {
         return !sender.isDear && (sender.isBystander || sender.demand() < share);
     }
 
+    /** Whether some sender that is within its share has lately been let in. */
+    boolean isSparingSome() {
+        return senders.values().stream().anyMatch(sender -> sender.recentlyGiven > 0 && isWithin(sender));
+    }
+
     int senders() {
         return senders.size();
     }

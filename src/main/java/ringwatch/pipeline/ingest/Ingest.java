@@ -170,7 +170,7 @@ public final class Ingest implements Intake {
         importer.tick();
     }
 
-    /** On any thread. */
+    /** On any thread. It refuses the lines that find no room, and says whether any are left. */
     private boolean admit(Submission submission) {
         var sender = submission.sender;
         int transfers = submission.waiting();
@@ -178,13 +178,14 @@ public final class Ingest implements Intake {
             sender.lastRequestSize = transfers;
         }
         admission.onOffered(sender, transfers);
-        int lines = Math.min(transfers, admission.mostLines(sender));
-        boolean hasRoom = admission.hasRoomFor(sender, lines);
-        if (hasRoom) {
+        int lines = admission.roomFor(sender, transfers);
+        if (lines > 0) {
             admission.onAdmitted(sender, lines);
+        }
+        if (lines < transfers) {
             submission.refuseFrom(lines, OVERLOADED);
         }
-        return hasRoom;
+        return lines > 0;
     }
 
     private void gather() {

@@ -27,7 +27,7 @@ public final class QueueDelay {
     private static final long LONG_NANOS = Nanos.millis(40);
 
     /** With this allowance, the window's target keeps slow answers at 100 ms. */
-    private static final long ALLOWANCE_NANOS = Nanos.millis(100) - Window.TARGET_NANOS;
+    static final long ALLOWANCE_NANOS = Nanos.millis(100) - Window.TARGET_NANOS;
 
     /** A node that has been silent for this long is not being asked, so its queues do not matter. */
     private static final long STALE_NANOS = Nanos.millis(200);
@@ -128,7 +128,12 @@ public final class QueueDelay {
 
     /** The share of all nodes' answers that came late, or that the longest queue is about to make late. */
     double harm() {
-        return Math.clamp((double) longestNanos / LONG_NANOS - 1, perAnswer(AnswerTimes.Summary::late), 1);
+        return Math.clamp((double) longestNanos / LONG_NANOS - 1, lateShare(), 1);
+    }
+
+    /** The share of all nodes' answers that came late. */
+    double lateShare() {
+        return perAnswer(AnswerTimes.Summary::late);
     }
 
     private double perAnswer(ToLongFunction<AnswerTimes.Summary> sumAtNode) {
