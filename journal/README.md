@@ -117,6 +117,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
 - [Two banks' floods kept a third bank's search from starting](bug-resting-searches-kept-their-leases.md)
 - [A search that is itself too large (open)](bug-a-search-that-is-too-large.md)
+- [One bank's flood timed out a calm bank for as long as it lasted](bug-a-flood-timed-out-a-calm-bank.md)
 - [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
 - [A clock that stepped back and forth made a retention forget early](bug-a-flapping-clock-forgot-early.md)
 - [A flipped bit in the list of seats spread to other members](bug-a-flipped-bit-in-the-seats.md)

@@ -11,6 +11,20 @@ So the leases, the pace, the quota and the status that rings have all hold for i
 
 **Test.** `FlaggedHubsTest.costlyMuleChecksCostOnlyTheirSender`. About 500 of another bank's 800 transfers timed out or were refused, and now none does.
 
+`aFloodOfCostlyMuleChecks…` sends twenty times as many. The first story's two banks shared one id space, so on 4 of 20 other seeds both were refused for its quota. The costly bank now has its own, as every bank's token does.
+
+**A second cause** showed on real nodes. Once the costly bank was rationed, it had too few unfinished searches to count as dear. By number the calm bank was then the larger, and 159 of its transfers were refused.
+A sender now stays dear while the rationing lasts and it has any hard search (`FairSharesTest`).
+
+**On five real nodes**, on six cores of a machine whose load was about 100 on 32. One bank offered 2,000 payments a second to 480 holders of a phone, twice for 8 s, while a hub was flagged. Another sent 300 a second.
+
+| One run each | The other bank's 4,650: refused | Timed out | Its slowest alert |
+| --- | ---: | ---: | ---: |
+| Before | 1,713 | 2,292 | 4.8 s |
+| Now | none | 1,266 | 1.0 s |
+
+**Still open:** those timeouts. We suppose that five nodes' hard searches, at their fixed pace, take most of such a machine. We did not trace it, nor repeat the run on many machines.
+
 **Cost.** A costly check that is alone takes a turn of the slow loop longer, and no node asks more than 62,500 such questions a second. A sender of thousands is refused for its quota.
 
 **Not done.** The slices of a hub's first reading count as one question each. Charged by their edges, they would get the hub's payers refused for work that is done once for all.

@@ -127,6 +127,41 @@ class FlaggedHubsTest {
     /** While a hub is flagged, each payment to one of 400 holders of a phone has the accounts of all of them listed. */
     @Test
     void costlyMuleChecksCostOnlyTheirSender() {
+        flagHubBesideAHostel();
+        cluster.hosts.forEach(host -> host.answerNanos = Nanos.micros(200));
+        var cheap = new Banks(cluster);
+        cheap.begin(Banks.ALL.subList(0, 1), 400, ofSeconds(4));
+        cluster.runFor(ofSeconds(2));
+
+        for (int i = 0; i < 200; i++) {
+            var costly = List.of(transfer("costly:", "S" + transfers, "LODGER" + i));
+            cluster.clients.submitOnce("costly", cluster.scheduler.pick(cluster.hosts), costly, 0, _ -> {});
+            cluster.runFor(ofMillis(10));
+        }
+
+        assertThat(cheap.all().timeouts() + cheap.all().refused()).isZero();
+    }
+
+    /** Once it is rationed, the costly bank gets fewer transfers in than the other sends. */
+    @Test
+    void aFloodOfCostlyMuleChecksGetsOnlyItsSenderRefused() {
+        flagHubBesideAHostel();
+        cluster.hosts.forEach(host -> host.answerNanos = Nanos.micros(50));
+        var cheap = new Banks(cluster);
+        cheap.begin(Banks.ALL.subList(0, 1), 400, ofSeconds(9));
+        cluster.runFor(ofSeconds(2));
+
+        for (int i = 0; i < 700; i++) {
+            var costly = IntStream.range(0, 20).mapToObj(line -> transfer("costly:", "S" + transfers, "LODGER" + line));
+            cluster.clients.submitOnce("costly", cluster.scheduler.pick(cluster.hosts), costly.toList(), 0, _ -> {});
+            cluster.runFor(ofMillis(10));
+        }
+
+        assertThat(cheap.all().refused()).isZero();
+        assertThat(cheap.between(3, 9).timeouts()).isZero();
+    }
+
+    private void flagHubBesideAHostel() {
         var lodgers = IntStream.range(0, 400)
                 .boxed()
                 .<Event>flatMap(i -> Stream.of(
@@ -134,18 +169,6 @@ class FlaggedHubsTest {
                         new Event.Identifier(Name.of("lodger" + i), Name.of("phone:hostel"), false)));
         save(new Chunk("hubs", chunks++), lodgers.toList());
         flag("HUB", true);
-        cluster.hosts.forEach(host -> host.answerNanos = Nanos.micros(200));
-        var cheap = new Banks(cluster);
-        cheap.begin(Banks.ALL.subList(0, 1), 400, ofSeconds(4));
-        cluster.runFor(ofSeconds(2));
-
-        for (int i = 0; i < 200; i++) {
-            var costly = List.of(transfer("S" + transfers, "LODGER" + i));
-            cluster.clients.submitOnce("costly", cluster.scheduler.pick(cluster.hosts), costly, 0, _ -> {});
-            cluster.runFor(ofMillis(10));
-        }
-
-        assertThat(cheap.all().timeouts() + cheap.all().refused()).isZero();
     }
 
     private List<Outcome> outcomesOf(List<Transfer> sent) {
@@ -180,6 +203,10 @@ class FlaggedHubsTest {
     }
 
     private Transfer transfer(String payer, String payee) {
-        return new Transfer(Name.of("X" + ++transfers), Name.of(payer), Name.of(payee), 100, 1, false, null);
+        return transfer("", payer, payee);
+    }
+
+    private Transfer transfer(String idSpace, String payer, String payee) {
+        return new Transfer(Name.of(idSpace + "X" + ++transfers), Name.of(payer), Name.of(payee), 100, 1, false, null);
     }
 }

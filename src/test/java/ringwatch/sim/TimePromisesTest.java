@@ -19,7 +19,7 @@ class TimePromisesTest {
 
     @ParameterizedTest
     @EnumSource
-    @KnownBug("While one bank floods the cluster, some transfers of a bank within its share time out")
+    @KnownBug("In the first second of one bank's flood, some transfers of a bank within its share time out")
     void aFloodOfFullRequestsTimesOutNoCalmBank(Bottleneck bottleneck) {
         var cluster = bottleneck.cluster(13);
         var calm = new Banks(cluster);

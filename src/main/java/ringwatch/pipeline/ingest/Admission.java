@@ -261,7 +261,7 @@ public final class Admission {
         isFlooded = false;
         long elapsedNanos = nowNanos - periodStartNanos;
         if (elapsedNanos >= PERIOD_NANOS) {
-            shares.findDear(hardChecks);
+            shares.findDear(hardChecks, isRationing(), nowNanos);
             int hard = hardChecks.values().stream().mapToInt(Integer::intValue).sum();
             endPeriod(nowNanos, elapsedNanos, ledger.owed().size() - hard);
         }

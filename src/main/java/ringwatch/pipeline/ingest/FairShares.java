@@ -36,6 +36,7 @@ final class FairShares {
     private static final int DEAR_CHECKS = 16;
 
     private static final double DEAR_SHARE = 0.1;
+    private static final long DEAR_MEMORY_NANOS = Nanos.seconds(1);
 
     private static final double PEAK_FADING = 0.04;
     private static final double FORGOTTEN = 0.1;
@@ -114,10 +115,13 @@ final class FairShares {
         senders.values().removeIf(sender -> sender.demand() < FORGOTTEN && sender.underWay.get() == 0);
     }
 
-    void findDear(Map<String, Integer> hardChecks) {
+    /** Rationing leaves a dear sender few unfinished searches, so it stays dear for as long as that lasts and it has any. */
+    void findDear(Map<String, Integer> hardChecks, boolean isRationing, long nowNanos) {
         for (var sender : senders.values()) {
-            sender.isDear =
-                    hardChecks.getOrDefault(sender.name, 0) >= Math.max(DEAR_CHECKS, DEAR_SHARE * sender.recentlyGiven);
+            int hard = hardChecks.getOrDefault(sender.name, 0);
+            sender.hardNanos = hard > 0 ? nowNanos : sender.hardNanos;
+            sender.isDear = hard >= Math.max(DEAR_CHECKS, DEAR_SHARE * sender.recentlyGiven)
+                    || (sender.isDear && isRationing && nowNanos - sender.hardNanos < DEAR_MEMORY_NANOS);
         }
     }
 

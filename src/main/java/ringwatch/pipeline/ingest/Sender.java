@@ -27,6 +27,9 @@ final class Sender {
     /** Many of its transfers need hard searches, so their number says nothing of its share. */
     volatile boolean isDear;
 
+    /** When it last had a hard search. */
+    long hardNanos;
+
     /** How much of the window it may fill: the more, the less it has been given beside the others who are over their share. */
     volatile double windowPart = 1;
 
