@@ -136,6 +136,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A shorter retention needed room before it gave any](bug-a-retention-needed-room-first.md)
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
 - [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
+- [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
+- [Search needs the prefix for a bank whose last token an older release revoked](bug-banks-that-an-older-release-revoked.md)
+- [A note's position vouched for changes that its author had not seen](bug-a-note-vouched-for-unseen-changes.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
 - [A cluster that started under load timed out hundreds of transfers](bug-a-start-under-load-timed-out.md)
 - [A start of all nodes waits for a dead member (open)](bug-a-start-waits-for-a-dead-member.md)

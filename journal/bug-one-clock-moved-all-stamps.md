@@ -18,8 +18,10 @@ The ledger's rule is unchanged, so old logs give the same stamps.
 Analysts' actions and the console's overview go by the same clock. The tester had read in the code that a resent note is recognised by comparing
 two nodes' dates, so a skew of over a minute would have saved it twice.
 
-**What stays.** If most seats' clocks are ahead at once, nothing can tell that from a correction, and stamps still may not go back.
-The same holds for stamps that an older release has already moved.
+**What cannot be closed.** Take two runs in which most seats' clocks step an hour forward. In the first they were an hour behind, and are now right. In the second they were right.
+The nodes read the same clocks in both, so they stamp alike. In the first run stamps must follow the step within some time, or they stay an hour behind the banks' times, which hides and invents the same
+rings. So in the second run, if the error lasts that long, a stamp is an hour ahead. Stamps rise strictly with position, so every later one is at least that, until the true time has passed it.
+Following slowly, or only after a wait, would shorten the second error by as much as it lengthens the first. The same holds for stamps that an older release has already moved.
 
 **Tests.** `ClocksTest`, with what stays as a known bug.
 

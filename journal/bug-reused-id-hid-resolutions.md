@@ -15,6 +15,13 @@ waiting transfers joined by id alone, and now goes by positions too.
 
 **Cost.** A few bytes for each resolution.
 
-**Not closed.** A resolution that an older release saved names no transfer. The first for an id now always stays in the feed. A later
-one is listed while its transfer is kept. After that, nothing stored tells it from one that lost a race for the first transfer, and
-listing a loser could pay what was rejected. `allResolutionsThatNameNoTransferStayInTheFeed` shows it, as a known bug.
+**Older resolutions.** One that an older release saved names no transfer. The first for an id always stays in the feed, but a later one left it with its
+transfer. Now a start records beside each which kept transfer has its id, and so does a replay of the old log (`UnnamedResolutions`). The action itself stays as it is, since
+an item of the feed must not change. `allResolutionsThatNameNoTransferStayInTheFeed` shows it. On five real nodes, `fd837d6` released a `T1`, forgot it, and rejected a second. After the upgrade,
+and after the second was forgotten too, all five listed both. Without this, all five lost the second.
+
+That costs nothing in a cluster that has never forgotten a record. In another, each start reads the older resolutions whose transfers are still kept. A backup that holds such a record needs this release.
+
+**What cannot be closed.** If a later transfer was forgotten before the upgrade, the older release had dropped its resolution from the feed already. Two histories then leave the same
+facts: a rejection that lost a race for the first transfer, and one of a second transfer. Their dates come from different nodes' clocks, and listing a loser could pay what was rejected. So it stays out.
+If that transfer was forgotten after one copy's last checkpoint and before another's, only the first copy lists it.

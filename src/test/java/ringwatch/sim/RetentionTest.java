@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.Currency;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
@@ -125,7 +124,6 @@ class RetentionTest {
     }
 
     @Test
-    @KnownBug("Of the resolutions that an older release saved for one reused id, the feed loses all but the first")
     void allResolutionsThatNameNoTransferStayInTheFeed() {
         var counted = resolveThreeTransfersOfOneId(false);
 

@@ -42,6 +42,9 @@ public final class Indexes {
         /** The position of a release or rejection that may have counted, to its transfer. The hub's name is empty. */
         record Resolved(String bank) implements Worklist {}
 
+        /** The position of one of the {@link UnnamedResolutions}, to that of its transfer. */
+        record ResolvedTransfer() implements Worklist {}
+
         default byte[] prefix() {
             return CODEC.encode(this);
         }
@@ -103,7 +106,7 @@ public final class Indexes {
         return switch (Worklist.CODEC.decode(key)) {
             case Worklist.ByValue _ -> number <= lastAlert;
             case Worklist.Worked _ -> falling(number) <= lastPosition;
-            case Worklist.Resolved _ -> number <= lastPosition;
+            case Worklist.Resolved _, Worklist.ResolvedTransfer _ -> number <= lastPosition;
         };
     }
 

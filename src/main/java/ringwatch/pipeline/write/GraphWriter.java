@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Invariant;
@@ -22,6 +23,7 @@ import ringwatch.pipeline.retention.Cutoffs;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.RowSink;
+import ringwatch.pipeline.sink.UnnamedResolutions;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.FactStore;
 import ringwatch.store.SelfPayers;
@@ -85,6 +87,11 @@ public final class GraphWriter {
         announcedThrough = state.announcedThrough();
         heldThrough = announcedThrough;
         cutoffs.add(state.announcedCutoff());
+        if (state.announcedCutoff().records() > 0) {
+            holdings.whole().stream()
+                    .forEach(shard -> facts.write(
+                            UnnamedResolutions.factsOf(keys, facts, shard, announcedThrough, state.announcedCutoff())));
+        }
         edges.announce(announcedThrough, new long[0]);
         save(SavedEvents.of(state.unannounced()));
         holdings.assign(state.placement().shardsOf(self), heldThrough, this::publish);
@@ -167,11 +174,22 @@ public final class GraphWriter {
         } else if (saved.event() instanceof Event.Forgot(var cutoff)) {
             cutoffs.add(cutoff);
         } else if (saved.event() instanceof Event.Acted(var action)) {
-            if (holdings.holds(keys.shard(action.subject()))) {
-                batch.addAll(Indexes.factsOf(keys, saved.position(), action));
-            }
+            save(saved.position(), action);
         } else {
             ReferenceData.addFacts(keys, saved, holdings::holds, batch);
+        }
+    }
+
+    private void save(long position, Action action) {
+        int shard = keys.shard(action.subject());
+        if (holdings.holds(shard)) {
+            batch.addAll(Indexes.factsOf(keys, position, action));
+        }
+        var cutoff = cutoffs.at(position);
+        if (holdings.isWhole(shard) && UnnamedResolutions.needsFact(action, cutoff)) {
+            writeFacts();
+            UnnamedResolutions.factOf(facts, shard, action.subject(), position, cutoff)
+                    .ifPresent(batch::add);
         }
     }
 

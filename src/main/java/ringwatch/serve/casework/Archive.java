@@ -20,6 +20,7 @@ import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.pipeline.sink.UnnamedResolutions;
 import ringwatch.store.FactKey;
 import ringwatch.store.Facts;
 import ringwatch.store.Table;
@@ -106,11 +107,14 @@ final class Archive {
     }
 
     /**
-     * The release or rejection at a position, if it was its transfer's first. One that does not name its transfer is taken
+     * The release or rejection at a position, if it was its transfer's first. One whose transfer is not recorded is taken
      * to be for the one that has the id now, unless that came later. Then it is for the first that had the id.
      */
     Optional<History.Entry> resolutionAt(Name id, long position) {
         long transfer = action(Action.Target.TRANSFER, id, position).transferPosition();
+        if (transfer == 0) {
+            transfer = UnnamedResolutions.transferOf(facts, keys.shard(id), position);
+        }
         if (transfer == 0) {
             long present = Transfers.positionOf(facts, keys.shard(id), id).orElse(0);
             transfer = present < position ? present : 0;
