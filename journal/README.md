@@ -138,6 +138,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
 - [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
 - [Search needs the prefix for a bank whose last token an older release revoked](bug-banks-that-an-older-release-revoked.md)
+- [A closing that was sent again without `alerts_through` counted twice, or got 409](bug-a-resent-closing-counted-twice.md)
+- [While a shard stalled, casework denied a decision that the bank had been told](bug-casework-denied-a-timeout.md)
 - [A note's position vouched for changes that its author had not seen](bug-a-note-vouched-for-unseen-changes.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
 - [A cluster that started under load timed out hundreds of transfers](bug-a-start-under-load-timed-out.md)

@@ -53,7 +53,7 @@ final class ActionRoutes {
             Call call, String id, Action action, long seen, long readAt) {
         return call.read(service.casework().caseFile(id, 0, 1), () -> CaseRoutes.missing("case", id), file -> file)
                 .thenCompose(file -> {
-                    long through = Math.min(action.alertsThrough(), file.alertsThrough());
+                    long through = alertsThrough(action, seen, file);
                     var attempt = new Actions.Attempt(action.withAlertsThrough(through), null);
                     var history = file.state().history();
                     var premise = action.verb() == Action.Verb.NOTE
@@ -68,6 +68,18 @@ final class ActionRoutes {
                                     service, call, id, isNewClosing ? readAt : Long.MAX_VALUE)
                             .thenCompose(_ -> actions.act(call, attempt, premise, history));
                 });
+    }
+
+    /** A closing that names no last alert means all so far, but its resend means what the first copy meant. */
+    private static long alertsThrough(Action action, long seen, CaseFile file) {
+        if (action.alertsThrough() <= file.alertsThrough()) {
+            return action.alertsThrough();
+        }
+        return file.state()
+                .history()
+                .closingResentBy(action, seen != Long.MAX_VALUE, file.state().openAlerts() > 0)
+                .map(Action::alertsThrough)
+                .orElse(file.alertsThrough());
     }
 
     /** Alerts that its author had not seen keep a case open, and she must learn of them. */

@@ -60,10 +60,14 @@ public final class Casework {
 
     /** Of those of the transfers that exist. */
     public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids) {
-        return afterChecks(checked -> (moment, reads, done) -> readers.archive.askTransfers(
-                reads,
-                ids,
-                files -> readers.standings.read(reads, files, checked, moment.lastPosition(), found(done))));
+        return afterChecks(checked -> (moment, reads, done) -> readers.archive.askTransfers(reads, ids, files -> {
+            // A timeout's row reaches its shard only with its notice, but its bank has been told already.
+            if (moment.rowsAwaitNotice() && files.stream().anyMatch(TransferFile::lacksRow)) {
+                done.accept(new Read.Unavailable<>("Newer rows wait for every shard to catch up"));
+            } else {
+                readers.standings.read(reads, files, checked, moment.lastPosition(), found(done));
+            }
+        }));
     }
 
     /** The first release or rejection after a position, of one of a case's transfers, by someone other than the asker. */

@@ -78,6 +78,21 @@ public record History(List<Entry> entries) {
                 .filter(entry -> next.verb() != Action.Verb.REOPEN || entry.position > next.seen());
     }
 
+    /**
+     * The closing of which one that names no last alert is a resend. Where it would close further alerts, it is one only if its
+     * author had not seen the first, and for a minute if she sent no view at all.
+     */
+    public Optional<Action> closingResentBy(Action next, boolean hasView, boolean hasOpenAlerts) {
+        return last(action -> action.verb() != Action.Verb.NOTE)
+                .filter(entry ->
+                        next.withAlertsThrough(entry.action.alertsThrough()).repeats(entry.action))
+                .filter(entry -> !hasOpenAlerts
+                        || (hasView
+                                ? entry.position > next.seen()
+                                : next.atMicros() - entry.action.atMicros() < RESEND_MICROS))
+                .map(Entry::action);
+    }
+
     /** What the author of the next action has seen, having seen this. */
     public long lastPosition() {
         return entries.isEmpty() ? 0 : entries.getLast().position;

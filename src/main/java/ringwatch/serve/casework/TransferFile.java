@@ -2,6 +2,7 @@ package ringwatch.serve.casework;
 
 import java.util.List;
 import ringwatch.base.model.Decision;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.Indexes;
@@ -28,6 +29,10 @@ public record TransferFile(StoredTransfer stored, List<Indexes.Finding> findings
     /** The checks of all transfers through the position have ended, and their alerts are stored. */
     boolean isBeingChecked(long checkedThrough) {
         return findings.isEmpty() && stored.position() > checkedThrough;
+    }
+
+    boolean lacksRow() {
+        return stored.row() == null && stored.payment() instanceof Event.Live;
     }
 
     /** Held or in review, and neither released nor rejected. */

@@ -339,6 +339,21 @@ class CaseworkIT {
                 .ok();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aClosingThatNamesNoLastAlertIsKnownAgainAfterAnotherAlert(boolean hasView, boolean isInItsCase)
+            throws Exception {
+        var id = "again" + hasView + isInItsCase;
+        var path = "/v1/cases/" + muleCase("M" + id, id, "10") + "/actions";
+        var closing = hasView ? action("false_alarm", 0) : "{'action':'false_alarm','why':'a gift'}";
+        var first = ana.post(path, closing).ok();
+        muleCase((isInItsCase ? "M" : "OTHER") + id, id + "2", "900000");
+
+        var second = ana.post(path, closing).ok();
+        assertThat(second.get("position")).isEqualTo(first.get("position"));
+        assertThat(second.get("open_alert_count").asInt()).isEqualTo(isInItsCase ? 1 : 0);
+    }
+
     @Test
     void aShorterRetentionNeedsAPositionAndUndoesNoCorrectionAboveIt() {
         var shorter = "{'records':'P9D'}";
