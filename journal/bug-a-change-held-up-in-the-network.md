@@ -11,7 +11,7 @@ was saved: 10 of 10 newer mule flags were removed, and a short retention landed 
 
 **Fix.** It has four parts.
 
-1. The ledger keeps hashes of what the last minute's changes set, and to which value (`RecentChanges`). An offer lapses if a change since then gave one of its things another value. That closes the 3 s.
+1. The ledger keeps hashes of what the last minute's changes set, and to which value (`RecentChanges`). An offer lapses if a change since then gave one of its things another value. It is made again only after a sign of life, as in part 4. That closes the 3 s.
 2. Every answer names a position, and a change may carry one. The node then holds it against all changes above that position, and answers 412. No clock is involved, and nobody has to wait before a correction.
    The Java client, and so every command, always sends it. The console's actions have `seen` already, or cannot be undone.
 3. A shorter retention must carry it. So no client, however plain, can make the cluster forget by a late copy.
@@ -26,6 +26,7 @@ was saved: 10 of 10 newer mule flags were removed, and a short retention landed 
 | An unasked `100 Continue` | Some clients take it for the final answer |
 | Always ask for a sign of life | A delayed acknowledgement can add 40 ms to each change of a loader that sends row by row |
 | Hold a plain request against all that its node's barrier brought | That includes changes that were acknowledged before the request was sent. It is done only after a barrier of over a second |
+| Answer 429 to a plain request that was contradicted while it was being saved | That was built first. An admin and an analyst who act on one account at once would be refused, the more often the higher the load |
 | One window for all changes | An import of accounts would push out the flags, and fail every action. There are four |
 
 **Measured** on five nodes in a network namespace, with the client's packets dropped for about 10 s, and ten changes of each sort. One run each.
@@ -37,16 +38,17 @@ was saved: 10 of 10 newer mule flags were removed, and a short retention landed 
 | With a position where there is one, left open | 10 | 0, all 412 |
 | With no position, left open and still waiting | 10 | 10, all 200 |
 
-Three short retentions that were held up with them forgot 60 of 60 transfers before, and none now. No proxy or TLS was in the path, and the Java client was not run over the broken link.
+Three short retentions that were held up with them forgot 60 of 60 transfers before, and none now. No TLS was in the path.
+The Java client, left open behind a proxy that held its bytes for 10 s, got 412 for ten removals and a short retention, and nothing was lost.
 
 **What cannot be closed.** Take a request with no position whose connection is alive when the node reads it: a proxy holds it, or its sender walked away without closing.
 The node sees the same bytes, and the same answers to anything that it sends, as from a sender that wrote it this moment and waits. The second must be saved, since the calls for reference data and
-rules need no header. So the first is saved too. The same holds if a link fails within a second of the connection's last answer and is back within that second.
+rules need no header. So the first is saved too. The same holds if a link fails within a second of the connection's last answer and is back within that second, or likewise after a sign of life.
 `HangUpTest.aChangeThatAProxyHeldUpUndoesNoNewerOne` shows it, as a known bug. A chunk is not held against another import's chunks, but the Java client resets those when it ends.
 
 **Tests.** `LateChangesTest`, `RecentChangesTest`, `HangUpTest`, `DoubtTest`, and `CaseworkIT.aShorterRetentionNeedsAPositionAndUndoesNoCorrectionAboveIt`.
 
 **Cost.** A program that shortens a retention over HTTP must send the header. Each node hashes every row of reference data, and keeps up to 6 MiB in each of four windows, in memory and in checkpoints, for a minute.
-Backups leave them out. A new Java client mostly sends its first change twice, since it knows no position yet. Of two plain requests that contradict each other at the same moment, one may get 429.
+Backups leave them out. A new Java client mostly sends its first change twice, since it knows no position yet. Of two plain requests that contradict each other at the same moment, one takes further trips.
 A transfer's path gains one comparison of its route's name, and each entry one volatile write.
 Importing a million accounts and a million flags took 13.9 and 7.6 s, and 12.3 and 6.7 s before: one run each, on different cores of a busy machine.

@@ -152,6 +152,7 @@ class LateChangesTest {
                 node.config.adminTokenHash(),
                 node.machine().monotonicNanos(),
                 () -> true,
+                CompletableFuture::new,
                 new Author.Bound(position, Set.of()));
         return call(node, intake -> intake.save(new Amendment(List.of(event), author)));
     }

@@ -18,7 +18,7 @@ import ringwatch.serve.query.Read;
 class StalledCaseworkTest {
     @Test
     void aTransferWhoseBankWasToldOfATimeoutIsNotCalledUndecided() {
-        var cluster = SimulatedCluster.withSeed(1, new Shape(8, 8, 8, ofMillis(500), Duration.ofMinutes(10)));
+        var cluster = SimulatedCluster.withSeed(1, new Shape(8, 0, 8, ofMillis(500), Duration.ofMinutes(10)));
         var keys = new Keys(
                 cluster.leader().config.keySeed(), cluster.leader().config.shards());
         var copies = cluster.witness.placement().copies();
@@ -28,7 +28,10 @@ class StalledCaseworkTest {
                 .filter(each -> !stalled.containsAll(copies.get(keys.shard(each.id()))))
                 .findFirst()
                 .orElseThrow();
-        var host = cluster.hosts.stream().filter(each -> !stalled.contains(each.id)).findFirst().orElseThrow();
+        var host = cluster.hosts.stream()
+                .filter(each -> !stalled.contains(each.id))
+                .findFirst()
+                .orElseThrow();
         stalled.forEach(id -> cluster.faults.stall(cluster.hosts.get(id), "write", Nanos.seconds(20)));
         assertThat(cluster.decide(host, transfer).timedOut()).isTrue();
 

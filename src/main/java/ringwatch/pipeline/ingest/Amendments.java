@@ -26,7 +26,7 @@ import ringwatch.cluster.uplink.Outbox;
  * or it has lapsed.
  *
  * <p>A sender who does not wait for that answer is covered by position. No offer is saved above a change that contradicts it and
- * came after the sender's bound, or after the first offer if she gave none. Owned by the front loop.
+ * came after the sender's bound, or, if she gave none and is gone, after the first offer. Owned by the front loop.
  */
 public final class Amendments {
     /** No offer is made later than this. */
@@ -45,6 +45,9 @@ public final class Amendments {
 
     /** A barrier that takes longer may have met an outage, which can hide a hang-up too. */
     private static final long SLOW_BARRIER_NANOS = Nanos.seconds(1);
+
+    /** One counts for so long, so that many who change one thing at once all get their turn. */
+    private static final long SIGN_OF_LIFE_NANOS = Nanos.seconds(1);
 
     private static final Receipt UNREACHABLE = new Receipt.Refused("This node is behind, or cannot reach the log");
 
@@ -111,6 +114,7 @@ public final class Amendments {
         private final long cameNanos = loop.nowNanos();
         private final long lastOfferNanos = cameNanos + PATIENCE_NANOS;
         private long dueNanos = lastOfferNanos;
+        private long signOfLifeNanos = cameNanos - SIGN_OF_LIFE_NANOS;
         private boolean isOffered;
 
         /** The last position when it came, or was last offered. */
@@ -131,7 +135,14 @@ public final class Amendments {
             long now = nowNanos();
             var tokenHash = amendment.author().tokenHash();
             var loggedToken = tokenHash.equals(folderTokenHash.get()) ? null : tokenHash;
-            obstacle(loggedToken, now).ifPresentOrElse(this::fail, () -> send(loggedToken, now));
+            var obstacle = obstacle(loggedToken, now);
+            if (obstacle.isPresent()) {
+                fail(obstacle.get());
+            } else if (needsSignOfLife(now)) {
+                var _ = amendment.author().signOfLife().get().thenAcceptAsync(this::onSignOfLife, loop);
+            } else {
+                send(loggedToken, now);
+            }
         }
 
         private Optional<Receipt> obstacle(@Nullable String loggedToken, long now) {
@@ -146,24 +157,30 @@ public final class Amendments {
             } else if (!ledger.holds(amendment.premise())) {
                 return Optional.of(new Receipt.Outdated());
             }
-            return contradiction(now);
+            var bound = amendment.author().bound();
+            return bound != null && find(isOffered ? clearThrough : bound.position(), bound.ownParts()) != Finding.CLEAR
+                    ? Optional.of(new Receipt.Overtaken())
+                    : Optional.empty();
         }
 
         /**
-         * What a prompt barrier brought may have been acknowledged before the request was sent, so only a bound is held against that.
-         * Without a bound, a flood of changes that hides some is no obstacle either.
+         * With no bound, it may go above a change that contradicts it only if its sender still waits. What a prompt barrier brought may
+         * have been acknowledged before the request was sent, and so does not count. Nor does what a flood of changes hides.
          */
-        private Optional<Receipt> contradiction(long now) {
-            var bound = amendment.author().bound();
-            if (bound != null) {
-                return find(isOffered ? clearThrough : bound.position(), bound.ownParts()) == Finding.CLEAR
-                        ? Optional.empty()
-                        : Optional.of(new Receipt.Overtaken());
+        private boolean needsSignOfLife(long now) {
+            return amendment.author().bound() == null
+                    && (isOffered || now - cameNanos > SLOW_BARRIER_NANOS)
+                    && now - signOfLifeNanos >= SIGN_OF_LIFE_NANOS
+                    && find(clearThrough, Set.of()) == Finding.CONTRADICTED;
+        }
+
+        private void onSignOfLife(boolean isThere) {
+            if (isThere) {
+                signOfLifeNanos = loop.nowNanos();
+                offer();
+            } else {
+                fail(new Receipt.Refused("Another request changed the same thing meanwhile"));
             }
-            boolean hasWaited = isOffered || now - cameNanos > SLOW_BARRIER_NANOS;
-            return hasWaited && find(clearThrough, Set.of()) == Finding.CONTRADICTED
-                    ? Optional.of(new Receipt.Refused("Another request changed the same thing meanwhile"))
-                    : Optional.empty();
         }
 
         private Finding find(long since, Set<Long> own) {

@@ -43,7 +43,7 @@ record Call(
         var position = request.getHeader(POSITION_HEADER);
         var bound =
                 position == null ? null : new Author.Bound(CaseRoutes.number(POSITION_HEADER, position, 0), Set.of());
-        return new Author(caller().tokenHash(), arrivedNanos, isWaiting, bound);
+        return new Author(caller().tokenHash(), arrivedNanos, isWaiting, () -> SignOfLife.ask(request), bound);
     }
 
     /** What stands before the caller's transfer ids inside the hub. */

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Learns whether the sender of a request is still there. When a broken link returns, TCP delivers what a closed socket still held,
- * and the close only later. So unless the request is certainly new, this takes a round trip to its sender. Call it on the connection's thread.
+ * and the close only later. So unless the request is certainly new, this takes a round trip to its sender.
  */
 final class SignOfLife {
     private static final long NEW_NANOS = SECONDS.toNanos(1);
@@ -58,18 +58,36 @@ final class SignOfLife {
         if (System.nanoTime() - channel.attr(SENT_AFTER_NANOS).get() < NEW_NANOS) {
             return CompletableFuture.completedFuture(true);
         }
+        return ask(request);
+    }
+
+    /** Takes the round trip in any case. Any thread may call. */
+    static CompletableFuture<Boolean> ask(HttpServerRequest request) {
+        var channel = Listener.channelOf(request.connection());
         var isThere = new CompletableFuture<Boolean>().completeOnTimeout(false, PATIENCE_SECONDS, SECONDS);
-        if (request.version() == HttpVersion.HTTP_2) {
+        channel.eventLoop().execute(() -> ask(request, channel, isThere));
+        return isThere;
+    }
+
+    private static void ask(HttpServerRequest request, Channel channel, CompletableFuture<Boolean> isThere) {
+        if (!channel.isActive() || request.response().headWritten()) {
+            isThere.complete(false);
+        } else if (request.version() == HttpVersion.HTTP_2) {
             // A cancellation of the request that was sent earlier arrives before the answer to this.
             request.connection()
                     .ping(Buffer.buffer(new byte[PING_BYTES]))
                     .onComplete(pong -> isThere.complete(pong.succeeded()));
         } else if (channel.isWritable()) {
-            var _ = FirstByte.sendAhead(channel).addListener(_ -> awaitReceipt((EpollSocketChannel) channel, isThere));
+            var _ = FirstBytes.sendNext(channel).addListener(sent -> {
+                if (sent.isSuccess()) {
+                    awaitReceipt((EpollSocketChannel) channel, isThere);
+                } else {
+                    isThere.complete(false);
+                }
+            });
         } else {
             isThere.complete(false); // An earlier answer may still be waiting to be written.
         }
-        return isThere;
     }
 
     /** An open socket acknowledges what it is sent, and a closed one resets the connection. */
@@ -84,20 +102,28 @@ final class SignOfLife {
         }
     }
 
-    /** HTTP/1 has no ping, and some clients take an interim answer for the last. But every answer begins with the same byte. */
-    private static final class FirstByte extends ChannelOutboundHandlerAdapter {
-        static ChannelFuture sendAhead(Channel channel) {
+    /** HTTP/1 has no ping, and some clients take an interim answer for the last. But every answer begins with the same bytes. */
+    private static final class FirstBytes extends ChannelOutboundHandlerAdapter {
+        private static final String START = "HTTP/1.";
+
+        private int sent;
+
+        static ChannelFuture sendNext(Channel channel) {
             var pipeline = channel.pipeline();
-            var skipper = new FirstByte();
-            pipeline.addBefore(pipeline.context(HttpResponseEncoder.class).name(), null, skipper);
-            return pipeline.context(skipper)
-                    .writeAndFlush(channel.alloc().buffer(1).writeByte('H'));
+            if (pipeline.get(FirstBytes.class) == null) {
+                pipeline.addBefore(pipeline.context(HttpResponseEncoder.class).name(), null, new FirstBytes());
+            }
+            var ahead = pipeline.get(FirstBytes.class);
+            return ahead.sent == START.length()
+                    ? channel.newFailedFuture(new IllegalStateException("No more of the answer is known"))
+                    : pipeline.context(ahead)
+                            .writeAndFlush(channel.alloc().buffer(1).writeByte(START.charAt(ahead.sent++)));
         }
 
         @Override
         public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
             if (message instanceof ByteBuf bytes && bytes.isReadable()) {
-                bytes.skipBytes(1);
+                bytes.skipBytes(sent);
                 context.pipeline().remove(this);
             }
             var _ = context.write(message, promise);

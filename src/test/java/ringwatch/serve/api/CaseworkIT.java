@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -352,6 +353,22 @@ class CaseworkIT {
         var second = ana.post(path, closing).ok();
         assertThat(second.get("position")).isEqualTo(first.get("position"));
         assertThat(second.get("open_alert_count").asInt()).isEqualTo(isInItsCase ? 1 : 0);
+    }
+
+    @Test
+    void changesThatContradictEachOtherAreAllSavedWhileTheirSendersWait() {
+        try (var senders = Executors.newFixedThreadPool(8)) {
+            var answers = IntStream.range(0, 80)
+                    .mapToObj(i -> CompletableFuture.supplyAsync(
+                            () -> (i % 3 == 0 ? ben.with(admin.token()) : admin)
+                                    .post(
+                                            "/v1/flags",
+                                            "{'subject':'CONTESTED','flag':'mule','remove':%s}".formatted(i % 2 == 0)),
+                            senders))
+                    .toList();
+
+            answers.forEach(answer -> answer.join().ok());
+        }
     }
 
     @Test
