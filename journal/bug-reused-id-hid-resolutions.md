@@ -20,6 +20,8 @@ transfer. Now a start records beside each which kept transfer has its id, and so
 an item of the feed must not change. `allResolutionsThatNameNoTransferStayInTheFeed` shows it. On five real nodes, `fd837d6` released a `T1`, forgot it, and rejected a second. After the upgrade,
 and after the second was forgotten too, all five listed both. Without this, all five lost the second.
 
+An independent tester (a model) of the clients had found that this also ended an export for good, if the lost resolution was the last that its target had. That tester's run now exits 0 with all rows.
+
 That costs nothing in a cluster that has never forgotten a record. In another, each start reads the older resolutions whose transfers are still kept. A backup that holds such a record needs this release.
 
 **What cannot be closed.** If a later transfer was forgotten before the upgrade, the older release had dropped its resolution from the feed already. Two histories then leave the same
