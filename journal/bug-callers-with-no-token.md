@@ -41,7 +41,8 @@ A connection that has had 16 MiB of files gets 503 for more.
 | A share for each address | Behind a proxy, all have one |
 | Stop reading the connection | A proxy's connection carries banks too |
 
-**Tests.** `StrangersTest`: `aStrangerIsNotServedFilesWithoutEnd`, and the two after it.
+**Tests.** `StrangersTest`: `aStrangerIsNotServedFilesWithoutEnd`, and the three after it.
+The first queue took its clock from the finish of the last reply. On real nodes a health check then waited a whole round, 0.34 s behind 30 connections.
 
 **Cost.** One HTTP thread answers about 2,000 health checks a second, and serves the whole console about ten times a second.
 

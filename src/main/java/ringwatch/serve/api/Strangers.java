@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Paces what one listener does for requests without a good token, so that they take a small part of the thread that also
- * serves the banks. They wait rather than fail, in self-clocked fair queueing (Golestani, 1994): connections share the pace
+ * serves the banks. They wait rather than fail, in a fair queue: connections share the pace
  * evenly, and one that asks for little, such as a health check or a browser, passes those that ask for much. The
  * {@link Overflow} bounds how many wait. Owned by the listener's thread.
  */
@@ -91,7 +91,8 @@ final class Strangers {
         try {
             while (!turns.isEmpty() && pace.tryTake(turns.element().bytes)) {
                 var turn = turns.remove();
-                servedThrough = turn.finish;
+                // Not its finish, or a small newcomer would wait for all that finish with it.
+                servedThrough = Math.max(turn.finish - turn.bytes, servedThrough + turn.bytes / (turns.size() + 1));
                 turn.work.run();
             }
         } finally {

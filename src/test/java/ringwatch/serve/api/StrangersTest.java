@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientOptions;
@@ -166,6 +167,26 @@ class StrangersTest {
 
         assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).containsSubsequence("401", "200 OK");
         assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void aSmallReplyPassesAWholeRoundOfLargeOnes() {
+        var loop = new EmbeddedChannel();
+        var strangers = new Strangers(loop.eventLoop());
+        var sent = new ArrayList<String>();
+        var connections = Stream.generate(EmbeddedChannel::new).limit(1000).toList();
+        connections.forEach(connection -> strangers.inTurn(connection, 1 << 20, () -> true, () -> sent.add("file")));
+        for (int atOnce = sent.size(); sent.size() == atOnce; ) {
+            loop.runScheduledPendingTasks();
+        }
+        sent.clear();
+
+        strangers.inTurn(new EmbeddedChannel(), 4096, () -> true, () -> sent.add("health"));
+        while (sent.isEmpty()) {
+            loop.runScheduledPendingTasks();
+        }
+
+        assertThat(sent).startsWith("health");
     }
 
     private HttpClientOptions http2() {
