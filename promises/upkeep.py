@@ -148,11 +148,11 @@ def a_hung_disk_is_rebuilt_and_the_log_trimmed(machines: Machines, keeper: Keepe
         machines.wait_until_ready()
         _await_moves(machines, 0, lambda shards, _: shards[sick] > 0)
         subprocess.run(["fsfreeze", "--freeze", data], check=True)
-        _pass(machines, 2 * CHECKPOINT_SECONDS)
-        before = trimmed()
+        machines.wait(f"node {sick} to be unready", 5 * CHECKPOINT_SECONDS, lambda: not machines.ask(sick, "/readyz"))
         _await_moves(machines, 0, lambda shards, _: shards[sick] == 0)
+        before = trimmed()
         if machines.ask(sick, "/readyz"):
-            yield f"node {sick} says that it is ready"
+            yield f"node {sick} is ready again"
         machines.wait("the log to be trimmed", 4 * CHECKPOINT_SECONDS, lambda: trimmed() > before)
     finally:
         subprocess.run(["fsfreeze", "--unfreeze", data], check=False)
