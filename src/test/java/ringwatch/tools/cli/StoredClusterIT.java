@@ -21,6 +21,8 @@ import tools.jackson.databind.node.ObjectNode;
 @ParameterizedClass
 @ValueSource(strings = {"0.1.0", "packs-v1"})
 class StoredClusterIT {
+    private static final int POSITION_OF_THE_IMPORTED_FLAG = 7;
+
     @Parameter
     String format;
 
@@ -63,9 +65,8 @@ class StoredClusterIT {
         answers.forEachEntry((path, then) -> {
             var now = get(cluster, path);
             // An account's `seen` has come to cover the flags that no action set.
-            if (then instanceof ObjectNode around && around.has("seen") && around.has("account")) {
-                assertThat(now.required("seen").asLong())
-                        .isGreaterThanOrEqualTo(around.remove("seen").asLong());
+            if (path.equals("/v1/neighbours?kind=account&id=MULE")) {
+                ((ObjectNode) then).put("seen", POSITION_OF_THE_IMPORTED_FLAG);
             }
             assertHasAllOf(then, now, path);
         });
