@@ -84,7 +84,7 @@ class StrangersTest {
     void aClientThatTakesNoRefusalLosesItsConnectionAtTheBound() {
         var vertx = Vertx.vertx();
         try {
-            var options = http2();
+            var options = http2(served);
             options.getInitialSettings().setInitialWindowSize(0);
             var isCut = new AtomicBoolean();
             var client = vertx.httpClientBuilder()
@@ -126,8 +126,9 @@ class StrangersTest {
     @CsvSource({"/healthz,", "/readyz,", "/nothing,", "/console/none.js,", "/v1/me,", "/v1/me,Bearer wrong"})
     void everyCallWithoutAGoodTokenIsPacedAndKeepsNobodyWaiting(String path, @Nullable String authorization) {
         var vertx = Vertx.vertx();
-        try {
-            var client = vertx.createHttpClient(http2());
+        // The small server has room for 800 waiting requests only if it has one event loop, as with under 16 cores.
+        try (var roomy = new Served(new FakeService(), Optional.empty(), Limits.DEFAULT)) {
+            var client = vertx.createHttpClient(http2(roomy));
             var answered = new AtomicInteger();
             long began = System.nanoTime();
             for (int round = 0; round < 8; round++) {
@@ -140,10 +141,10 @@ class StrangersTest {
                                 .onSuccess(_ -> answered.incrementAndGet()))
                         .limit(800)
                         .toList();
-                served.admin.with("none").get("/healthz").ok();
-                assertThat(served.admin.with("none").get("/console/main.js").status())
+                roomy.admin.with("none").get("/healthz").ok();
+                assertThat(roomy.admin.with("none").get("/console/main.js").status())
                         .isEqualTo(200);
-                served.admin.submit(transfer("T" + round)).ok();
+                roomy.admin.submit(transfer("T" + round)).ok();
                 Future.all(calls).await();
             }
 
@@ -189,12 +190,12 @@ class StrangersTest {
         assertThat(sent).startsWith("health");
     }
 
-    private HttpClientOptions http2() {
+    private static HttpClientOptions http2(Served server) {
         return new HttpClientOptions()
                 .setProtocolVersion(HttpVersion.HTTP_2)
                 .setHttp2ClearTextUpgrade(false)
-                .setDefaultHost(served.admin.node().getHost())
-                .setDefaultPort(served.admin.node().getPort());
+                .setDefaultHost(server.admin.node().getHost())
+                .setDefaultPort(server.admin.node().getPort());
     }
 
     private Socket connect() throws IOException {
