@@ -3,7 +3,6 @@
 They forget, restore and change members, which the record's judge does not follow. So a `Keeper` is their only load.
 """
 
-import itertools
 import math
 import random
 import signal
@@ -164,8 +163,8 @@ def a_hung_disk_is_rebuilt_and_the_log_trimmed(machines: Machines, keeper: Keepe
 def former_members_start_no_second_log(machines: Machines, keeper: Keeper) -> Iterator[str]:
     """Three members lose their seats. Then they start before the new ones, beside two members with old disks."""
     back_up(machines)
-    for node in (0, 1, 2):
-        _replace(machines, node)
+    _replace(machines, 0, 1)
+    _replace(machines, 2)
     disks.empty(machines.data(2))
     machines.start(0, 1, 2)
     machines.wait_until_ready()
@@ -175,9 +174,15 @@ def former_members_start_no_second_log(machines: Machines, keeper: Keeper) -> It
     for node in (3, 4):
         disks.copy(backup_of(machines, node), machines.data(node))
     machines.start(0, 1, 2, 3, 4)
-    nodes = itertools.cycle(range(5))
+
+    def is_denied() -> bool:
+        # Each read adds an entry, so a second log would soon grow past the others' checkpoints.
+        return all(machines.ask(3, "/v1/committed") for _ in range(100)) and any(
+            machines.call(node, f"/v1/transfers/{newest}")[0] == 404 for node in range(5)
+        )
+
     with suppress(Stuck):
-        machines.wait("a denial", 70, lambda: machines.call(next(nodes), f"/v1/transfers/{newest}")[0] == 404)
+        machines.wait("a denial", 70, is_denied)
         yield f"{newest} was acknowledged, and got 404"
     machines.start(5, 6, 7)
 
@@ -208,10 +213,10 @@ def _let_edges_expire(machines: Machines) -> None:
     _pass(machines, CHECKPOINT_SECONDS + 5)
 
 
-def _replace(machines: Machines, node: int) -> None:
-    """Kills the node, and waits until its copies and its seat are elsewhere."""
-    machines.kill(node)
-    _await_moves(machines, 3, lambda shards, seats: shards[node] == 0 and node not in seats and len(seats) == 5)
+def _replace(machines: Machines, *nodes: int) -> None:
+    """Kills the nodes, and waits until their copies and their seats are elsewhere."""
+    machines.kill(*nodes)
+    _await_moves(machines, 3, lambda shards, seats: len(seats) == 5 and not any(shards[n] or n in seats for n in nodes))
 
 
 def _await_moves(machines: Machines, witness: int, goal: Callable[[dict[int, int], set[int]], bool]) -> None:
