@@ -188,6 +188,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Some overload stories fail on other seeds (open)](bug-overload-stories-turn-on-their-seeds.md)
 - [A backup that no restore could load, and a rebuild that ended healthy nodes](bug-pages-from-unlike-copies.md)
 - [Promises of time that still miss (open)](bug-promises-of-time-that-still-miss.md)
+- [A flagged hub stops every check (open)](bug-a-flagged-hub-stops-every-check.md)
 - [The first payments to a large hub got other banks refused](bug-reading-a-hub-fills-the-check-loops.md)
 - [*Release anyway* counted above a later confirmation of fraud](bug-release-counted-above-a-confirmation.md)
 - [Removing all five members of the log never ended](bug-removing-all-members-never-ended.md)
