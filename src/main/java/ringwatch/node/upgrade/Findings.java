@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import ringwatch.base.input.OldNames;
 import ringwatch.base.model.Action;
@@ -145,12 +145,13 @@ final class Findings {
                 .map(_ -> verified(nameOf(shard, page)));
     }
 
-    void forEachPage(Consumer<List<Saved>> reader) {
-        listings.values()
-                .forEach(listing -> IntStream.range(0, listing.pages)
-                        .mapToObj(page ->
-                                PAGE.open(verified(nameOf(listing.shard, page))).orElseThrow())
-                        .forEach(page -> reader.accept(page.events)));
+    /** Each is read from the disk whenever it is asked for. */
+    List<Supplier<List<Saved>>> pages() {
+        return listings.values().stream()
+                .flatMap(listing -> IntStream.range(0, listing.pages).mapToObj(page -> nameOf(listing.shard, page)))
+                .<Supplier<List<Saved>>>map(
+                        name -> () -> disk.read(name).flatMap(PAGE::open).orElseThrow(() -> damaged(name)).events)
+                .toList();
     }
 
     /** From now on this node tells others that there is nothing to respell. */

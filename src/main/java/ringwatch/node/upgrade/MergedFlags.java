@@ -5,6 +5,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import ringwatch.base.input.OldNames;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
@@ -23,9 +27,6 @@ final class MergedFlags {
     private final FactStore facts;
     private final long through;
 
-    /** The events under old names, by the event that sets the same thing under the new one. */
-    private final Map<Event, List<Saved>> bySetting = new LinkedHashMap<>();
-
     /** A removal above {@code through} is one made after the upgrade, and stands. */
     MergedFlags(Keys keys, IntPredicate holds, FactStore facts, long through) {
         this.keys = keys;
@@ -34,15 +35,34 @@ final class MergedFlags {
         this.through = through;
     }
 
-    void add(Saved old) {
-        var setting = OldNames.respell(settingOf(old.event()));
-        if (old.position() <= through && isSetting(setting) && !factsOf(setting).isEmpty()) {
-            bySetting.computeIfAbsent(setting, _ -> new ArrayList<>(1)).add(old);
-        }
+    /** Once the respelt events are among the facts. It goes over them in rounds, and holds about so many in each. */
+    void keepWhatAnySpellingHad(List<Supplier<List<Saved>>> pages, int atOnce) {
+        long rounds = Math.ceilDiv(eventsOf(pages).filter(this::endsRemoved).count(), atOnce);
+        LongStream.range(0, rounds)
+                .forEach(round -> merge(eventsOf(pages)
+                        .filter(old -> Math.floorMod(newSettingOf(old).hashCode(), rounds) == round)
+                        .filter(this::endsRemoved)
+                        .collect(Collectors.groupingBy(
+                                MergedFlags::newSettingOf, LinkedHashMap::new, Collectors.toList()))));
     }
 
-    /** Once the respelt events are among the facts. */
-    void keepWhatAnySpellingHad() {
+    private Stream<Saved> eventsOf(List<Supplier<List<Saved>>> pages) {
+        return pages.stream()
+                .flatMap(page -> page.get().stream())
+                .filter(old -> old.position() <= through && isSetting(settingOf(old.event())));
+    }
+
+    private boolean endsRemoved(Saved old) {
+        var setting = newSettingOf(old);
+        return isSetting(setting)
+                && factsOf(setting).stream()
+                        .map(fact ->
+                                StoredEvents.versionsOf(facts, fact, through).firstEntry())
+                        .anyMatch(newest -> newest != null && !newest.getValue());
+    }
+
+    /** Takes the events under old names, by the event that sets the same thing under the new one. */
+    private void merge(Map<Event, List<Saved>> bySetting) {
         bySetting.forEach((setting, olds) -> {
             var newestBySpelling = new LinkedHashMap<Event, Saved>();
             olds.forEach(old -> newestBySpelling.merge(
@@ -65,6 +85,10 @@ final class MergedFlags {
         var held = new ArrayList<FactStore.Fact>();
         ReferenceData.addFacts(keys, new Saved(1, setting), holds, held);
         return held;
+    }
+
+    private static Event newSettingOf(Saved old) {
+        return OldNames.respell(settingOf(old.event()));
     }
 
     private static Event settingOf(Event event) {

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.config.ClusterConfig;
@@ -37,6 +38,9 @@ import ringwatch.store.reference.ReferenceData;
 public final class Respelling {
     private static final Logger LOG = LoggerFactory.getLogger(Respelling.class);
 
+    /** About 30 MB of heap. */
+    private static final int MERGED_AT_ONCE = 100_000;
+
     private final Keys keys;
     private final Disk disk;
     private final FactStore facts;
@@ -44,6 +48,7 @@ public final class Respelling {
     private final Checkpoint checkpoint;
     private final LedgerState ledger;
     private final BitSet whole;
+    private final List<Supplier<List<Saved>>> pagesWithTransfers = new ArrayList<>();
 
     private Respelling(ClusterConfig config, int node, Disk disk, FactStore facts) {
         this.keys = new Keys(config.keySeed(), config.shards());
@@ -76,15 +81,20 @@ public final class Respelling {
     }
 
     private void run() {
-        var merged = new MergedFlags(keys, whole::get, facts, findings.announcedThrough());
-        long[] events = {0};
-        findings.forEachPage(page -> {
-            events[0] += page.size();
+        var pages = findings.pages();
+        LOG.info("Respelling {} pages of events. The node serves nothing until that is done", pages.size());
+        long events = 0;
+        for (var stored : pages) {
+            var page = stored.get();
+            events += page.size();
             rewriteFacts(page);
-            page.forEach(merged::add);
-        });
+            if (page.stream().anyMatch(saved -> saved.event() instanceof Event.Payment)) {
+                pagesWithTransfers.add(stored);
+            }
+        }
         facts.flush();
-        merged.keepWhatAnySpellingHad();
+        new MergedFlags(keys, whole::get, facts, findings.announcedThrough())
+                .keepWhatAnySpellingHad(pages, MERGED_AT_ONCE);
         facts.flush();
         var edges = RunEdgeStore.open(disk, keys, checkpoint.manifest());
         whole.stream().forEach(shard -> rewriteEdges(new ShardEdit(edges, shard, ledger.announcedThrough()), shard));
@@ -93,7 +103,7 @@ public final class Respelling {
                 .writeTo(disk, facts);
         edges.onCheckpointed();
         findings.reach(Stage.DONE);
-        LOG.info("Respelt the names in {} events that an earlier release stored", events[0]);
+        LOG.info("Respelt the names in {} events that an earlier release stored", events);
     }
 
     private void rewriteFacts(List<Saved> page) {
@@ -155,7 +165,7 @@ public final class Respelling {
     }
 
     private void forEachTransfer(BiConsumer<Long, Transfer> visitor) {
-        findings.forEachPage(page -> page.forEach(saved -> {
+        pagesWithTransfers.forEach(page -> page.get().forEach(saved -> {
             if (saved.event() instanceof Event.Payment payment && isInGraph(saved)) {
                 visitor.accept(saved.position(), payment.transfer());
             }
