@@ -113,6 +113,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A caller in a port's first moment could end its node](bug-a-caller-in-a-ports-first-moment.md)
 - [A change that the network held up undid a newer one, though its sender did as the manual said](bug-a-change-held-up-in-the-network.md)
 - [A changed file undid later changes](bug-a-changed-file-undid-later-changes.md)
+- [A resumed import set things back](bug-a-resumed-import-set-things-back.md)
+- [`--overwrite` did nothing for a file that was known](bug-overwrite-skipped-a-known-file.md)
+- [An upgrade with a million respelt phones ran out of heap](bug-many-phones-ended-the-upgrade.md)
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](bug-a-cheap-ring-behind-hard-searches.md)
 - [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
 - [Two banks' floods kept a third bank's search from starting](bug-resting-searches-kept-their-leases.md)

@@ -19,4 +19,4 @@ Where that is a thing's last row in the file, its rows are named and left out, a
 The first replaces an expected failure which demanded that a row in force be not saved twice. That harms nothing, and still happens.
 
 **Cost.** One more pass over each new file of reference data, with a read for each row. On five nodes that shared six busy cores, 500,000 accounts took 9.9 and 8.6 s, against 7.5 and 6.5 s with `--overwrite`, which skips it.
-History pays nothing. An account that truly returns to an earlier row needs the option. A change that is made while the import runs, or before a broken one is resumed, can still be overwritten by a row that was yet to be saved.
+History pays nothing. An account that truly returns to an earlier row needs the option. [Some later changes](bug-a-resumed-import-set-things-back.md) can still be overwritten.

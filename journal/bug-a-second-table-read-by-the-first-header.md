@@ -19,4 +19,7 @@ which is `--header-line`. The three guesses are gone. A line with an amount, fla
 The last replaces a case which demanded that `A,account` be read as a row without the option.
 
 **Cost.** A file with a row such as `A1,account` needs the option. Each cell is compared with the columns' names, as far as the first letter that differs.
-A second header that names no column has the bytes of a row of `accounts.csv`, and no rule can tell them apart.
+A second header that names no column has the bytes of a row of `accounts.csv`, and no rule can tell them apart. `ImporterTest.savesNoAccountsOfASecondTableWhoseHeaderNamesNoColumn` is expected to fail.
+
+**Later.** An independent tester (a model) of files and upgrades put `subject,flag` below the accounts, and each mule got the customer `mule`. `Layout` knew only the names of the file's own kind.
+It now also stops at the whole header of identifiers, flags or transfers. Test: `ImporterTest.stopsAtTheHeaderOfAnotherKindOfFile`.

@@ -20,9 +20,7 @@ final class ImportCommand extends Printing implements Callable<Integer> {
     @Mixin
     private FileOptions files = new FileOptions();
 
-    @Option(
-            names = "--overwrite",
-            description = "Also save a new file's rows that bring back what has been changed or removed.")
+    @Option(names = "--overwrite", description = "Also save the rows that bring back what has been changed or removed.")
     private boolean overwrite;
 
     @Parameters(paramLabel = "DATASET", description = "A folder of CSV files, plain or .gz.")

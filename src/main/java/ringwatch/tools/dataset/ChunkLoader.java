@@ -155,7 +155,7 @@ public final class ChunkLoader {
     }
 
     /** Equal for events whose order matters. A chance collision only costs a wait. */
-    private static long key(Event event) {
+    static long key(Event event) {
         return switch (event) {
             case Event.History history ->
                 HASH.hashBytesToLong(history.transfer().id().packed());

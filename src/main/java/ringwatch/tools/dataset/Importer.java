@@ -38,7 +38,7 @@ public final class Importer {
     /**
      * Returns when all that can be saved is, and tells whether that was everything.
      *
-     * @param overwrites a new file may bring back what has been changed or removed
+     * @param overwrites a file may bring back what has been changed or removed
      */
     public boolean load(Path dataSet, ReadOptions options, boolean overwrites) throws IOException {
         var folder = new DataSetFolder(dataSet);

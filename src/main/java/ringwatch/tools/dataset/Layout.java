@@ -21,6 +21,10 @@ final class Layout {
     private static final Pattern SEPARATOR = Pattern.compile("[" + SEPARATORS + "]");
     private static final int MAX_LINES_ABOVE = 50;
 
+    /** Those whose header can be told in a file of any kind, since it has several required names. */
+    private static final List<FileKind> WIDE_KINDS =
+            Stream.of(FileKind.values()).filter(it -> it.required().size() > 1).toList();
+
     private final DataFile file;
     private final FileKind kind;
     private final Map<String, String> mapping;
@@ -52,7 +56,8 @@ final class Layout {
             requireNoTableInTitle();
         }
         columnNames = Stream.concat(
-                        kind.columns().stream(),
+                        Stream.concat(
+                                kind.columns().stream(), WIDE_KINDS.stream().map(FileKind::tellingColumn)),
                         header.cells()
                                 .filter(Source.Cell::named)
                                 .map(cell -> header.names().get(cell.place())))
@@ -86,9 +91,14 @@ final class Layout {
         } else if (header.isSameAs(line)) {
             return true;
         }
-        var other = Header.of(new Line(line.number(), cells, false, null), header.separator(), kind, mapping);
+        var split = new Line(line.number(), cells, false, null);
+        var other = Header.of(split, header.separator(), kind, mapping);
         var name = Header.normal(header.sources().getFirst().read(line, ":"));
-        boolean isLikeHeader = other.mayStartTable() || kind.columns().contains(name);
+        boolean isLikeHeader = other.mayStartTable()
+                || kind.columns().contains(name)
+                || WIDE_KINDS.stream()
+                        .anyMatch(it -> Header.of(split, header.separator(), it, Map.of())
+                                .isComplete());
         if (!isStated && (other.isComplete() || (isLikeHeader && !header.findsValueIn(line)))) {
             throw new BadInput(file.at(line.number())
                     + "reading stops here: this may be a header, and is not the same as"

@@ -2,8 +2,9 @@ package ringwatch.tools.dataset;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -14,7 +15,7 @@ import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
 
 /**
- * Finds what a new file would set back: each thing whose last row the cluster once had, and has since had changed or removed.
+ * Finds what a file would set back: each thing whose last row the cluster once had, and has since had changed or removed.
  * Such a row may be left over from an older export, or be news, and its bytes do not tell. Owned by the calling thread.
  */
 final class StaleRows {
@@ -25,7 +26,7 @@ final class StaleRows {
 
     private final RingwatchClient client;
     private final Deque<CompletableFuture<Compared>> underWay = new ArrayDeque<>();
-    private final Set<Event> subjects = new HashSet<>();
+    private final Map<Event, Event> subjects = new LinkedHashMap<>();
 
     StaleRows(RingwatchClient client) {
         this.client = client;
@@ -39,8 +40,8 @@ final class StaleRows {
         }
     }
 
-    /** Gives the {@linkplain #subjectOf subjects} that the file would set back. */
-    Set<Event> finish() {
+    /** Gives the {@linkplain #subjectOf subjects} that the file would set back, each with its last row. */
+    Map<Event, Event> finish() {
         while (!underWay.isEmpty()) {
             settleOldest();
         }
@@ -68,7 +69,7 @@ final class StaleRows {
         var chunk = underWay.removeFirst().join();
         for (int i = 0; i < chunk.events.size(); i++) {
             if (chunk.replaced.contains(i)) {
-                subjects.add(subjectOf(chunk.events.get(i)));
+                subjects.put(subjectOf(chunk.events.get(i)), chunk.events.get(i));
             } else if (!subjects.isEmpty()) {
                 subjects.remove(subjectOf(chunk.events.get(i)));
             }

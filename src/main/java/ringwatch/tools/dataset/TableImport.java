@@ -4,12 +4,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.ObjIntConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
@@ -26,6 +30,9 @@ import ringwatch.tools.dataset.Importer.Tally;
 final class TableImport {
     /** With three bytes to a character, and one more row, this stays below a chunk's limit. */
     private static final int MAX_CHUNK_CHARS = 500_000;
+
+    /** So many rows fit in a chunk, however long their names are. */
+    private static final int ROWS_AGAIN = 250;
 
     private static final String ID_TAKEN = "id: another transfer already has this id";
     private static final String UNKNOWN = "an earlier import of this file may have left this row out, and it is not in"
@@ -44,6 +51,12 @@ final class TableImport {
         void add(Event event, long line) {
             events.add(event);
             lines.add(line);
+        }
+
+        void forEach(ObjLongConsumer<Event> each) {
+            for (int i = 0; i < events.size(); i++) {
+                each.accept(events.get(i), lines.get(i));
+            }
         }
     }
 
@@ -71,42 +84,81 @@ final class TableImport {
                         Stream.of(own), digests.others().stream().map(digest -> new ChunkLoader(client, digest)))
                 .max(Comparator.comparingInt(it -> it.savedEarlier().size()))
                 .orElseThrow();
-        boolean mayBeStale = !overwrites && loader.savedEarlier().isEmpty() && table.kind() != FileKind.HISTORY;
-        var stale = mayBeStale ? findStale() : Set.<Event>of();
-        // Chunks that lack the stale rows have a name of their own, so a later run names those rows again, or
-        // overwrites.
-        var stopped = loader.equals(own)
-                ? loadAll(stale.isEmpty() ? own : new ChunkLoader(client, digests.own() + "-fresh"), stale)
-                : resume(loader, new ChunkLoader(client, digests.own() + "-rest"));
+        boolean isNew = loader.savedEarlier().isEmpty();
+        boolean hasVersions = table.kind() != FileKind.HISTORY;
+        var stale = hasVersions && loader.equals(own) && !overwrites ? staleAmongMissing(own) : Set.<Event>of();
+        Optional<String> stopped;
+        if (!stale.isEmpty()) {
+            // A new file's chunks that lack the stale rows have a name of their own, so a later run names those rows
+            // again.
+            stopped = loadFresh(isNew ? new ChunkLoader(client, digests.own() + "-fresh") : own, stale);
+        } else if (loader.equals(own)) {
+            stopped = pass(own, (rows, _) -> own.add(() -> part(parse(rows.stream()))));
+        } else {
+            stopped = resume(loader, new ChunkLoader(client, digests.own() + "-rest"));
+        }
+        if (hasVersions && !isNew && overwrites && stopped.isEmpty()) {
+            saveAgain(List.copyOf(findStale(Set.of()).values()));
+        }
         stopped.ifPresent(listener::problem);
         listener.finished(path, tally);
         return stopped.isEmpty() && tally.bad() == 0;
     }
 
-    private Set<Event> findStale() throws IOException {
+    /** Once some of the file is saved, a subject with several rows may have been replaced by one of them, so it is not stale. */
+    private Set<Event> staleAmongMissing(ChunkLoader own) throws IOException {
+        var stale = findStale(own.savedEarlier()).keySet();
+        if (!stale.isEmpty() && !own.savedEarlier().isEmpty()) {
+            var met = new HashSet<Event>();
+            var _ = read((rows, _) -> parse(rows.stream()).events.stream()
+                    .map(StaleRows::subjectOf)
+                    .filter(subject -> stale.contains(subject) && !met.add(subject))
+                    .toList()
+                    .forEach(stale::remove));
+        }
+        return stale;
+    }
+
+    private Map<Event, Event> findStale(Set<Integer> skippedChunks) throws IOException {
         var stale = new StaleRows(client);
         // The reading that counts stops at the same place, and says why.
-        var _ = read((rows, _) -> stale.add(() -> parse(rows.stream()).events));
+        var _ = read((rows, number) -> {
+            if (!skippedChunks.contains(number)) {
+                stale.add(() -> parse(rows.stream()).events);
+            }
+        });
         return stale.finish();
     }
 
-    private Optional<String> loadAll(ChunkLoader loader, Set<Event> stale) throws IOException {
-        return pass(loader, (rows, _) -> loader.add(() -> part(without(stale, parse(rows.stream())))));
+    /** Under a name that no run has used, since the same rows may have been brought back before. */
+    private void saveAgain(List<Event> events) {
+        new ChunkLoader(client, "again-" + UUID.randomUUID())
+                .load(
+                        Math.ceilDiv(events.size(), ROWS_AGAIN),
+                        number ->
+                                events.subList(number * ROWS_AGAIN, Math.min(events.size(), (number + 1) * ROWS_AGAIN)),
+                        _ -> {});
+        count(events.size(), -(int) Math.min(events.size(), tally.earlier()), 0);
     }
 
-    private static Parsed without(Set<Event> stale, Parsed all) {
-        if (stale.isEmpty()) {
-            return all;
-        }
-        var fresh = new Parsed(all.problems);
-        for (int i = 0; i < all.events.size(); i++) {
-            if (stale.contains(StaleRows.subjectOf(all.events.get(i)))) {
-                fresh.problems.put(all.lines.get(i), STALE);
-            } else {
-                fresh.add(all.events.get(i), all.lines.get(i));
-            }
-        }
-        return fresh;
+    /** Sends only each subject's last row: after a crash, the next run would take an earlier one for a later change. */
+    private Optional<String> loadFresh(ChunkLoader loader, Set<Event> stale) throws IOException {
+        var last = new LastRows();
+        var _ = read((rows, _) -> parse(rows.stream()).forEach(last::add));
+        return pass(
+                loader,
+                (rows, _) -> loader.add(() -> {
+                    var all = parse(rows.stream());
+                    var fresh = new Parsed(all.problems);
+                    all.forEach((event, line) -> {
+                        if (stale.contains(StaleRows.subjectOf(event))) {
+                            fresh.problems.put(line, STALE);
+                        } else if (last.isLast(event, line)) {
+                            fresh.add(event, line);
+                        }
+                    });
+                    return part(fresh, rows.size() - fresh.problems.size());
+                }));
     }
 
     private Optional<String> resume(ChunkLoader begun, ChunkLoader rest) throws IOException {
@@ -190,12 +242,17 @@ final class TableImport {
     }
 
     private ChunkLoader.Part part(Parsed chunk) {
+        return part(chunk, chunk.events.size());
+    }
+
+    /** Its events stand for so many valid rows. */
+    private ChunkLoader.Part part(Parsed chunk, int rows) {
         long readBytes = table.file().readBytes();
         return new ChunkLoader.Part(chunk.events, loaded -> {
             loaded.conflicts().forEach(index -> chunk.problems.put(chunk.lines.get(index), ID_TAKEN));
             chunk.problems.forEach(
                     (line, problem) -> listener.problem(table.file().at(line) + problem));
-            int good = chunk.events.size() - loaded.conflicts().size();
+            int good = rows - loaded.conflicts().size();
             count(loaded.earlier() ? 0 : good, loaded.earlier() ? good : 0, chunk.problems.size());
             listener.progress(tally, readBytes);
         });

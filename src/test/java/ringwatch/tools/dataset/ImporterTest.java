@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.KnownBug;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Digests;
@@ -48,6 +49,7 @@ class ImporterTest {
     private final List<String> problems = new ArrayList<>();
     private final List<Tally> tallies = new ArrayList<>();
     private volatile long forgottenThrough;
+    private volatile int lastChunkKept = Integer.MAX_VALUE;
 
     @AfterEach
     void stop() {
@@ -187,8 +189,116 @@ class ImporterTest {
                 .map(event -> (Event.Account) event)
                 .map(row -> row.account() + " " + row.customer())
                 .filteredOn(row -> !row.startsWith("X"))
-                .containsExactly("A old", "A new");
+                .containsExactly("A new");
         assertThat(problems).hasSize(2);
+    }
+
+    @Test
+    void aRunThatIsCutShortAndRepeatedEndsWithEachLastRowThoughOthersAreLeftOver() throws IOException {
+        var others = IntStream.range(0, ChunkLoader.CHUNK_EVENTS)
+                .mapToObj(i -> "X" + i + ",exempt,\n")
+                .collect(Collectors.joining());
+        Files.writeString(
+                dir.resolve("flags.csv"), "subject,flag,remove\nA,mule,\nB,mule,\n" + others + "A,mule,true\n");
+        saved.addAll(List.of(mule("A", false), mule("A", true), mule("B", false), mule("B", true)));
+        loadFirstChunkOnly();
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(inForce(mule("A", false))).isEqualTo(mule("A", true));
+        assertThat(inForce(mule("B", false))).isEqualTo(mule("B", true));
+        assertThat(tallies).containsExactly(new Tally(3, ChunkLoader.CHUNK_EVENTS - 1, 1));
+    }
+
+    @Test
+    void aFileThatIsKnownBringsItsRowsBackOnlyIfTheUserSaysSo() throws IOException {
+        Files.writeString(dir.resolve("flags.csv"), "subject,flag\nA,mule\nB,mule\n");
+        load(ReadOptions.NONE);
+        for (int night = 0; night < 2; night++) {
+            saved.add(mule("A", true));
+
+            assertThat(load(ReadOptions.NONE)).isTrue();
+            assertThat(saved.getLast()).isEqualTo(mule("A", true));
+            assertThat(load(ReadOptions.NONE, true)).isTrue();
+
+            assertThat(saved.getLast()).isEqualTo(mule("A", false));
+            assertThat(tallies.getLast()).isEqualTo(new Tally(1, 1, 0));
+        }
+    }
+
+    @Test
+    void aResumedRunSetsNoFlagAgainThatWasClearedMeanwhile() throws IOException {
+        var others = "X,exempt,\n".repeat(ChunkLoader.CHUNK_EVENTS);
+        Files.writeString(
+                dir.resolve("flags.csv"), "subject,flag,remove\nB,mule,\n" + others + "A,mule,\nB,mule,true\n");
+        saved.addAll(List.of(mule("A", false), mule("B", true)));
+        loadFirstChunkOnly();
+        saved.add(mule("A", true));
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(inForce(mule("A", false))).isEqualTo(mule("A", true));
+        assertThat(inForce(mule("B", false))).isEqualTo(mule("B", true));
+        assertThat(problems).singleElement().asString().contains("flags.csv:2003: ", "--overwrite");
+        assertThat(load(ReadOptions.NONE, true)).isTrue();
+        assertThat(saved.getLast()).isEqualTo(mule("A", false));
+    }
+
+    @Test
+    @KnownBug("a change made after an import began can be overwritten by a row that was yet to be saved")
+    void aResumedRunUndoesNoChangeThatWasMadeMeanwhile() throws IOException {
+        var others = "X,x\n".repeat(ChunkLoader.CHUNK_EVENTS);
+        Files.writeString(dir.resolve("accounts.csv"), "account,customer\n" + others + "A,old\n");
+        loadFirstChunkOnly();
+        var change = new Event.Account(Name.of("A"), Name.of("new"), null, null);
+        saved.add(change);
+
+        load(ReadOptions.NONE);
+
+        assertThat(inForce(change)).isEqualTo(change);
+    }
+
+    @Test
+    void stopsAtTheHeaderOfAnotherKindOfFile() throws IOException {
+        Files.writeString(dir.resolve("accounts.csv"), "account,customer\nA1,flag\n\nFlag,Subject\nmule,A1\n");
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(saved).isEmpty();
+        assertThat(problems).singleElement().asString().contains("accounts.csv:4: reading stops here");
+    }
+
+    @Test
+    @KnownBug("a second header in words of its own is read as an account")
+    void savesNoAccountsOfASecondTableWhoseHeaderNamesNoColumn() throws IOException {
+        Files.writeString(dir.resolve("accounts.csv"), "account,customer\nA1,C1\n\nKunde,Konto\nC2,A2\n");
+
+        load(ReadOptions.NONE);
+
+        assertThat(saved).doesNotContain(new Event.Account(Name.of("C2"), Name.of("A2"), null, null));
+    }
+
+    private void loadFirstChunkOnly() throws IOException {
+        lastChunkKept = 0;
+        load(ReadOptions.NONE);
+        lastChunkKept = Integer.MAX_VALUE;
+        tallies.clear();
+    }
+
+    private static Event mule(String account, boolean remove) {
+        return new Event.Flagged(Name.of(account), Flag.MULE, remove);
+    }
+
+    private Event inForce(Event about) {
+        return saved.stream()
+                .filter(event -> StaleRows.subjectOf(event).equals(StaleRows.subjectOf(about)))
+                .toList()
+                .getLast();
+    }
+
+    private boolean wasReplaced(Event event) {
+        return replaced.contains(event)
+                || (saved.contains(event) && !inForce(event).equals(event));
     }
 
     private static String row(String id, String rest) {
@@ -258,12 +368,13 @@ class ImporterTest {
             call.answer(readable.containsKey(path) ? 200 : 404, readable.getOrDefault(path, "{}"));
         } else if (steps.length == 3) {
             var events = ImportChunk.decodeChecked(call.body().getBytes()).events();
-            var found = IntStream.range(0, events.size()).filter(i -> replaced.contains(events.get(i)));
+            var found = IntStream.range(0, events.size()).filter(i -> wasReplaced(events.get(i)));
             call.answer(200, "{\"replaced\":" + found.boxed().toList() + "}");
         } else if (steps.length == 4) {
             call.answer(200, "{\"chunks\":" + chunksOf(steps[3]) + "}");
         } else {
-            if (chunksOf(steps[3]).add(Integer.parseInt(steps[4]))) {
+            int number = Integer.parseInt(steps[4]);
+            if (number <= lastChunkKept && chunksOf(steps[3]).add(number)) {
                 saved.addAll(ImportChunk.decodeChecked(call.body().getBytes()).events());
             }
             call.answer(200, "{\"conflicts\":[]}");
