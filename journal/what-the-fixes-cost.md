@@ -15,4 +15,17 @@ stricter names and IBANs, the median of clocks and one more proposal in each ent
 
 No run had a timeout, a refusal or a wrong answer. Every median of the new code lies inside the old code's range. The whole run's median is 7 percent higher, which three runs cannot tell from noise.
 
-**Not measured:** each fix by itself, pacs.008, a cluster that was upgraded or restored and so looks up former names, and many machines.
+**Later fixes** added a stored reference for each check's partial verdict, a comparison for each request and a check for each entry against late changes, a stricter window at the door, and a
+scan of unusual account ids. The same method gave this for `f522d12`:
+
+| | `fd837d6` | `f522d12` |
+| --- | --- | --- |
+| Cores at 15,000 a second | 7.20, 8.81, 7.70 | 7.05, 7.01, 7.39 |
+| Cores at 3,000 a second | 3.77, 4.04, 3.79 | 3.35, 3.52, 3.46 |
+| p99 ms at 15,000 | 51.7, 58.9, 47.0 | 46.4, 45.5, 47.5 |
+| p99 ms at 3,000 | 41.9, 42.1, 42.2 | 40.7, 41.2, 41.3 |
+| Processor seconds of the whole run | 1,489, 1,328, 1,363 | 1,369, 1,342, 1,396 |
+
+That is no gain: the old code's first two runs waited 53 and 65 s for the host's processors, and all others under 5 s. Its second had 0.001 percent timeouts. No other run had any, and none had a refusal or a wrong answer.
+
+**Not measured:** each fix by itself, an overload, pacs.008, a cluster that was upgraded or restored and so looks up former names, and many machines.
