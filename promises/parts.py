@@ -69,14 +69,14 @@ def unmount_facts(scene: Scene) -> Iterator[None]:
     folders = [machines.data(node) / PARTS["facts"] for node in nodes]
     machines.kill(*nodes)
     for folder in folders:
-        folder.rename(folder.with_suffix(".away"))
+        shutil.move(folder, folder.parents[1].with_suffix(".facts"))
         folder.mkdir()
     machines.start(*nodes)
     yield
     machines.kill(*nodes)
     for folder in folders:
         shutil.rmtree(folder)
-        folder.with_suffix(".away").rename(folder)
+        shutil.move(folder.parents[1].with_suffix(".facts"), folder)
     machines.start(*nodes)
 
 
