@@ -498,6 +498,13 @@ class ConsoleIT {
     @Test
     @Order(Integer.MAX_VALUE)
     void afterAStallTheCleanTimeoutsAreReleasedAndTheSuspectOnesStay() throws Exception {
+        // On a busy machine, other tests leave timeouts of their own, which would head the lists.
+        for (var left : ana.get("/v1/timeouts?limit=200").ok().get("items")) {
+            admin.post(
+                            "/v1/transfers/" + left.get("id").asString() + "/actions",
+                            "{'action':'reject','why':'left over'}")
+                    .ok();
+        }
         admin.post("/v1/flags", "{'subject':'TM','flag':'mule'}").ok();
         for (int stall = 0; stall < 8 && !hasBothKindsOfTimeout(); stall++) {
             stallWhileSubmitting(stall);
