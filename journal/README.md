@@ -117,35 +117,33 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`--overwrite` did nothing for a file that was known](bug-overwrite-skipped-a-known-file.md)
 - [An upgrade with a million respelt phones ran out of heap](bug-many-phones-ended-the-upgrade.md)
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](bug-a-cheap-ring-behind-hard-searches.md)
-- [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
-- [Two banks' floods kept a third bank's search from starting](bug-resting-searches-kept-their-leases.md)
-- [A search that is itself too large (open)](bug-a-search-that-is-too-large.md)
-- [One bank's flood timed out a calm bank for as long as it lasted](bug-a-flood-timed-out-a-calm-bank.md)
 - [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
 - [A clock that stepped back and forth made a retention forget early](bug-a-flapping-clock-forgot-early.md)
 - [A flipped bit in the list of seats spread to other members](bug-a-flipped-bit-in-the-seats.md)
+- [One bank's flood timed out a calm bank for as long as it lasted](bug-a-flood-timed-out-a-calm-bank.md)
 - [Every payment to the partner of a mule's former account timed out](bug-a-former-link-read-for-ever.md)
 - [An election on a full disk cost a member its whole log](bug-a-full-disk-emptied-the-log.md)
 - [`init` took host names that no node could call](bug-a-host-that-no-node-could-call.md)
 - [A change that got 504 was saved however late, and undid newer ones](bug-a-late-copy-undid-newer-changes.md)
+- [Under a retention, a leg of confirmed fraud outlived its alert and could be released](bug-a-leg-outlived-its-confirmed-alert.md)
 - [A log that could not be read was deleted, and so was the copy of a damaged one](bug-a-log-that-was-out-of-reach-was-deleted.md)
 - [Under `ring_skips_exempt`, a search started again for each exempt account](bug-a-new-start-for-each-exempt-account.md)
 - [A node that the log had outrun gave up its data without looking for another copy](bug-a-node-gave-up-its-last-copy.md)
 - [A note's position vouched for changes that its author had not seen](bug-a-note-vouched-for-unseen-changes.md)
 - [A payroll run whose payments share one time stalled everybody's checks](bug-a-payroll-run-at-one-instant.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)
+- [A closing that was sent again without `alerts_through` counted twice, or got 409](bug-a-resent-closing-counted-twice.md)
 - [The resend of a saved `unflag_mule` got 404](bug-a-resent-unflag-got-404.md)
 - [A restore brought back revoked tokens, and did not say so](bug-a-restore-revived-tokens-unsaid.md)
 - [A shorter retention needed room before it gave any](bug-a-retention-needed-room-first.md)
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
+- [A search that is itself too large (open)](bug-a-search-that-is-too-large.md)
 - [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
-- [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
-- [Search needs the prefix for a bank whose last token an older release revoked](bug-banks-that-an-older-release-revoked.md)
-- [A closing that was sent again without `alerts_through` counted twice, or got 409](bug-a-resent-closing-counted-twice.md)
-- [While a shard stalled, casework denied a decision that the bank had been told](bug-casework-denied-a-timeout.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
 - [A cluster that started under load timed out hundreds of transfers](bug-a-start-under-load-timed-out.md)
 - [A start of all nodes waits for a dead member (open)](bug-a-start-waits-for-a-dead-member.md)
+- [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
+- [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
 - [A short stall early in a load passed for a surge](bug-an-early-stall-passed-for-a-surge.md)
 - [During an import of flags, an analyst was told that a colleague had acted](bug-an-import-passed-for-a-colleague.md)
 - [A peer's old disk could vouch for files that were then deleted](bug-an-old-disk-vouched-for-a-copy.md)
@@ -153,7 +151,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [After the upgrade, `audit` called a sound cluster broken](bug-audit-after-an-upgrade.md)
 - [One line with the payee `N/A` timed out the good lines of its request](bug-bad-line-timed-out-its-neighbours.md)
 - [One bank's malformed lines stalled a node's other banks](bug-bad-lines-stall-other-banks.md)
+- [Search needs the prefix for a bank whose last token an older release revoked](bug-banks-that-an-older-release-revoked.md)
 - [A caller with no token could end a node, or keep everybody out](bug-callers-with-no-token.md)
+- [While a shard stalled, casework denied a decision that the bank had been told](bug-casework-denied-a-timeout.md)
 - [The console paid from stale pages, and paid a case that was not on screen](bug-console-paid-from-stale-pages.md)
 - [The console said untrue things](bug-console-said-untrue-things.md)
 - [Disks that filled one after another ended three nodes](bug-dead-full-disks-did-not-count.md)
@@ -195,6 +195,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The first payments to a large hub got other banks refused](bug-reading-a-hub-fills-the-check-loops.md)
 - [*Release anyway* counted above a later confirmation of fraud](bug-release-counted-above-a-confirmation.md)
 - [Removing all five members of the log never ended](bug-removing-all-members-never-ended.md)
+- [Two banks' floods kept a third bank's search from starting](bug-resting-searches-kept-their-leases.md)
 - [A restore held every node's edges in its own memory](bug-restore-held-all-edges.md)
 - [Under a retention, a reused id took resolutions out of their feed](bug-reused-id-hid-resolutions.md)
 - [`token revoke` reported 404 for the token that it had revoked](bug-revoke-reported-404.md)

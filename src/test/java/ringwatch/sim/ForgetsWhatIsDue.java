@@ -7,6 +7,7 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Saved;
+import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.query.Read;
 import ringwatch.store.FactKey;
@@ -50,10 +51,22 @@ final class ForgetsWhatIsDue implements Checker {
             for (int shard = 0; shard < shards; shard++) {
                 requireErased(host, shard, Table.TRANSFERS, cutoff.records());
                 requireErased(host, shard, Table.ROWS, cutoff.records());
-                requireErased(host, shard, Table.ALERTS, cutoff.alerts());
-                requireErased(host, shard, Table.CASE_ALERTS, cutoff.alerts());
+                long alerts = Math.min(cutoff.alerts(), firstAlertOfAKeptTransfer(host, shard) - 1);
+                requireErased(host, shard, Table.ALERTS, alerts);
+                requireErased(host, shard, Table.CASE_ALERTS, alerts);
             }
         }
+    }
+
+    /** A release needs it, and erasing goes in order. */
+    private long firstAlertOfAKeptTransfer(Host host, int shard) {
+        long[] first = {Long.MAX_VALUE};
+        host.drive.facts.scan(shard, Table.ALERTS, FactKey.NONE, FactKey.NONE, (_, value) -> {
+            var alert = AlertSink.alertIn(value);
+            first[0] = alert.position() > witness.cutoff.records() ? alert.number() : first[0];
+            return first[0] == Long.MAX_VALUE;
+        });
+        return first[0];
     }
 
     private void requireErased(Host host, int shard, Table table, long through) {

@@ -11,11 +11,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Retention;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.mesh.HardChecks;
@@ -241,6 +243,46 @@ class HardSearchesTest {
                 .extracting(alert -> alert.evidence().kind())
                 .containsExactly(Reason.MULE, Reason.RING);
         assertThat(objectionsTo(toMule)).isEmpty();
+    }
+
+    /** The owed check holds back the forgetting of the transfers above it, and not that of their alerts. */
+    @Test
+    void aLegThatARetentionKeepsLongerThanItsConfirmedAlertKeepsItsObjection() {
+        paymentToAMuleWithAHardRing();
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(600)));
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of("M"), Flag.MULE, false)));
+        cluster.runFor(ofSeconds(1));
+        var legs = Stream.of("XY", "YZ", "ZX", "MY")
+                .map(ends -> new Transfer(
+                        Name.of(ends),
+                        Name.of(ends.substring(0, 1)),
+                        Name.of(ends.substring(1)),
+                        100,
+                        1 + ends.charAt(0),
+                        false,
+                        null))
+                .toList();
+        List.of(3, 0, 1, 2).forEach(leg -> cluster.decide(cluster.leader(), legs.get(leg)));
+        cluster.runFor(ofSeconds(1));
+        var ring = cluster.alertsFor(legs.get(2)).getFirst();
+        var confirm = new Action(
+                Action.Target.CASE, Name.of(ring.caseId()), Action.Verb.CONFIRM, "ada", 1, "why", 0, ring.number());
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.Acted(confirm)));
+        cluster.runFor(ofSeconds(1));
+        assertThat(objectionsTo(legs.get(0))).containsExactly(Standing.Ground.CONFIRMED_FRAUD);
+
+        cluster.retain(new Retention(1_000_000, 1_000_000));
+        cluster.runUntil("the alert is forgotten", () -> cluster.witness.cutoff.alerts() >= ring.number());
+        cluster.retain(Retention.KEEP_ALL);
+        cluster.runFor(ofSeconds(1));
+        assertThat(objectionsTo(legs.get(0))).containsExactly(Standing.Ground.CONFIRMED_FRAUD);
+
+        // The first restart lets the check end and the nodes erase. The second empties their memories.
+        for (int restart = 0; restart < 2; restart++) {
+            cluster.hosts.stream().map(cluster.faults::kill).toList().forEach(Runnable::run);
+            cluster.runFor(ofSeconds(50));
+        }
+        assertThat(objectionsTo(legs.get(0))).containsExactly(Standing.Ground.CONFIRMED_FRAUD);
     }
 
     private Transfer paymentToAMuleWithAHardRing() {

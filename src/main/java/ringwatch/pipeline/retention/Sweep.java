@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import ringwatch.base.model.Cutoff;
+import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.store.FactKey;
@@ -49,10 +51,14 @@ final class Sweep {
         long forgotten = Kept.forgottenThrough(table, cutoff);
         return switch (table) {
             case IDS -> eraseBelow(shard, table, Ids.lowestKept(cutoff));
-            case TRANSFERS, ROWS, TIMEOUTS, ALERTS, CASE_FEED -> eraseBelow(shard, table, FactKey.of(forgotten + 1));
+            case TRANSFERS, ROWS, TIMEOUTS, CASE_FEED -> eraseBelow(shard, table, FactKey.of(forgotten + 1));
             case TRANSFER_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.records() + 1));
-            case ROW_FEED -> eraseRows(shard);
-            case CASE_ALERTS, SELF_PAYERS -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);
+            case ROW_FEED ->
+                eraseResults(shard, table, row -> RowSink.rowIn(row).position());
+            case ALERTS ->
+                eraseResults(shard, table, alert -> AlertSink.alertIn(alert).position());
+            case CASE_ALERTS -> eraseCasesAlerts(shard);
+            case SELF_PAYERS -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);
             case WORKLISTS -> eraseEach(shard, table, key -> Indexes.listsAlertThrough(key, cutoff.alerts()));
             case REFERENCE, ACTIONS, COUNTRIES -> true;
         };
@@ -67,17 +73,31 @@ final class Sweep {
         return true;
     }
 
-    /** Rows are not in the order of positions, so one that has left the feed may belong to a transfer that is kept. */
-    private boolean eraseRows(int shard) {
+    /**
+     * Rows and alerts are not in the order of positions, so one that has left its feed may belong to a transfer that is kept.
+     * It stays for as long as that, and so for as long as any transfer that it cites.
+     */
+    private boolean eraseResults(int shard, Table table, ToLongFunction<byte[]> positionIn) {
+        long forgotten = Kept.forgottenThrough(table, cutoff);
         int[] passed = {0};
-        facts.scan(shard, Table.ROW_FEED, FactKey.NONE, from, (key, value) -> {
-            if (FactKey.number(key) > cutoff.rows() || RowSink.rowIn(value).position() > cutoff.records()) {
+        facts.scan(shard, table, FactKey.NONE, from, (key, value) -> {
+            if (FactKey.number(key) > forgotten || positionIn.applyAsLong(value) > cutoff.records()) {
                 return false;
             }
             from = FactKey.after(key);
             return ++passed[0] < FACTS_PER_STEP;
         });
-        return passed[0] < FACTS_PER_STEP && eraseBelow(shard, Table.ROW_FEED, from);
+        return passed[0] < FACTS_PER_STEP && eraseBelow(shard, table, from);
+    }
+
+    /** The alerts themselves have been erased by now. */
+    private boolean eraseCasesAlerts(int shard) {
+        long firstKept = page(shard, Table.ALERTS, FactKey.NONE, 1).stream()
+                .mapToLong(alert -> FactKey.number(alert.key()))
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        long erased = Math.min(cutoff.alerts(), firstKept - 1);
+        return eraseEach(shard, Table.CASE_ALERTS, key -> FactKey.number(key) <= erased);
     }
 
     private boolean eraseEach(int shard, Table table, Predicate<byte[]> isForgotten) {

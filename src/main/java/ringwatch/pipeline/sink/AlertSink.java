@@ -163,6 +163,11 @@ public final class AlertSink {
         return first[0];
     }
 
+    /** The alert in a fact of {@link Table#ALERTS}. */
+    public static Alert alertIn(byte[] value) {
+        return ALERT.decode(value);
+    }
+
     /** Of the keys of a case's alerts. Ends in a byte that UTF-8 never has, so that no id is taken for the start of another. */
     public static byte[] prefix(String caseId) {
         var text = caseId.getBytes(UTF_8);

@@ -190,6 +190,20 @@ final class Archive {
                 shard, Table.ALERTS, FactKey.NONE, after, through, (_, value) -> visitor.test(ALERT.decode(value)));
     }
 
+    /** As {@link #alertNumbers}, with those that are forgotten but still stored, since the transfers that they cite may be kept. */
+    List<Long> storedAlertNumbers(int shard, String caseId, long after, long through, int limit) {
+        var numbers = new ArrayList<Long>();
+        var prefix = AlertSink.prefix(caseId);
+        facts.scan(
+                shard,
+                Table.CASE_ALERTS,
+                prefix,
+                FactKey.of(prefix, after + 1),
+                (key, _) ->
+                        FactKey.number(key) <= through && numbers.add(FactKey.number(key)) && numbers.size() < limit);
+        return numbers;
+    }
+
     /** The first numbers of a case's alerts above one and through another. */
     List<Long> alertNumbers(int shard, String caseId, long after, long through, int limit) {
         var numbers = new ArrayList<Long>();

@@ -20,6 +20,7 @@ import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.Indexes;
+import ringwatch.store.Erased;
 import ringwatch.store.FactKey;
 import ringwatch.store.Table;
 
@@ -146,9 +147,9 @@ final class ConfirmedLegs {
             }
         }
 
-        void forget(long lastAlert) {
+        void forget(long lastTransfer) {
             int end = 0;
-            while (end < cited.size() && cited.getLong(end + 1) <= lastAlert) {
+            while (end < cited.size() && cited.getLong(end + 2) <= lastTransfer) {
                 end += STRIDE;
             }
             cited.removeElements(0, end);
@@ -181,11 +182,12 @@ final class ConfirmedLegs {
             }
             var positionsByKey = new Long2LongOpenHashMap(ask.idKeys, ask.positions);
             long oldest = positionsByKey.values().longStream().min().orElseThrow();
-            long forgotten = archive.facts.cutoff().alerts();
-            cases.values().removeIf(legs -> legs.readThrough <= forgotten);
+            var cutoff = archive.facts.cutoff();
+            cases.values()
+                    .removeIf(legs -> legs.readThrough <= cutoff.alerts() && legs.highestPosition <= cutoff.records());
             var latest = new TreeMap<Long, Citation>();
             cases.forEach((caseId, legs) -> {
-                legs.forget(forgotten);
+                legs.forget(cutoff.records());
                 if (legs.highestPosition >= oldest) {
                     cite(caseId, legs, positionsByKey, latest);
                 }
@@ -242,9 +244,14 @@ final class ConfirmedLegs {
             if (action.verb() == Action.Verb.CONFIRM) {
                 var caseId = subject.toString();
                 var legs = cases.computeIfAbsent(caseId, _ -> new Legs());
-                for (long number :
-                        archive.alertNumbers(shard, caseId, legs.readThrough, action.alertsThrough(), stepsLeft)) {
-                    legs.add(archive.alert(shard, number));
+                for (long number : archive.storedAlertNumbers(
+                        shard, caseId, legs.readThrough, action.alertsThrough(), stepsLeft)) {
+                    try {
+                        legs.add(archive.alert(shard, number));
+                    } catch (Erased _) {
+                        // So is all that it cites.
+                        legs.readThrough = number;
+                    }
                     stepsLeft--;
                 }
             }
