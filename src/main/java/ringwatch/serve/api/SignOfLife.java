@@ -15,8 +15,12 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.AttributeKey;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -73,10 +77,7 @@ final class SignOfLife {
         if (!channel.isActive() || request.response().headWritten()) {
             isThere.complete(false);
         } else if (request.version() == HttpVersion.HTTP_2) {
-            // A cancellation of the request that was sent earlier arrives before the answer to this.
-            request.connection()
-                    .ping(Buffer.buffer(new byte[PING_BYTES]))
-                    .onComplete(pong -> isThere.complete(pong.succeeded()));
+            Pings.of(request.connection()).ask(isThere);
         } else if (channel.isWritable()) {
             var _ = FirstBytes.sendNext(channel).addListener(sent -> {
                 if (sent.isSuccess()) {
@@ -99,6 +100,53 @@ final class SignOfLife {
             isThere.complete(true);
         } else if (!isThere.isDone()) {
             var _ = channel.eventLoop().schedule(() -> awaitReceipt(channel, isThere), POLL_MILLIS, MILLISECONDS);
+        }
+    }
+
+    /**
+     * A connection has one ping under way, since clients take many for an attack. Those who ask meanwhile share the next one: only
+     * its answer comes after any cancellation that was sent before they asked. Owned by the connection's thread.
+     */
+    private static final class Pings {
+        private static final AttributeKey<Pings> KEY = AttributeKey.valueOf(SignOfLife.class, "pings");
+
+        private final HttpConnection connection;
+        private final Queue<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
+        private boolean isUnderWay;
+
+        private Pings(HttpConnection connection) {
+            this.connection = connection;
+        }
+
+        static Pings of(HttpConnection connection) {
+            var pings = Listener.channelOf(connection).attr(KEY);
+            if (pings.get() == null) {
+                pings.set(new Pings(connection));
+            }
+            return pings.get();
+        }
+
+        void ask(CompletableFuture<Boolean> isThere) {
+            // Those that timed out must not pile up behind a ping that gets no answer.
+            while (!waiting.isEmpty() && waiting.element().isDone()) {
+                var _ = waiting.remove();
+            }
+            waiting.add(isThere);
+            if (!isUnderWay) {
+                sendNext();
+            }
+        }
+
+        private void sendNext() {
+            var askers = List.copyOf(waiting);
+            waiting.clear();
+            isUnderWay = !askers.isEmpty();
+            if (isUnderWay) {
+                connection.ping(Buffer.buffer(new byte[PING_BYTES])).onComplete(pong -> {
+                    askers.forEach(isThere -> isThere.complete(pong.succeeded()));
+                    sendNext();
+                });
+            }
         }
     }
 

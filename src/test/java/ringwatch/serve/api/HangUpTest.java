@@ -12,8 +12,10 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +97,37 @@ class HangUpTest {
 
             assertThat(Served.replies(waiting).readLine()).isEqualTo("HTTP/1.1 200 OK");
             assertThat(node.node.saved).containsExactly(new Event.HighRisk("IR", false));
+        }
+    }
+
+    /** Clients take a thousand pings at once for an attack, and hang up. */
+    @Test
+    void aBurstOfChangesSharesItsPings() {
+        try (var node = new Served()) {
+            var url = node.admin.node();
+            var client = vertx.createHttpClient(new HttpClientOptions()
+                    .setProtocolVersion(HttpVersion.HTTP_2)
+                    .setHttp2ClearTextUpgrade(false));
+            var requests = Stream.generate(
+                            () -> client.request(HttpMethod.POST, url.getPort(), url.getHost(), "/v1/high-risk")
+                                    .await())
+                    .limit(100)
+                    .toList();
+            var pings = new AtomicInteger();
+            var connection = requests.getFirst().connection().pingHandler(_ -> pings.incrementAndGet());
+            LockSupport.parkNanos(Duration.ofMillis(1500).toNanos());
+
+            // The client's thread answers no ping until it has sent them all.
+            var answers = CompletableFuture.supplyAsync(
+                    () -> requests.stream()
+                            .map(request -> request.putHeader("Authorization", "Bearer admin")
+                                    .send("{\"country\":\"IR\"}"))
+                            .toList(),
+                    Listener.channelOf(connection).eventLoop());
+
+            assertThat(answers.join()).allMatch(answer -> answer.await().statusCode() == 200);
+            assertThat(pings.get()).isBetween(1, 50);
+            client.close().await();
         }
     }
 
