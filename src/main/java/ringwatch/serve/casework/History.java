@@ -63,8 +63,8 @@ public record History(List<Entry> entries) {
 
     /**
      * The action of which this is a resend. A flag is not known for one here, since other events change flags too. The same note is one
-     * only for a minute, and only if its author had not seen the first. Whoever has seen a reopening, and reopens
-     * again, means the closing before.
+     * only for a minute, and only if its author had not seen the first. Whoever repeats what she has seen done to a case
+     * means it anew: it must stand above a request of hers that is still on its way, and a second reopening undoes the closing before.
      */
     public Optional<Entry> originalOf(Action next) {
         Predicate<Action> isSame = next::repeats;
@@ -75,7 +75,7 @@ public record History(List<Entry> entries) {
         }
         return last(action -> action.verb() != Action.Verb.NOTE)
                 .filter(entry -> next.target() != Action.Target.ACCOUNT && isSame.test(entry.action))
-                .filter(entry -> next.verb() != Action.Verb.REOPEN || entry.position > next.seen());
+                .filter(entry -> next.target() != Action.Target.CASE || entry.position > next.seen());
     }
 
     /**
@@ -117,11 +117,14 @@ public record History(List<Entry> entries) {
                 .filter(action -> action.verb().closesCase());
     }
 
-    /** The confirmation of fraud that stands. Closing later alerts as a false alarm does not undo it; reopening does. */
+    /** The confirmation of fraud that stands. Closing later alerts as a false alarm does not undo it; reopening does, however often it was repeated. */
     public Optional<Entry> confirmation() {
         var closings = new ArrayList<Entry>();
         for (var entry : entries) {
             if (entry.counts && entry.action.verb().closesCase()) {
+                if (!closings.isEmpty() && entry.action.repeats(closings.getLast().action)) {
+                    closings.removeLast();
+                }
                 closings.add(entry);
             } else if (entry.counts && entry.action.verb() == Action.Verb.REOPEN && !closings.isEmpty()) {
                 closings.removeLast();

@@ -2,6 +2,7 @@ package ringwatch.serve.casework;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Action.Target;
@@ -59,6 +60,26 @@ class HistoryTest {
         assertThat(history.originalOf(onCase("ana", Verb.NOTE, 0))).isPresent();
         assertThat(history.originalOf(onCase("ana", Verb.NOTE, 5))).isEmpty();
         assertThat(history.originalOf(anHourLater)).isEmpty();
+    }
+
+    @Test
+    void anActionThatRepeatsOneItsAuthorHadSeenIsNoResend() {
+        for (var verb : List.of(Verb.TAKE, Verb.PUT_BACK, Verb.CONFIRM, Verb.FALSE_ALARM, Verb.REOPEN)) {
+            var history = History.EMPTY.with(5, onCase("ana", verb, 0));
+
+            assertThat(history.originalOf(onCase("ana", verb, 4))).isPresent();
+            assertThat(history.originalOf(onCase("ana", verb, 5))).isEmpty();
+        }
+    }
+
+    @Test
+    void oneReopeningUndoesAConfirmationThatWasRepeated() {
+        var history = History.EMPTY
+                .with(5, onCase("ana", Verb.CONFIRM, 0))
+                .with(6, onCase("ana", Verb.CONFIRM, 5))
+                .with(7, onCase("ana", Verb.REOPEN, 6));
+
+        assertThat(history.confirmation()).isEmpty();
     }
 
     private static Action onCase(String by, Verb verb, long seen) {
