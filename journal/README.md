@@ -112,6 +112,11 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A bank's token read other banks' hard searches](bug-a-bank-saw-other-banks-searches.md)
 - [A caller in a port's first moment could end its node](bug-a-caller-in-a-ports-first-moment.md)
 - [A change that the network held up undid a newer one, though its sender did as the manual said](bug-a-change-held-up-in-the-network.md)
+- [The chunks of a stopped import landed above the next import](bug-a-stopped-import-undid-the-next.md)
+- [An action that kept a case as it was got 200, and was not saved](bug-a-correction-was-taken-for-a-resend.md)
+- [A cut of under a second hid a hang-up](bug-a-short-cut-hid-a-hang-up.md)
+- [One ping for each change ended HTTP/2 sessions](bug-pings-ended-http2-sessions.md)
+- [A position from before a restore guarded nothing](bug-a-position-from-before-a-restore.md)
 - [A changed file undid later changes](bug-a-changed-file-undid-later-changes.md)
 - [A resumed import set things back](bug-a-resumed-import-set-things-back.md)
 - [`--overwrite` did nothing for a file that was known](bug-overwrite-skipped-a-known-file.md)

@@ -25,7 +25,7 @@ was saved: 10 of 10 newer mule flags were removed, and a short retention landed 
 | Compare the retention with the value that was read | The correction sets just that value again |
 | An unasked `100 Continue` | Some clients take it for the final answer |
 | Always ask for a sign of life | A delayed acknowledgement can add 40 ms to each change of a loader that sends row by row |
-| Hold a plain request against all that its node's barrier brought | That includes changes that were acknowledged before the request was sent. It is done only after a barrier of over a second |
+| Hold a plain request against all that its node's barrier brought | That includes changes that were acknowledged before the request was sent. It was left out at first, which was [a bug](bug-a-short-cut-hid-a-hang-up.md) |
 | Answer 429 to a plain request that was contradicted while it was being saved | That was built first. An admin and an analyst who act on one account at once would be refused, the more often the higher the load |
 | One window for all changes | An import of accounts would push out the flags, and fail every action. There are four |
 
@@ -44,7 +44,7 @@ The Java client, left open behind a proxy that held its bytes for 10 s, got 412 
 **What cannot be closed.** Take a request with no position whose connection is alive when the node reads it: a proxy holds it, or its sender walked away without closing.
 The node sees the same bytes, and the same answers to anything that it sends, as from a sender that wrote it this moment and waits. The second must be saved, since the calls for reference data and
 rules need no header. So the first is saved too. The same holds if a link fails within a second of the connection's last answer and is back within that second, or likewise after a sign of life.
-`HangUpTest.aChangeThatAProxyHeldUpUndoesNoNewerOne` shows it, as a known bug. A chunk is not held against another import's chunks, but the Java client resets those when it ends.
+`HangUpTest.aChangeThatAProxyHeldUpUndoesNoNewerOne` shows it, as a known bug.
 
 **Tests.** `LateChangesTest`, `RecentChangesTest`, `HangUpTest`, `DoubtTest`, and `CaseworkIT.aShorterRetentionNeedsAPositionAndUndoesNoCorrectionAboveIt`.
 

@@ -51,7 +51,7 @@ final class Lane extends VerticleBase {
     private final List<Link> links = new ArrayList<>();
     private final NodeWeights shares;
 
-    /** The highest that any lane has been told. */
+    /** The latest that any lane has been told. It is not the highest, since a restore sets positions back. */
     private final AtomicLong position;
 
     private final Queue<Exchange> waiting = new ConcurrentLinkedQueue<>();
@@ -232,7 +232,7 @@ final class Lane extends VerticleBase {
                 shares.onAnswer(node, status == REFUSED ? NodeWeights.SLOWEST_NANOS : now - attemptNanos, now);
             } else if (headers.contains(Call.POSITION_HEADER)) {
                 long told = Long.parseLong(headers.get(Call.POSITION_HEADER));
-                position.accumulateAndGet(told, Math::max);
+                position.set(told);
                 bound = status == OVERTAKEN ? told : bound;
             }
             maybeSaved |= status == UNKNOWN;

@@ -66,6 +66,24 @@ class DoubtTest {
     }
 
     @Test
+    void thePositionGoesBackWithARestoredCluster() {
+        var position = new AtomicInteger(1000);
+        try (var node = new FakeNode(call -> {
+                    call.request().response().putHeader(Call.POSITION_HEADER, "" + position.getAndSet(5));
+                    call.answer(200, "{}");
+                });
+                var client = new RingwatchClient(FakeNode.settings(node))) {
+            client.get("/v1/rules").join();
+            client.get("/v1/rules").join();
+            client.post("/v1/rules", "{}").join();
+
+            assertThat(node.seen)
+                    .extracting(call -> call.request().getHeader(Call.POSITION_HEADER))
+                    .containsExactly(null, null, "5");
+        }
+    }
+
+    @Test
     void aChangeThatWasHeldUpAndOvertakenIsNotSentAgain() {
         try (var node = new FakeNode(
                         call -> Vertx.currentContext().owner().setTimer(5100, _ -> call.answer(412, "{}")));

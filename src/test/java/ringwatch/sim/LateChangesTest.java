@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
@@ -70,6 +72,17 @@ class LateChangesTest {
     }
 
     @Test
+    void whenItIsAChunkOfAnImportThatWasStoppedForAnother() {
+        cutOff(node);
+        var older = call(node, intake -> intake.load(new Chunk("wrong", 0), node.amendment(List.of(OLDER))));
+        await(call(other, intake -> intake.load(new Chunk("right", 0), other.amendment(List.of(NEWER)))));
+        faults.healAll();
+        await(older);
+
+        assertThat(saved()).containsExactly(NEWER);
+    }
+
+    @Test
     void whenItLayInTheSocketOfAFrozenNode() {
         var wake = faults.freeze(node);
         cluster.runFor(ofSeconds(2));
@@ -105,11 +118,12 @@ class LateChangesTest {
         assertThat(saved()).endsWith(NEWER);
     }
 
-    @Test
-    void whenItsNodeWasCutOffForSecondsBeforeItCouldBeOffered() {
+    @ParameterizedTest
+    @ValueSource(ints = {100, 2000})
+    void whenItsNodeWasCutOffBeforeItCouldBeOffered(int millis) {
         cutOff(node);
         var older = send(node, OLDER);
-        cluster.runFor(ofSeconds(2));
+        cluster.runFor(ofMillis(millis));
         await(send(other, NEWER));
         faults.healAll();
 
@@ -130,6 +144,13 @@ class LateChangesTest {
     }
 
     @Test
+    void aBoundFromBeforeARestoreIsRefusedIfItLiesBeyondTheLog() {
+        long last = ((Receipt.Stored) await(send(other, NEWER))).firstPosition();
+
+        assertThat(await(sendAfter(last + 1, OLDER))).isEqualTo(new Receipt.Overtaken());
+    }
+
+    @Test
     void aBoundIsNotHeldAgainstOtherThingsOrTheSameWish() {
         await(send(other, new Event.HighRisk("KP", false)));
         await(send(other, OLDER));
@@ -141,10 +162,41 @@ class LateChangesTest {
     void aChangeThatFollowsItsOppositeIsSavedByANodeThatHadNotSeenThat() {
         cutOff(node);
         await(send(other, OLDER));
-        var newer = send(node, NEWER);
+        var newer = sendUnbound(NEWER, () -> true);
         faults.healAll();
 
         assertThat(await(newer)).isInstanceOf(Receipt.Stored.class);
+    }
+
+    @Test
+    @KnownBug("A sign of life counts for a second, so a sender with no Ringwatch-Position must not give up sooner")
+    void whenItsSenderGivesUpJustAfterASignOfLife() {
+        cutOff(node);
+        await(send(other, NEWER));
+        int[] asked = {0};
+        var older = sendUnbound(OLDER, () -> {
+            if (asked[0]++ == 0) {
+                cutOff(node);
+            }
+            return asked[0] == 1;
+        });
+        faults.healAll();
+        cluster.runUntil("it is asked for a sign of life", () -> asked[0] > 0);
+        await(send(other, NEWER));
+        faults.healAll();
+        await(older);
+
+        assertThat(saved()).endsWith(NEWER);
+    }
+
+    private CompletableFuture<Receipt> sendUnbound(Event event, BooleanSupplier isThere) {
+        var author = new Author(
+                node.config.adminTokenHash(),
+                node.machine().monotonicNanos(),
+                () -> true,
+                () -> CompletableFuture.completedFuture(isThere.getAsBoolean()),
+                null);
+        return call(node, intake -> intake.save(new Amendment(List.of(event), author)));
     }
 
     private CompletableFuture<Receipt> sendAfter(long position, Event event) {

@@ -58,5 +58,5 @@ public sealed interface Event {
     }
 
     /** Never saved. Only the ledger's state holds it, for what a recent batch set. The state's format has no other room for that. */
-    record Traced(int lane, long through, long[] traces) implements Event {}
+    record Traced(int lane, long source, long through, long[] traces) implements Event {}
 }

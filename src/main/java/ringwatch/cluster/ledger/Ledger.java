@@ -224,7 +224,7 @@ public final class Ledger {
                 && aging.leaderMicros() <= proviso.untilMicros()
                 && (proviso.tokenHash() == null || grants.containsKey(proviso.tokenHash()))
                 && holds(proviso.premise())
-                && recent.against(batch.events(), batch.chunk() != null, proviso.since(), Set.of())
+                && recent.against(batch.events(), batch.chunk(), proviso.since(), Set.of())
                         == RecentChanges.Finding.CLEAR;
     }
 
@@ -300,7 +300,7 @@ public final class Ledger {
         var stamped = isNew ? stamp(batch.events(), wallMicros) : new Events.Plain(List.of());
         var events = SavedEvents.of(lastPosition + 1, stamped);
         lastPosition += events.size();
-        recent.note(stamped, batch.chunk() != null, lastPosition);
+        recent.note(stamped, batch.chunk(), lastPosition);
         events.forEachPlain(saved -> takeEffect(saved, batch.id()));
         unannounced.add(events);
         changes.add(new Change.Accepted(batch.id(), events));

@@ -3,11 +3,14 @@ package ringwatch.cluster.ledger;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
@@ -28,6 +31,9 @@ public final class RecentChanges {
     private static final int OTHERS = 1;
     private static final int IMPORTED = 2;
 
+    /** The source of what is no chunk. */
+    private static final long NO_FILE = 0;
+
     /** From the least to the most against a change. */
     public enum Finding {
         CLEAR,
@@ -47,27 +53,27 @@ public final class RecentChanges {
     }
 
     /**
-     * Whether a batch above a position contradicts these events. A chunk is not held against other chunks, which import orders itself.
+     * Whether a batch above a position contradicts these events. A chunk is not held against those of its own file, which import orders itself.
      *
      * @param own the last positions of batches that do not count
      */
-    public Finding against(Events events, boolean isChunk, long since, Set<Long> own) {
-        var relevant = lanes.subList(0, isChunk ? IMPORTED : lanes.size());
-        return relevant.stream().allMatch(lane -> lane.lastPosition() <= since)
+    public Finding against(Events events, @Nullable Chunk chunk, long since, Set<Long> own) {
+        long source = sourceOf(chunk);
+        return lanes.stream().noneMatch(lane -> lane.hasOthersAbove(since, source))
                 ? Finding.CLEAR
-                : against(Traces.of(events), relevant, since, own);
+                : against(Traces.of(events), source, since, own);
     }
 
     /** False also if it was read too long ago to tell. */
     boolean isUntouched(Name subject, long since) {
-        return against(Traces.untouched(subject), lanes, since, Set.of()) == Finding.CLEAR;
+        return against(Traces.untouched(subject), NO_FILE, since, Set.of()) == Finding.CLEAR;
     }
 
-    void note(Events events, boolean isChunk, long lastPosition) {
+    void note(Events events, @Nullable Chunk chunk, long lastPosition) {
         var traces = Traces.of(events);
-        int first = isChunk ? IMPORTED : 0;
-        lanes.get(first + ROWS).add(traces.rows, lastPosition);
-        lanes.get(first + OTHERS).add(traces.others, lastPosition);
+        int first = chunk == null ? 0 : IMPORTED;
+        lanes.get(first + ROWS).add(traces.rows, sourceOf(chunk), lastPosition);
+        lanes.get(first + OTHERS).add(traces.others, sourceOf(chunk), lastPosition);
     }
 
     void forgetThrough(LongSupplier position) {
@@ -83,35 +89,53 @@ public final class RecentChanges {
         return lanes.stream().flatMap(Lane::state).map(traced -> new Saved(0, traced));
     }
 
-    private static Finding against(Traces traces, List<Lane> lanes, long since, Set<Long> own) {
+    private static long sourceOf(@Nullable Chunk chunk) {
+        return chunk == null ? NO_FILE : Traces.sourceOf(chunk);
+    }
+
+    private Finding against(Traces traces, long source, long since, Set<Long> own) {
         return Collections.max(lanes.stream()
-                .map(lane -> lane.against(lane.number % IMPORTED == ROWS ? traces.rows : traces.others, since, own))
+                .map(lane ->
+                        lane.against(lane.number % IMPORTED == ROWS ? traces.rows : traces.others, source, since, own))
                 .toList());
     }
 
     private static final class Lane {
         private final int number;
         private final ArrayDeque<Event.Traced> batches = new ArrayDeque<>();
-        private long forgottenThrough;
+
+        /** The last forgotten batch of each of the last two sources, with no traces. So no file's own flood counts against it. */
+        private final ArrayDeque<Event.Traced> forgotten = new ArrayDeque<>();
+
         private int count;
 
         Lane(int number) {
             this.number = number;
         }
 
-        long lastPosition() {
-            return batches.isEmpty() ? forgottenThrough : batches.getLast().through();
+        boolean hasOthersAbove(long since, long source) {
+            return othersAbove(batches, since, source).findAny().isPresent() || hasForgottenOthersAbove(since, source);
         }
 
-        void add(LongArrayList traces, long through) {
+        private boolean hasForgottenOthersAbove(long since, long source) {
+            return othersAbove(forgotten, since, source).findAny().isPresent();
+        }
+
+        private static Stream<Event.Traced> othersAbove(Deque<Event.Traced> batches, long since, long source) {
+            return batches.reversed().stream()
+                    .takeWhile(batch -> batch.through() > since)
+                    .filter(batch -> source == NO_FILE || batch.source() != source);
+        }
+
+        void add(LongArrayList traces, long source, long through) {
             if (!traces.isEmpty()) {
-                add(new Event.Traced(number, through, traces.toLongArray()));
+                add(new Event.Traced(number, source, through, traces.toLongArray()));
             }
         }
 
         void add(Event.Traced batch) {
             if (batch.traces().length == 0) {
-                forgottenThrough = batch.through();
+                forgotten.add(batch);
                 return;
             }
             batches.add(batch);
@@ -124,21 +148,22 @@ public final class RecentChanges {
         void forgetOldest() {
             var oldest = batches.remove();
             count -= oldest.traces().length / Traces.WIDTH;
-            forgottenThrough = oldest.through();
+            forgotten.removeIf(batch -> batch.source() == oldest.source());
+            forgotten.add(new Event.Traced(number, oldest.source(), oldest.through(), new long[0]));
+            if (forgotten.size() > 2) {
+                forgotten.remove();
+            }
         }
 
-        Finding against(LongArrayList traces, long since, Set<Long> own) {
-            if (lastPosition() <= since) {
+        Finding against(LongArrayList traces, long source, long since, Set<Long> own) {
+            if (!hasOthersAbove(since, source)) {
                 return Finding.CLEAR;
             }
             var wishes = Traces.wishes(traces);
             if (wishes.isEmpty()) {
                 return Finding.CLEAR;
             }
-            for (var batch : batches.reversed()) {
-                if (batch.through() <= since) {
-                    break;
-                }
+            for (var batch : othersAbove(batches, since, source).toList()) {
                 long[] saved = own.contains(batch.through()) ? new long[0] : batch.traces();
                 for (int i = 0; i < saved.length; i += Traces.WIDTH) {
                     if (batch.through() - saved[i + 2] > since
@@ -147,13 +172,11 @@ public final class RecentChanges {
                     }
                 }
             }
-            return forgottenThrough > since ? Finding.TOO_LONG_AGO : Finding.CLEAR;
+            return hasForgottenOthersAbove(since, source) ? Finding.TOO_LONG_AGO : Finding.CLEAR;
         }
 
-        /** What is forgotten stands first, as a batch with no traces. */
         Stream<Event.Traced> state() {
-            var forgotten = Stream.of(new Event.Traced(number, forgottenThrough, new long[0]));
-            return Stream.concat(forgotten.filter(_ -> forgottenThrough > 0), batches.stream());
+            return Stream.concat(forgotten.stream(), batches.stream());
         }
     }
 }

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
@@ -68,6 +69,11 @@ final class Traces {
             traces.put(traces.flag(subject, flag), UNTOUCHED);
         }
         return traces;
+    }
+
+    /** Tells the chunks of one file from all others. It is never 0. */
+    static long sourceOf(Chunk chunk) {
+        return HASHER.hashCharsToLong(chunk.fileDigest()) | 1;
     }
 
     /** The last value of each thing, but for those that contradict nothing. */

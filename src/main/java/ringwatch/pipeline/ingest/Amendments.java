@@ -43,9 +43,6 @@ public final class Amendments {
     /** For so long after a pause, a request may be one that lay in its socket throughout. */
     private static final long WAKING_NANOS = Nanos.seconds(1);
 
-    /** A barrier that takes longer may have met an outage, which can hide a hang-up too. */
-    private static final long SLOW_BARRIER_NANOS = Nanos.seconds(1);
-
     /** One counts for so long, so that many who change one thing at once all get their turn. */
     private static final long SIGN_OF_LIFE_NANOS = Nanos.seconds(1);
 
@@ -158,18 +155,21 @@ public final class Amendments {
                 return Optional.of(new Receipt.Outdated());
             }
             var bound = amendment.author().bound();
-            return bound != null && find(isOffered ? clearThrough : bound.position(), bound.ownParts()) != Finding.CLEAR
-                    ? Optional.of(new Receipt.Overtaken())
-                    : Optional.empty();
+            return bound != null && isOvertaken(bound) ? Optional.of(new Receipt.Overtaken()) : Optional.empty();
+        }
+
+        /** After a barrier, which a chunk does not have, a position beyond the log is from before a restore, and guards nothing. */
+        private boolean isOvertaken(Author.Bound bound) {
+            return (chunk == null && bound.position() > ledger.lastPosition())
+                    || find(isOffered ? clearThrough : bound.position(), bound.ownParts()) != Finding.CLEAR;
         }
 
         /**
-         * With no bound, it may go above a change that contradicts it only if its sender still waits. What a prompt barrier brought may
-         * have been acknowledged before the request was sent, and so does not count. Nor does what a flood of changes hides.
+         * With no bound, it may go above a change that contradicts it only if its sender still waits. What a flood of changes hides
+         * does not count.
          */
         private boolean needsSignOfLife(long now) {
             return amendment.author().bound() == null
-                    && (isOffered || now - cameNanos > SLOW_BARRIER_NANOS)
                     && now - signOfLifeNanos >= SIGN_OF_LIFE_NANOS
                     && find(clearThrough, Set.of()) == Finding.CONTRADICTED;
         }
@@ -184,7 +184,7 @@ public final class Amendments {
         }
 
         private Finding find(long since, Set<Long> own) {
-            return ledger.recent().against(new Events.Plain(amendment.events()), chunk != null, since, own);
+            return ledger.recent().against(new Events.Plain(amendment.events()), chunk, since, own);
         }
 
         private void send(@Nullable String loggedToken, long now) {

@@ -66,19 +66,20 @@ class RecentChangesTest {
     }
 
     @Test
-    void anImportedRowCountsAgainstAChangeButNotAgainstAChunk() {
+    void anImportedRowCountsAgainstAChangeAndAgainstTheChunksOfOtherFiles() {
         save(true, List.of(account(A, "DE")));
+        reload();
 
         assertThat(against(account(A, "IR"), 0)).isEqualTo(Finding.CONTRADICTED);
-        assertThat(ledger.recent().against(Events.packed(List.of(account(A, "IR"))), true, 0, Set.of()))
-                .isEqualTo(Finding.CLEAR);
+        assertThat(againstChunkOf("file")).isEqualTo(Finding.CLEAR);
+        assertThat(againstChunkOf("another")).isEqualTo(Finding.CONTRADICTED);
     }
 
     @Test
     void anEarlierPartOfTheSameRequestDoesNotCount() {
         save(false, List.of(account(A, "DE")));
 
-        assertThat(ledger.recent().against(new Events.Plain(List.of(account(A, "IR"))), false, 0, Set.of(1L)))
+        assertThat(ledger.recent().against(new Events.Plain(List.of(account(A, "IR"))), null, 0, Set.of(1L)))
                 .isEqualTo(Finding.CLEAR);
     }
 
@@ -92,6 +93,8 @@ class RecentChangesTest {
         reload();
 
         assertThat(against(account(A, "IR"), 0)).isEqualTo(Finding.TOO_LONG_AGO);
+        assertThat(againstChunkOf("another")).isEqualTo(Finding.TOO_LONG_AGO);
+        assertThat(againstChunkOf("file")).isEqualTo(Finding.CLEAR);
         assertThat(against(new Event.Flagged(A, Flag.MULE, true), 0)).isEqualTo(Finding.CLEAR);
         assertThat(ledger.holds(new Premise.Untouched(A, 0))).isTrue();
     }
@@ -102,7 +105,11 @@ class RecentChangesTest {
     }
 
     private Finding against(Event event, long since) {
-        return ledger.recent().against(new Events.Plain(List.of(event)), false, since, Set.of());
+        return ledger.recent().against(new Events.Plain(List.of(event)), null, since, Set.of());
+    }
+
+    private Finding againstChunkOf(String file) {
+        return ledger.recent().against(Events.packed(List.of(account(A, "IR"))), new Chunk(file, 1), 0, Set.of());
     }
 
     private void save(boolean isChunk, List<Event> events) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.KnownBug;
 import ringwatch.tools.cli.LocalCluster;
 import tools.jackson.databind.JsonNode;
 
@@ -457,6 +458,22 @@ class CaseworkIT {
         ben.post("/v1/accounts/PAYER-v1/actions", "{'action':'unflag_mule','why':'a shop','seen':" + seen + "}")
                 .ok();
         assertThat(neighbours("account", "PAYER-v1").at("/account/flags")).isEmpty();
+    }
+
+    @Test
+    @KnownBug("The seen in the answer to take passes over a colleague's release if it is sent with a bulk action")
+    void takingACaseVouchesForNoReleaseThatItsAuthorHasNotSeen() throws Exception {
+        muleCase("TKM", "tk1", "10");
+        var path = "/v1/cases/" + muleCase("TKM", "tk2", "20");
+        var seen = ana.get(path + "/file").ok().get("seen");
+        ben.post("/v1/transfers/tk1/actions", "{'action':'release','why':'fine'}")
+                .ok();
+        var taken = ana.post(path + "/actions", "{'action':'take','seen':" + seen + "}")
+                .ok();
+
+        var bulk = ana.post(path + "/transfers", "{'action':'reject','why':'fraud','seen':" + taken.get("seen") + "}");
+
+        assertThat(bulk.status()).isEqualTo(409);
     }
 
     @Test
