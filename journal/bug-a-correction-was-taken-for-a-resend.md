@@ -10,4 +10,6 @@
 
 **Tests.** `HistoryTest.anActionThatRepeatsOneItsAuthorHadSeenIsNoResend` and `oneReopeningUndoesAConfirmationThatWasRepeated`.
 
+**Measured** with the tester's script on five nodes, in one run: 0 of 4 corrections were undone.
+
 **Cost.** The repeat shows in the case's history.

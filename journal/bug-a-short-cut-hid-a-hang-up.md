@@ -10,6 +10,8 @@
 
 **Test.** `LateChangesTest.whenItsNodeWasCutOffBeforeItCouldBeOffered`. The sender in `aChangeThatFollowsItsOppositeIsSavedByANodeThatHadNotSeenThat` now answers when it is asked, as a real one does.
 
+**Measured** with the tester's script on five nodes, in one run: 0 of 4 flags were removed.
+
 **Cost.** One round trip for a change with no position that follows its opposite to a node that is behind.
 
 **Still open.** A sign of life counts for a second. If the link fails again just after one, and the sender gives up and corrects within that second, the old change is saved.

@@ -12,4 +12,6 @@ so that a large import's own flood refuses none of its chunks.
 
 **Tests.** `LateChangesTest.whenItIsAChunkOfAnImportThatWasStoppedForAnother`, `RecentChangesTest`.
 
+**Measured** with the tester's script on five nodes, in one run: 0 of 800 rows were undone.
+
 **Cost.** Eight bytes for each recent batch in checkpoints. Of two imports that run at once, chunks may get 412, and the client sends them again.

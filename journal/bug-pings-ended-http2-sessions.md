@@ -10,4 +10,6 @@
 
 **Test.** `HangUpTest.aBurstOfChangesSharesItsPings`.
 
+**Measured** with the tester's script on five nodes, in one run: 0 of 5 sessions ended, with up to 4,000 changes at once.
+
 **Cost.** A request may wait for two round trips instead of one.
