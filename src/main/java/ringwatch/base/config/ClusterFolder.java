@@ -103,9 +103,15 @@ public final class ClusterFolder {
 
     /** The nodes, as of the last {@code nodes} command that used this folder. The log has the last word. */
     public List<Member> members() {
-        return Files.exists(rosterFile())
-                ? ConfigFile.read(rosterFile(), ConfigFile.Roster.class).members()
-                : config().members();
+        return roster().map(ConfigFile.Roster::members).orElseGet(() -> config().members());
+    }
+
+    /** A host that served another cluster may still have that one's. */
+    private Optional<ConfigFile.Roster> roster() {
+        return Optional.of(rosterFile())
+                .filter(Files::exists)
+                .map(file -> ConfigFile.read(file, ConfigFile.Roster.class))
+                .filter(roster -> roster.cluster() == null || config().id().equals(roster.cluster()));
     }
 
     public Member member(int id) {
@@ -126,7 +132,14 @@ public final class ClusterFolder {
 
     /** The nodes that have left, as far as this folder shows. Ids only rise, so one that is missing below another never returns. */
     public List<Integer> left() {
-        var ids = members().stream().map(Member::id).toList();
+        // One that names no cluster may be another's.
+        var ids = roster()
+                .filter(roster -> roster.cluster() != null)
+                .map(ConfigFile.Roster::members)
+                .orElseGet(() -> config().members())
+                .stream()
+                .map(Member::id)
+                .toList();
         int highest = Stream.concat(ids.stream(), config().members().stream().map(Member::id))
                 .reduce(0, Math::max);
         return IntStream.rangeClosed(0, highest)
@@ -136,7 +149,7 @@ public final class ClusterFolder {
     }
 
     public void setMembers(List<Member> members) throws IOException {
-        write(rosterFile(), ConfigFile.encode(new ConfigFile.Roster(members)), PUBLIC);
+        write(rosterFile(), ConfigFile.encode(new ConfigFile.Roster(config().id(), members)), PUBLIC);
     }
 
     /** What a node's host needs of this folder, by their paths in it. No other node's key is among them, nor the authority's. */

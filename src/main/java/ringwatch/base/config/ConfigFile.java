@@ -7,7 +7,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Member;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -30,8 +32,8 @@ final class ConfigFile {
     /** What the file holds. */
     record Settings(boolean tls, ClusterConfig cluster) {}
 
-    /** The members, when they are no longer those of the settings. */
-    record Roster(List<Member> members) {}
+    /** The members, when they are no longer those of the settings. Earlier releases named no cluster. */
+    record Roster(@Nullable UUID cluster, List<Member> members) {}
 
     static <T> T read(Path path, Class<T> type) {
         try {

@@ -16,6 +16,7 @@ import java.time.ZoneId;
 import java.util.Currency;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.model.Digests;
@@ -40,6 +41,31 @@ class ClusterFolderTest {
         assertThat(created.adminTokenHash())
                 .isEqualTo(HexFormat.of()
                         .formatHex(Digests.sha256().digest(folder.adminToken().getBytes(UTF_8))));
+    }
+
+    @Test
+    void theRosterOfAnotherClusterNamesNobodyAndShutsNobodyOut() throws IOException {
+        var old = new ClusterFolder(dir.resolve("old"));
+        old.setMembers(old.create(spread("EUR")).members().subList(1, 8));
+        var restored = new ClusterFolder(dir.resolve("restored"));
+        var members = restored.create(spread("EUR")).members();
+
+        Files.copy(old.dir().resolve("nodes.json"), restored.dir().resolve("nodes.json"));
+
+        assertThat(old.left()).containsExactly(0);
+        assertThat(restored.left()).isEmpty();
+        assertThat(restored.members()).isEqualTo(members);
+    }
+
+    @Test
+    void aRosterThatNamesNoClusterListsTheMembersButShutsNobodyOut() throws IOException {
+        var folder = new ClusterFolder(dir);
+        var members = folder.create(spread("EUR")).members().subList(1, 8);
+
+        Files.write(dir.resolve("nodes.json"), ConfigFile.encode(Map.of("members", members)));
+
+        assertThat(folder.members()).isEqualTo(members);
+        assertThat(folder.left()).isEmpty();
     }
 
     /** Only root can write as one user for another. For anyone else, the service's user is herself. */
