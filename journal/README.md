@@ -202,9 +202,12 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Removing all five members of the log never ended](bug-removing-all-members-never-ended.md)
 - [Two banks' floods kept a third bank's search from starting](bug-resting-searches-kept-their-leases.md)
 - [A restore held every node's edges in its own memory](bug-restore-held-all-edges.md)
+- [A graph node that returned after a loan was ready with no shards](bug-returned-node-held-nothing.md)
 - [Under a retention, a reused id took resolutions out of their feed](bug-reused-id-hid-resolutions.md)
 - [`token revoke` reported 404 for the token that it had revoked](bug-revoke-reported-404.md)
+- [An old cluster's `nodes.json` locked a restored node out](bug-roster-of-another-cluster.md)
 - [`token rotate` as root left the old token working, and the nodes unable to start](bug-rotate-as-root-locked-nodes-out.md)
+- [A node that could not be seated held up every replacement](bug-seat-offered-to-a-node-out-of-reach.md)
 - [`+3.000` was saved as 3.00, and `06.03.2026` ignored `--date-order`](bug-signed-amounts-and-dotted-dates.md)
 - [The simulator missed long rebuilds, and two planted bugs](bug-simulator-missed-rebuilds.md)
 - [A node deleted sound files on a suspicion](bug-sound-files-were-deleted.md)

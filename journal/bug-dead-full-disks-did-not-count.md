@@ -11,3 +11,6 @@
 **Test.** `RoomForCopiesTest.ingestRefusesRatherThanFillTheDiskOfAThirdNode`.
 
 **Cost.** With two nodes down and one disk nearly full the cluster refuses, where it went on for that disk's last 256 MiB. It does so even if the three share no shard.
+
+**The tester's script** still ends the third node, since it takes all but 20 MiB of that disk at a stroke, far inside the reserve of 256 MiB. The checkpoint of what was saved before needed 30 MiB.
+With 250 MiB left, all three nodes refused transfers and answered reads for the 80 s that were watched. Whether one checkpoint can outgrow the reserve, at a high rate on a large heap, was not tried.

@@ -31,6 +31,9 @@ final class LogMember implements ReplicatedLog {
     /** Its disk has taken nothing since it knew this much. It still hears of commits, as a real node does through the others. */
     OptionalLong hungAt = OptionalLong.empty();
 
+    /** The log's port is closed to it, so it cannot be given a seat. */
+    boolean takesNoSeat;
+
     private boolean isRemembering;
 
     /** The seats that this process last asked for. */

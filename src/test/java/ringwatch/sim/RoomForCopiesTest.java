@@ -55,6 +55,28 @@ class RoomForCopiesTest {
         assertThat(hub.alertsFor(ring.closingLeg())).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {LITTLE_BYTES, Drive.USUAL_FREE_BYTES})
+    void aGraphNodeThatReturnsAfterALoanIsReadyOnlyWithItsShards(long freeBytes) {
+        var hub = SimulatedCluster.withSeed(1, THREE_GRAPH_NODES);
+        var ring = hub.openRing(6);
+        var away = hub.hosts.get(5);
+        var start = hub.faults.kill(away);
+        awaitLoan(hub);
+
+        away.drive.freeBytes = freeBytes;
+        start.run();
+        hub.runUntil("it is ready", away::isReady);
+
+        assertThat(away.status().orElseThrow().wholeShards()).hasSize(8);
+        hub.runUntil("all are given back", () -> !hub.witness.placement().lendsCopies());
+        hub.hosts.subList(6, 8).forEach(hub.faults::kill);
+        hub.runFor(ofSeconds(3));
+        assertThat(hub.decide(away, ring.closingLeg()).reasons()).containsExactly(Reason.RING);
+        away.drive.mend();
+        hub.healAndCheck();
+    }
+
     @Test
     void aLogOnlyNodeKeepsHalfOfItsRoomForTheLog() {
         var hub = SimulatedCluster.withSeed(1, THREE_GRAPH_NODES);

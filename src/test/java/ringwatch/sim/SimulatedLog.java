@@ -217,7 +217,8 @@ final class SimulatedLog {
         boolean allAreReady = head.wish.stream()
                 .filter(seat -> !seats.contains(seat))
                 .map(members::get)
-                .allMatch(member -> reaches(head, member) && member.wish.contains(member.host.id));
+                .allMatch(
+                        member -> reaches(head, member) && !member.takesNoSeat && member.wish.contains(member.host.id));
         long voters = head.wish.stream()
                 .map(members::get)
                 .filter(member -> member.guarded && reaches(head, member))

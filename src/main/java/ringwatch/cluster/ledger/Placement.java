@@ -14,7 +14,7 @@ import ringwatch.base.model.Member;
 /**
  * Who the nodes are, which hold the log's seats, and which hold each shard.
  *
- * @param copies for each shard, its nodes. While it moves there are more than three: the last three are to stay
+ * @param copies for each shard, its nodes. While it moves or is lent there are more than three: the last three are to stay
  * @param retired every node that was ever told to leave. It stays a member until its shards and its seat have moved
  */
 public record Placement(
@@ -93,9 +93,16 @@ public record Placement(
                         member -> !member.holdsGraph() && !shardsOf(member.id()).isEmpty());
     }
 
-    /** How many shards are being copied to another node. */
+    public boolean isLogOnly(int node) {
+        return members.stream().anyMatch(member -> member.id() == node && !member.holdsGraph());
+    }
+
+    /** How many shards are being copied to another graph node. One with a lent copy only waits for that. */
     public long moving() {
-        return copies.stream().filter(nodes -> nodes.size() > COPIES).count();
+        return copies.stream()
+                .filter(nodes -> nodes.size() > COPIES)
+                .filter(nodes -> nodes.reversed().stream().limit(COPIES).noneMatch(this::isLogOnly))
+                .count();
     }
 
     /**

@@ -45,6 +45,7 @@ public final class PlacementController {
     private final Map<Integer, Long> logStillSinceNanos = new HashMap<>();
     private final Set<Integer> declaredLost = ConcurrentHashMap.newKeySet();
     private final Standstills standstills;
+    private final SeatOffers offers = new SeatOffers();
     private final Heard nodes = new Heard();
     private long logBytes;
     private long proposedVersion;
@@ -95,16 +96,18 @@ public final class PlacementController {
         roundsLed = leads.getAsBoolean() ? roundsLed + 1 : 0;
         // A leader that moved its own seat away would leave the log without one until the next election.
         if (roundsLed <= ROUNDS_TO_SETTLE || handOver.isOwed()) {
+            offers.forgetOpenOnes();
             return;
         }
         var placement = ledger.placement();
+        offers.note(placement.seats(), presence.seated(), loop.nowNanos());
         // A placement that is still on its way may call off a copy that has become whole meanwhile.
         boolean isPending = proposedVersion > placement.version();
         long trimPoint = trimPoint();
         if (trimPoint > ledger.trimmedThrough() && !isPending) {
             propose.accept(new Proposal.Trim(trimPoint));
         }
-        new Rebalance(placement, nodes, presence.seated())
+        new Rebalance(placement, nodes, presence.seated(), offers)
                 .next()
                 .or(() -> isPending ? Optional.of(placement.renewed()) : Optional.empty())
                 .ifPresent(next -> {
@@ -121,6 +124,7 @@ public final class PlacementController {
     private void noteItsLog(NodeStatus status) {
         if (status.problem().equals(NodeStatus.LOG_STANDS_STILL)) {
             logStillSinceNanos.putIfAbsent(status.id(), loop.nowNanos());
+            offers.onFailed(status.id(), loop.nowNanos());
         } else {
             logStillSinceNanos.remove(status.id());
         }

@@ -17,7 +17,8 @@ import ringwatch.cluster.ledger.Placement;
 /**
  * Works out the next placement. A shard moves in two steps: a node is added, and the one that it replaces is removed
  * only when three that stay have the shard on disk. A move to a node that has no room is called off. A lost copy that no graph
- * node can take is <i>lent</i> to a log-only node, so that three disks hold it and the log can be trimmed.
+ * node can take is <i>lent</i> to a log-only node, so that three disks hold it and the log can be trimmed. The lost
+ * node stays on that shard's list meanwhile, so if it returns, it is not ready until it has the shard again.
  */
 final class Rebalance {
     /** What the leader knows of the nodes. */
@@ -39,13 +40,15 @@ final class Rebalance {
     private final IntPredicate isGone;
     private final IntPredicate isUp;
     private final Set<Integer> seated;
+    private final SeatOffers offers;
     private final List<List<Integer>> copies = new ArrayList<>();
 
     /** For each node, how many shards are to stay on it. */
     private final Map<Integer, Integer> load = new TreeMap<>();
 
     /** {@code seated} are those who sit in the log now. */
-    Rebalance(Placement current, Nodes state, Set<Integer> seated) {
+    Rebalance(Placement current, Nodes state, Set<Integer> seated, SeatOffers offers) {
+        this.offers = offers;
         this.current = current;
         this.state = state;
         this.isGone = node -> state.isGone(node) || current.retired().contains(node);
@@ -100,17 +103,22 @@ final class Rebalance {
     }
 
     private void finishMove(int shard) {
-        var staying = staying(copies.get(shard));
+        var nodes = copies.get(shard);
+        var staying = staying(nodes);
         if (staying.stream().allMatch(node -> isUp.test(node) && state.hasOnDisk(node, shard))) {
-            copies.set(shard, new ArrayList<>(staying));
+            boolean isLent = staying.stream().anyMatch(this::isLogOnly);
+            nodes.removeIf(node -> !staying.contains(node) && (isLogOnly(node) || !isLent));
         }
     }
 
-    /** The copy that the node was to replace stays instead. */
+    /** The copy that the node was to replace stays instead. Three graph nodes always do. */
     private void callOffWithoutRoom(int shard) {
         var nodes = copies.get(shard);
         for (int node : staying(nodes).reversed()) {
-            if (nodes.size() > COPIES && !state.takesCopies(node) && state.lacks(node, shard)) {
+            long otherGraphNodes = nodes.stream()
+                    .filter(other -> other != node && !isLogOnly(other))
+                    .count();
+            if (otherGraphNodes >= COPIES && !state.takesCopies(node) && state.lacks(node, shard)) {
                 staying(nodes).forEach(other -> count(other, -1));
                 nodes.removeAll(List.of(node));
                 staying(nodes).forEach(other -> count(other, 1));
@@ -157,7 +165,7 @@ final class Rebalance {
     }
 
     private boolean isLogOnly(int node) {
-        return current.members().stream().anyMatch(member -> member.id() == node && !member.holdsGraph());
+        return current.isLogOnly(node);
     }
 
     /** Moves shards from the fullest nodes to the emptiest, until they differ by one at most. If need be, several copies of one shard move. */
@@ -189,9 +197,11 @@ final class Rebalance {
         var spares = current.staying().stream()
                 .map(Member::id)
                 .filter(node -> isUp.test(node) && !current.seats().contains(node))
+                .sorted(offers.likeliestFirst().thenComparing(node -> !seated.contains(node)))
                 .iterator();
         var seats = new ArrayList<>(current.seats());
         seats.replaceAll(node -> isGone.test(node) && spares.hasNext() ? spares.next() : node);
+        seats.replaceAll(node -> offers.hasLapsed(node) && spares.hasNext() ? spares.next() : node);
         if (seats.equals(current.seats()) && haveSeatsMoved() && seats.stream().allMatch(isUp::test)) {
             giveBackOne(seats);
         }
@@ -205,6 +215,7 @@ final class Rebalance {
                 .findFirst()
                 .ifPresent(lent -> current.unseated()
                         .filter(isUp)
+                        .filter(node -> !offers.failedLately(node))
                         .findFirst()
                         .ifPresent(node -> seats.set(seats.indexOf(lent), node)));
     }
