@@ -90,6 +90,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [packages](packages.md) | How the code is grouped | Current |
 | [simulator](simulator.md) | A whole cluster from a seed | Current |
 | [promise-check](promise-check.md) | Checking the promises from outside | Current |
+| [a-suite-for-upkeep](a-suite-for-upkeep.md) | Bad files and an operator's work, on real processes | Current |
 | [tests-on-two-cores](tests-on-two-cores.md) | Tests that pass on a small machine | Current |
 | [workload-by-index](workload-by-index.md) | Generated rows as functions of their index | Current |
 | [checking-a-benchmarks-answers](checking-a-benchmarks-answers.md) | Right answers at any size | Current |
@@ -112,17 +113,11 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A bank's token read other banks' hard searches](bug-a-bank-saw-other-banks-searches.md)
 - [A caller in a port's first moment could end its node](bug-a-caller-in-a-ports-first-moment.md)
 - [A change that the network held up undid a newer one, though its sender did as the manual said](bug-a-change-held-up-in-the-network.md)
-- [The chunks of a stopped import landed above the next import](bug-a-stopped-import-undid-the-next.md)
-- [An action that kept a case as it was got 200, and was not saved](bug-a-correction-was-taken-for-a-resend.md)
-- [A cut of under a second hid a hang-up](bug-a-short-cut-hid-a-hang-up.md)
-- [One ping for each change ended HTTP/2 sessions](bug-pings-ended-http2-sessions.md)
-- [A position from before a restore guarded nothing](bug-a-position-from-before-a-restore.md)
 - [A changed file undid later changes](bug-a-changed-file-undid-later-changes.md)
-- [A resumed import set things back](bug-a-resumed-import-set-things-back.md)
-- [`--overwrite` did nothing for a file that was known](bug-overwrite-skipped-a-known-file.md)
-- [An upgrade with a million respelt phones ran out of heap](bug-many-phones-ended-the-upgrade.md)
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](bug-a-cheap-ring-behind-hard-searches.md)
 - [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
+- [An action that kept a case as it was got 200, and was not saved](bug-a-correction-was-taken-for-a-resend.md)
+- [A flagged hub stops every check (open)](bug-a-flagged-hub-stops-every-check.md)
 - [A clock that stepped back and forth made a retention forget early](bug-a-flapping-clock-forgot-early.md)
 - [A flipped bit in the list of seats spread to other members](bug-a-flipped-bit-in-the-seats.md)
 - [One bank's flood timed out a calm bank for as long as it lasted](bug-a-flood-timed-out-a-calm-bank.md)
@@ -136,17 +131,21 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node that the log had outrun gave up its data without looking for another copy](bug-a-node-gave-up-its-last-copy.md)
 - [A note's position vouched for changes that its author had not seen](bug-a-note-vouched-for-unseen-changes.md)
 - [A payroll run whose payments share one time stalled everybody's checks](bug-a-payroll-run-at-one-instant.md)
+- [A position from before a restore guarded nothing](bug-a-position-from-before-a-restore.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)
 - [A closing that was sent again without `alerts_through` counted twice, or got 409](bug-a-resent-closing-counted-twice.md)
 - [The resend of a saved `unflag_mule` got 404](bug-a-resent-unflag-got-404.md)
 - [A restore brought back revoked tokens, and did not say so](bug-a-restore-revived-tokens-unsaid.md)
+- [A resumed import set things back](bug-a-resumed-import-set-things-back.md)
 - [A shorter retention needed room before it gave any](bug-a-retention-needed-room-first.md)
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
 - [A search that is itself too large (open)](bug-a-search-that-is-too-large.md)
 - [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
+- [A cut of under a second hid a hang-up](bug-a-short-cut-hid-a-hang-up.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
 - [A cluster that started under load timed out hundreds of transfers](bug-a-start-under-load-timed-out.md)
 - [A start of all nodes waits for a dead member (open)](bug-a-start-waits-for-a-dead-member.md)
+- [The chunks of a stopped import landed above the next import](bug-a-stopped-import-undid-the-next.md)
 - [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
 - [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
 - [A short stall early in a load passed for a surge](bug-an-early-stall-passed-for-a-surge.md)
@@ -178,6 +177,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Long text in a pacs.008 held a node's workers, or got the whole message refused](bug-long-text-in-a-pacs008.md)
 - [An exporter that was lost in the middle of a page locked out the others](bug-lost-exporter-locked-out-the-others.md)
 - [A command whose output could not be written exited 0](bug-lost-output-passed-for-success.md)
+- [An upgrade with a million respelt phones ran out of heap](bug-many-phones-ended-the-upgrade.md)
 - [Marks for none still linked strangers](bug-marks-for-none-that-linked.md)
 - [A node that was given another's data folder dropped its shards](bug-mixed-up-folders-lost-shards.md)
 - [One bank's costly mule checks got all banks refused](bug-mule-checks-counted-against-nobody.md)
@@ -194,9 +194,10 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Equal payments under one `TxId` all got `ACCP`, and a lone resend got `RJCT`](bug-one-txid-in-a-message.md)
 - [Only the edges' volume was watched, so a damaged node never healed](bug-only-the-edges-volume-was-watched.md)
 - [Some overload stories fail on other seeds (open)](bug-overload-stories-turn-on-their-seeds.md)
+- [`--overwrite` did nothing for a file that was known](bug-overwrite-skipped-a-known-file.md)
 - [A backup that no restore could load, and a rebuild that ended healthy nodes](bug-pages-from-unlike-copies.md)
+- [One ping for each change ended HTTP/2 sessions](bug-pings-ended-http2-sessions.md)
 - [Promises of time that still miss (open)](bug-promises-of-time-that-still-miss.md)
-- [A flagged hub stops every check (open)](bug-a-flagged-hub-stops-every-check.md)
 - [The first payments to a large hub got other banks refused](bug-reading-a-hub-fills-the-check-loops.md)
 - [*Release anyway* counted above a later confirmation of fraud](bug-release-counted-above-a-confirmation.md)
 - [Removing all five members of the log never ended](bug-removing-all-members-never-ended.md)
@@ -213,6 +214,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node deleted sound files on a suspicion](bug-sound-files-were-deleted.md)
 - [`submit` printed 429, "Not saved", for saved transfers](bug-submit-called-saved-transfers-refused.md)
 - [`submit` ignored its options for NDJSON and XML](bug-submit-ignored-its-options.md)
+- [The answer to `take` vouches for a release that its author has not seen](bug-taking-a-case-vouches-for-a-release.md)
 - [Over a slow link the Java client took healthy nodes for frozen](bug-the-client-floods-a-slow-link.md)
 - [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)
