@@ -219,6 +219,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)
 - [Trails that met at one account were tried in pairs, in one step](bug-trails-joined-in-pairs.md)
+- [Payments between two accounts that often pay each other time out other banks](bug-two-accounts-that-pay-each-other.md)
 - [Two changes of the retention at once undid each other](bug-two-changes-of-retention-undid-each-other.md)
 - [Unicode forms, `(0)` in a phone, and padded customers](bug-unicode-forms-trunk-zeros-and-padded-customers.md)
 - [`up` waited for a node that had left](bug-up-waited-for-a-node-that-had-left.md)

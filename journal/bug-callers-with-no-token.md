@@ -44,6 +44,6 @@ A connection that has had 16 MiB of files gets 503 for more.
 **Tests.** `StrangersTest`: `aStrangerIsNotServedFilesWithoutEnd`, and the three after it.
 The first queue took its clock from the finish of the last reply. On real nodes a health check then waited a whole round, 0.34 s behind 30 connections.
 
-**Cost.** One HTTP thread answers about 2,000 health checks a second, and serves the whole console about ten times a second.
+**Cost.** One HTTP thread answers about 2,000 health checks a second, and serves the whole console about ten times a second. A bank that went on sending with a revoked token, on 600 connections, slowed `/metrics` from 0.05 s to 2 s and `/readyz` to 0.19 s, in one run. Handshakes and the parsing of requests are not paced, and what a flood of those costs was not measured.
 
 **Not covered.** TLS handshakes and the reading of requests come before any token can be seen, so a caller that keeps dialling, or cancels what it asks, still takes time. One that holds a good token can fill the limit on connections.

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Keys;
@@ -75,6 +76,17 @@ final class HostileShapesTest {
     void pingPongOfFallingAmounts() {
         pingPong(new String[][] {{"V", "A"}, {"A", "B"}, {"C", "D"}, {"D", "U"}});
         assertNoRingWithin(1_000_000);
+    }
+
+    /** No ring can use any of these. The bound is the least that a search may do beside the other checks. */
+    @Test
+    @KnownBug("Payments between two accounts that often pay each other time out other banks' transfers")
+    void thePayersAndPayeesOwnTransfersWithEachOtherAreNotAllRead() {
+        for (int i = 0; i < 100_000; i++) {
+            bank.pay("U", "V", 100 + random.nextInt(2 * (int) AMOUNT), during(1000, 1_000_000));
+            bank.pay("V", "U", 100 + random.nextInt(2 * (int) AMOUNT), during(1000, 1_000_000));
+        }
+        assertNoRingWithin(2_048);
     }
 
     @Test
