@@ -22,3 +22,7 @@ Any other resumed run compares the rows that are still missing. It excepts a thi
 **Still open.** A change made while the import runs can be overwritten by a row that was yet to be saved. So can one made before it is resumed, if the row is new to the cluster or the thing has several.
 The first is a race of two writers, and either order is valid. The second breaks the promise that a repeated run undoes no later change. It needs the position in the first option, and a condition on each row as it is saved.
 `ImporterTest.aResumedRunUndoesNoChangeThatWasMadeMeanwhile` is expected to fail.
+
+**What this fix broke.** Another independent tester (a model) ran the same import a third time, and 2,000 cleared mules were flagged again, with exit 0. The resumed run had left out superseded rows too, under
+the file's own digest. A chunk that held nothing else was never sent, so the third run found it missing and saved it last. Rows are now left out only under the name for a new file's fresh rows.
+`ImporterTest.aRunAfterTheResumedOneSavesNoEarlierRowOverALastOne` shows it. The cure is that tester's, which also ran it on real nodes.

@@ -91,7 +91,7 @@ final class TableImport {
         if (!stale.isEmpty()) {
             // A new file's chunks that lack the stale rows have a name of their own, so a later run names those rows
             // again.
-            stopped = loadFresh(isNew ? new ChunkLoader(client, digests.own() + "-fresh") : own, stale);
+            stopped = loadFresh(isNew ? new ChunkLoader(client, digests.own() + "-fresh") : own, stale, isNew);
         } else if (loader.equals(own)) {
             stopped = pass(own, (rows, _) -> own.add(() -> part(parse(rows.stream()))));
         } else {
@@ -141,8 +141,11 @@ final class TableImport {
         count(events.size(), -(int) Math.min(events.size(), tally.earlier()), 0);
     }
 
-    /** Sends only each subject's last row: after a crash, the next run would take an earlier one for a later change. */
-    private Optional<String> loadFresh(ChunkLoader loader, Set<Event> stale) throws IOException {
+    /**
+     * Of a new file it sends only each subject's last row: after a crash, the next run would take an earlier one for a later
+     * change. Of one that is begun it sends all, or a later run would find their chunks missing and save them last.
+     */
+    private Optional<String> loadFresh(ChunkLoader loader, Set<Event> stale, boolean isNew) throws IOException {
         var last = new LastRows();
         var _ = read((rows, _) -> parse(rows.stream()).forEach(last::add));
         return pass(
@@ -153,7 +156,7 @@ final class TableImport {
                     all.forEach((event, line) -> {
                         if (stale.contains(StaleRows.subjectOf(event))) {
                             fresh.problems.put(line, STALE);
-                        } else if (last.isLast(event, line)) {
+                        } else if (!isNew || last.isLast(event, line)) {
                             fresh.add(event, line);
                         }
                     });

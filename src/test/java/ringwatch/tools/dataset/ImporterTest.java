@@ -245,6 +245,23 @@ class ImporterTest {
     }
 
     @Test
+    void aRunAfterTheResumedOneSavesNoEarlierRowOverALastOne() throws IOException {
+        var others = "X,exempt,\n".repeat(ChunkLoader.CHUNK_EVENTS);
+        var superseded = "B,mule,\n".repeat(ChunkLoader.CHUNK_EVENTS);
+        Files.writeString(
+                dir.resolve("flags.csv"), "subject,flag,remove\n" + others + superseded + "A,mule,\nB,mule,true\n");
+        saved.add(mule("A", false));
+        loadFirstChunkOnly();
+        saved.add(mule("A", true));
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        load(ReadOptions.NONE);
+
+        assertThat(inForce(mule("A", false))).isEqualTo(mule("A", true));
+        assertThat(inForce(mule("B", false))).isEqualTo(mule("B", true));
+    }
+
+    @Test
     @KnownBug("a change made after an import began can be overwritten by a row that was yet to be saved")
     void aResumedRunUndoesNoChangeThatWasMadeMeanwhile() throws IOException {
         var others = "X,x\n".repeat(ChunkLoader.CHUNK_EVENTS);
