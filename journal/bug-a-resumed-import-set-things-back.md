@@ -26,3 +26,4 @@ The first is a race of two writers, and either order is valid. The second breaks
 **What this fix broke.** Another independent tester (a model) ran the same import a third time, and 2,000 cleared mules were flagged again, with exit 0. The resumed run had left out superseded rows too, under
 the file's own digest. A chunk that held nothing else was never sent, so the third run found it missing and saved it last. Rows are now left out only under the name for a new file's fresh rows.
 `ImporterTest.aRunAfterTheResumedOneSavesNoEarlierRowOverALastOne` shows it. The cure is that tester's, which also ran it on real nodes.
+That third run still counts the row that the second named as saved earlier, since its chunk is saved. This is open, and `aRowThatAResumedRunLeftOutIsNamedAgain` shows it.

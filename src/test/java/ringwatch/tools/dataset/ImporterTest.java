@@ -262,6 +262,19 @@ class ImporterTest {
     }
 
     @Test
+    @KnownBug("a row that a resumed import named and left out counts as saved in the next run")
+    void aRowThatAResumedRunLeftOutIsNamedAgain() throws IOException {
+        var others = "X,exempt,\n".repeat(ChunkLoader.CHUNK_EVENTS);
+        Files.writeString(dir.resolve("flags.csv"), "subject,flag,remove\n" + others + "A,mule,\nB,mule,\n");
+        saved.add(mule("A", false));
+        loadFirstChunkOnly();
+        saved.add(mule("A", true));
+        load(ReadOptions.NONE);
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+    }
+
+    @Test
     @KnownBug("a change made after an import began can be overwritten by a row that was yet to be saved")
     void aResumedRunUndoesNoChangeThatWasMadeMeanwhile() throws IOException {
         var others = "X,x\n".repeat(ChunkLoader.CHUNK_EVENTS);
