@@ -19,6 +19,11 @@ public interface Facts {
         return Cutoff.NONE;
     }
 
+    /** The same facts, with those that are forgotten but not yet erased. */
+    default Facts stored() {
+        return this;
+    }
+
     byte @Nullable [] get(int shard, Table table, byte[] key);
 
     /** Visits in order the facts whose key starts with {@code prefix} and is not below {@code from}. */

@@ -41,6 +41,11 @@ public final class Kept implements Facts {
         return cutoffs.latest();
     }
 
+    @Override
+    public Facts stored() {
+        return facts;
+    }
+
     /**
      * The key came from an edge, an id or a scan, so its fact is given even if it has been forgotten since. Throws
      * {@link Erased} if it is gone too.

@@ -90,7 +90,7 @@ final class Sweep {
         return passed[0] < FACTS_PER_STEP && eraseBelow(shard, table, from);
     }
 
-    /** The alerts themselves have been erased by now. */
+    /** The alerts themselves have been erased by now: tables are swept in their stored order, which cannot change. */
     private boolean eraseCasesAlerts(int shard) {
         long firstKept = page(shard, Table.ALERTS, FactKey.NONE, 1).stream()
                 .mapToLong(alert -> FactKey.number(alert.key()))

@@ -11,14 +11,13 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Row;
-import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.RowSink;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.pipeline.sink.UnnamedResolutions;
 import ringwatch.store.FactKey;
@@ -31,9 +30,6 @@ import ringwatch.store.reference.Span;
 
 /** Reads single things from this node's shards, and answers the questions that ask for one. Any thread may call. */
 final class Archive {
-    private static final Codec<Alert> ALERT = Codec.of(Alert.class);
-    private static final Codec<Row> ROW = Codec.of(Row.class);
-
     @WireId(702)
     record HistoryOf(Action.Target target, Name subject) implements Question.Query<History> {}
 
@@ -163,7 +159,7 @@ final class Archive {
         var number = facts.get(shard, Table.ROWS, FactKey.of(position));
         var row = number == null ? null : facts.get(shard, Table.ROW_FEED, number);
         return new TransferFile(
-                new StoredTransfer(position, payment, row == null ? null : ROW.decode(row)),
+                new StoredTransfer(position, payment, row == null ? null : RowSink.rowIn(row)),
                 findings(shard, position),
                 historyOfTransfer(payment.transfer().id(), position));
     }
@@ -181,31 +177,31 @@ final class Archive {
     }
 
     Alert alert(int shard, long number) {
-        return ALERT.decode(Objects.requireNonNull(facts.get(shard, Table.ALERTS, FactKey.of(number))));
+        return AlertSink.alertIn(Objects.requireNonNull(facts.get(shard, Table.ALERTS, FactKey.of(number))));
     }
 
     /** A shard's alerts with numbers above one and through another, for as long as the visitor returns true. */
     void alerts(int shard, long after, long through, Predicate<Alert> visitor) {
         facts.scanNumbers(
-                shard, Table.ALERTS, FactKey.NONE, after, through, (_, value) -> visitor.test(ALERT.decode(value)));
+                shard,
+                Table.ALERTS,
+                FactKey.NONE,
+                after,
+                through,
+                (_, value) -> visitor.test(AlertSink.alertIn(value)));
     }
 
     /** As {@link #alertNumbers}, with those that are forgotten but still stored, since the transfers that they cite may be kept. */
     List<Long> storedAlertNumbers(int shard, String caseId, long after, long through, int limit) {
-        var numbers = new ArrayList<Long>();
-        var prefix = AlertSink.prefix(caseId);
-        facts.scan(
-                shard,
-                Table.CASE_ALERTS,
-                prefix,
-                FactKey.of(prefix, after + 1),
-                (key, _) ->
-                        FactKey.number(key) <= through && numbers.add(FactKey.number(key)) && numbers.size() < limit);
-        return numbers;
+        return alertNumbers(facts.stored(), shard, caseId, after, through, limit);
     }
 
     /** The first numbers of a case's alerts above one and through another. */
     List<Long> alertNumbers(int shard, String caseId, long after, long through, int limit) {
+        return alertNumbers(facts, shard, caseId, after, through, limit);
+    }
+
+    private static List<Long> alertNumbers(Facts facts, int shard, String caseId, long after, long through, int limit) {
         var numbers = new ArrayList<Long>();
         facts.scanNumbers(
                 shard,
