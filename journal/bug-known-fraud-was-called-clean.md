@@ -19,7 +19,7 @@ none was measured:
 | Each copy of a shard remembers the legs of its confirmed alerts, and all shards are asked | Chosen. It stores nothing and covers old data. It reads 1,000 entries a question until it has caught up |
 
 **Tests.** `StandingsTest`, which holds the queue to a plain model through confirmations and reopenings;
-`CaseworkIT.aHeldLegOfAConfirmedRingAndAMulesOwnPaymentHaveObjections`; and the stall in `ConsoleIT`.
+`CaseworkIT.aHeldLegOfAConfirmedRingAndAMulesOwnPaymentHaveObjections`; and the stall in `ConsoleFaultsIT`.
 
 **Cost.** Nothing on a transfer's way. A release, a page of timeouts and a waiting transfer's file ask every shard one more
 question, so they need all shards. A node keeps 24 bytes for each such leg until the retention forgets its alert.

@@ -7,7 +7,7 @@ which the slow lane held for 32,768 edges at a time. Admission read those queues
 
 **Fix.** A hub that 16 slices cannot cover is read only in the slow lane. A check asks once on a check loop, which answers if it has a lead or is sure. The lock is fair, and held for 4,096 edges at most.
 
-**Test.** `MuleCheckTest.aHubThatIsTooLargeToReadInTimeIsReadInTheSlowLane`. On five real nodes on six shared cores, the other bank then had no refusal and 67 timeouts in 10,000, and the slowest alert took 4.1 s.
+**Test.** `CrowdsTest.aHubThatIsTooLargeToReadInTimeIsReadInTheSlowLane`. On five real nodes on six shared cores, the other bank then had no refusal and 67 timeouts in 10,000, and the slowest alert took 4.1 s.
 An earlier run, with the machine's load at over 100 on 32 cores, collapsed: thousands of calls got no answer in 10 s, and an alert took 62 s. Its logs were not kept, so the load is only my guess at the cause.
 
 **Cost.** The first payment to a hub of over 65,536 edges goes to the slow lane at once, even if a lead lies early among them.

@@ -67,7 +67,7 @@ With 4 bytes an edge in place of 2, a sketch should let a few wrong keys in a mi
 parts, their notes on the tape, and the new filter that clearing a hub called for.
 
 The same sketch answers for the hub as a payee: the filter's keys are looked up in it, and the list stays unread. That has a price. A hub that had been read
-whole found a later mule's neighbour in 2 questions. Now that takes one scan and up to 7, in `MuleCheckTest`.
+whole found a later mule's neighbour in 2 questions. Now that takes one scan and up to 7, in `CrowdsTest`.
 
 These are three runs of each commit in turns, on a quiet machine, with `bench/crowds.py --seed 9421 --scale 0.005 --rate 8000 --warm-up 35 --phase 5 --no-filters`. The nodes started with no stored filter.
 

@@ -5,72 +5,14 @@ import static ringwatch.serve.api.Caller.transfer;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.io.TempDir;
-import ringwatch.tools.cli.LocalCluster;
-import ringwatch.tools.command.NodeReport;
 import tools.jackson.databind.node.ObjectNode;
 
-/** An analyst's main flows, in a real browser on a real cluster. A busy machine may turn a hold into a timeout. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class ConsoleIT {
-    private static final String MARKUP = "<img src=x onerror=alert(1)>";
-
-    @TempDir
-    static Path downloads;
-
-    private static LocalCluster cluster;
-    private static Caller admin;
-    private static Caller ana;
-    private static Caller ben;
-    private static Browser browser;
-
-    @BeforeAll
-    static void up(@TempDir Path scratch) throws Exception {
-        browser = new Browser(downloads);
-        cluster = LocalCluster.up(scratch, 5);
-        admin = new Caller(cluster.folder().urls().getFirst(), cluster.folder().adminToken());
-        ana = admin.as("analyst", "ana");
-        ben = admin.as("analyst", "ben");
-    }
-
-    @AfterAll
-    static void down() {
-        try (var _ = browser;
-                var _ = cluster) {
-            assertThat(browser.complaints()).isEmpty();
-        }
-    }
-
-    @BeforeEach
-    void followTheLink() {
-        browser.open("about:blank");
-        browser.open(ana.node() + "/#token=" + ana.token());
-        browser.sees("Transfers a second".toUpperCase(Locale.ROOT));
-    }
-
-    @AfterEach
-    void keepAPicture(TestInfo test) throws IOException {
-        picture(test.getTestMethod().orElseThrow().getName());
-        browser.asPhone(false);
-        assertThat(browser.complaints()).isEmpty();
-    }
-
+/** An analyst's main flows. */
+class ConsoleIT extends ConsoleStory {
     @Test
     void onlyAnAnalystsOrAnAdminsTokenSignsIn() {
         assertThat(browser.address()).doesNotContain(ana.token());
@@ -368,26 +310,6 @@ class ConsoleIT {
     }
 
     @Test
-    @Order(Integer.MAX_VALUE - 2)
-    void withThreeNodesDownTheOverviewNamesThem() throws Exception {
-        try {
-            for (int node = 2; node < 5; node++) {
-                cluster.freeze(node);
-            }
-            browser.until("the outage", () -> ana.get("/v1/me").status() == 503);
-            browser.reload();
-
-            browser.sees("Node 2: not heard from", "Node 4: not heard from", "not known here");
-            assertThat(ana.get("/v1/overview").body()).doesNotContain("address", "approve");
-        } finally {
-            for (int node = 2; node < 5; node++) {
-                cluster.thaw(node);
-            }
-        }
-        browser.sees("5 of 5");
-    }
-
-    @Test
     void aSlowReleaseCannotBeCancelledAndEndsOnThePage() throws Exception {
         openCase(muleCase("DM", "d1", "10"));
         browser.holdAnswers();
@@ -480,144 +402,10 @@ class ConsoleIT {
         browser.until("the graph to fit", () -> !browser.scrollsSideways());
     }
 
-    @Test
-    @Order(Integer.MAX_VALUE - 1)
-    void theOverviewOfAStoppedNodeStopsSayingThatAllIsWell() throws Exception {
-        browser.sees("5 of 5");
-        cluster.freeze(0);
-        try {
-            browser.sees("Out of touch");
-            assertThat(browser.text()).doesNotContain("live", "5 of 5");
-            picture("outOfTouch");
-        } finally {
-            cluster.thaw(0);
-        }
-        browser.sees("live", "5 of 5");
-    }
-
-    @Test
-    @Order(Integer.MAX_VALUE)
-    void afterAStallTheCleanTimeoutsAreReleasedAndTheSuspectOnesStay() throws Exception {
-        // On a busy machine, other tests leave timeouts of their own, which would head the lists.
-        for (var left : ana.get("/v1/timeouts?limit=200").ok().get("items")) {
-            admin.post(
-                            "/v1/transfers/" + left.get("id").asString() + "/actions",
-                            "{'action':'reject','why':'left over'}")
-                    .ok();
-        }
-        admin.post("/v1/flags", "{'subject':'TM','flag':'mule'}").ok();
-        for (int stall = 0; stall < 8 && !hasBothKindsOfTimeout(); stall++) {
-            stallWhileSubmitting(stall);
-        }
-        var suspect = timeouts("suspect");
-        var clean = timeouts("clean");
-        assertThat(suspect).anyMatch(id -> id.startsWith("bad")).noneMatch(id -> id.startsWith("good"));
-        assertThat(clean).isNotEmpty().noneMatch(id -> id.startsWith("bad"));
-
-        admin.post("/v1/flags", "{'subject':'TB','flag':'mule'}").ok();
-        var toTheNewMule = clean.stream().filter(id -> id.startsWith("good")).toList();
-        browser.press("Timeouts");
-        browser.sees("Payee flagged since");
-        browser.act("Release all clean", "too soon");
-        browser.sees("Released: ");
-        assertThat(timeouts("flagged")).isNotEmpty().isEqualTo(toTheNewMule);
-        picture("timeouts");
-        browser.asPhone(true);
-        picture("timeoutsOnAPhone");
-        assertThat(browser.scrollsSideways()).isFalse();
-        browser.asPhone(false);
-        admin.post("/v1/flags", "{'subject':'TB','flag':'mule','remove':true}").ok();
-        admin.post("/v1/flags", "{'subject':'TA','flag':'mule'}").ok();
-        browser.press("Refresh");
-        browser.sees("Payer flagged");
-        assertThat(timeouts("flagged")).isEqualTo(toTheNewMule);
-        admin.post("/v1/flags", "{'subject':'TA','flag':'mule','remove':true}").ok();
-
-        browser.press("Timeouts");
-        browser.act("Release all clean", "a stall");
-
-        browser.until("an end", () -> !browser.text().contains("This cannot be undone"));
-        assertThat(timeouts("clean")).isEmpty();
-        assertThat(timeouts("suspect")).isEqualTo(suspect);
-        assertThat(ana.get("/v1/resolutions?limit=10000").ok().get("items"))
-                .extracting(item -> item.get("id").asString())
-                .containsAll(clean)
-                .doesNotContainAnyElementsOf(suspect);
-        browser.press("Suspect");
-        browser.until(
-                "the suspects",
-                () -> browser.address().endsWith("suspect")
-                        && browser.textOf("table").contains("bad"));
-        var mule = "/v1/cases/" + caseOf(suspect.getFirst());
-        ben.post(mule + "/actions", "{'action':'take'}").ok();
-        browser.act("Release", "from the list");
-        browser.sees("Not done: ben took the case");
-        browser.press("Cancel");
-        browser.sees("ben took the case: mule-");
-        browser.press("Mule");
-        browser.sees("which was flagged as a mule");
-    }
-
-    /** Pairs of a good and a bad transfer are under way when the log loses its majority for a second. */
-    private static void stallWhileSubmitting(int stall) throws Exception {
-        var sending = new AtomicBoolean(true);
-        var sender = CompletableFuture.runAsync(() -> {
-            for (int i = 0; sending.get() && i < 1000; i++) {
-                var tail = stall + "-" + i;
-                admin.submitLines(transfer("good" + tail, "TA", "TB", "1"), transfer("bad" + tail, "TC", "TM", "1"));
-            }
-        });
-        for (int node = 2; node < 5; node++) {
-            cluster.freeze(node);
-        }
-        Thread.sleep(1000);
-        sending.set(false);
-        for (int node = 2; node < 5; node++) {
-            cluster.thaw(node);
-        }
-        sender.join();
-        cluster.await(
-                "the late checks",
-                () -> cluster.status().stream().allMatch(NodeReport::ready)
-                        && ana.get("/v1/totals").json().path("owed_checks").asInt(1) == 0);
-    }
-
-    /** A stall catches some of the checks that are under way, and not always one of each kind. */
-    private static boolean hasBothKindsOfTimeout() {
-        var ids = timeouts("running,clean,suspect");
-        return Stream.of("good", "bad").allMatch(kind -> ids.stream().anyMatch(id -> id.startsWith(kind)));
-    }
-
-    private static List<String> timeouts(String check) {
-        return CaseworkIT.ids(ana.get("/v1/timeouts?limit=200&late_check=" + check));
-    }
-
     private static String export(String id, String format) throws IOException {
         var file = downloads.resolve(id + "." + format.toLowerCase(Locale.ROOT));
         browser.press("Export " + format);
         browser.until("the download", () -> file.toFile().length() > 0);
         return Files.readString(file);
-    }
-
-    private static void picture(String name) throws IOException {
-        var folder = Files.createDirectories(Path.of("target", "screenshots"));
-        Files.write(folder.resolve(name + ".png"), browser.screenshot());
-    }
-
-    private static void openCase(String id) {
-        browser.open(ana.node() + "/#/case/" + id);
-        browser.sees("Case " + id);
-    }
-
-    private static List<String> resolved() {
-        return CaseworkIT.ids(ana.get("/v1/resolutions"));
-    }
-
-    private static String muleCase(String mule, String id, String amount) throws InterruptedException {
-        return CaseworkIT.muleCase(cluster, admin, mule, id, amount);
-    }
-
-    private static String caseOf(String transfer) throws InterruptedException {
-        return CaseworkIT.caseOf(cluster, ana, transfer);
     }
 }
