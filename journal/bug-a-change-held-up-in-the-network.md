@@ -15,7 +15,7 @@ was saved: 10 of 10 newer mule flags were removed, and a short retention landed 
 2. Every answer names a position, and a change may carry one. The node then holds it against all changes above that position, and answers 412. No clock is involved, and nobody has to wait before a correction.
    The Java client, and so every command, always sends it. The console's actions have `seen` already, or cannot be undone.
 3. A shorter retention must carry it. So no client, however plain, can make the cluster forget by a late copy.
-4. Without it, a node asks for a sign of life unless the connection, or its last answer, is under a second old (`SignOfLife`). HTTP/2 has a ping. For HTTP/1 the node sends the `H` of `HTTP/1.1` ahead,
+4. Without it, a node asks for a sign of life unless the connection's last answer is under a second old (`SignOfLife`). HTTP/2 has a ping. For HTTP/1 the node sends the `H` of `HTTP/1.1` ahead,
    and waits until the kernel has that acknowledged. A closed socket answers with a reset instead.
 
 | Other design | Why not |
@@ -43,7 +43,7 @@ The Java client, left open behind a proxy that held its bytes for 10 s, got 412 
 
 **What cannot be closed.** Take a request with no position whose connection is alive when the node reads it: a proxy holds it, or its sender walked away without closing.
 The node sees the same bytes, and the same answers to anything that it sends, as from a sender that wrote it this moment and waits. The second must be saved, since the calls for reference data and
-rules need no header. So the first is saved too. The same holds if a link fails within a second of the connection's last answer and is back within that second, or likewise after a sign of life.
+rules need no header. So the first is saved too.
 `HangUpTest.aChangeThatAProxyHeldUpUndoesNoNewerOne` shows it, as a known bug.
 
 **Tests.** `LateChangesTest`, `RecentChangesTest`, `HangUpTest`, `DoubtTest`, and `CaseworkIT.aShorterRetentionNeedsAPositionAndUndoesNoCorrectionAboveIt`.

@@ -14,6 +14,37 @@
 
 **Cost.** One round trip for a change with no position that follows its opposite to a node that is behind.
 
-**Still open.** A sign of life counts for a second. If the link fails again just after one, and the sender gives up and corrects within that second, the old change is saved.
-Asking anew after each contradiction would refuse some of many who change one thing at once, since HTTP/1 has only seven bytes to ask with. We have not tried it.
-`LateChangesTest.whenItsSenderGivesUpJustAfterASignOfLife` shows it, as a known bug.
+## A sign of life counted for a second
+
+**Found by** the developer (a model) of the fix above. If the link failed again just after a sign of life, and the sender gave up and corrected within that second, the old change was saved.
+Two more holes of the kind showed in reading. A new connection passed for proof that its request was new, though a broken link can hold up the end of the handshake too.
+And what an action's reads or a request's earlier parts let pass was never held against it.
+
+**Cause.** Proof that the sender was there was kept as a time, and trusted for a while after it.
+
+**Fix.** It is kept as a position (`Author.Watch`): the one that the node had reached *before* it asked, or before it sent the connection's last answer. The change is saved above nothing
+that contradicts it beyond that position, exactly as if its sender had named it. Only a new sign of life moves the position. The first request of a connection is always asked.
+
+That alone starves: a sign takes up to 40 ms, in which newer changes land, and HTTP/1 has seven bytes to ask with. So a contradicted change puts its wishes in the log, and all nodes let those that
+contradict each other go in that order (`Turns`). A turn ends when its change is offered, or after a second. The ledger keeps nothing of it, and no safety rests on it.
+
+| Other design | Why not |
+| --- | --- |
+| Answer a contradicted change as if it had been saved just before the other | It has no such position, and the other may have been acknowledged before it was sent |
+| Let it pass changes that had reached their nodes before its sign of life | Those that come later still starve it |
+| Ask on a new connection only if the last minute has a contradiction | Each such request would read the whole minute's changes on the `front` loop |
+
+**Tests.** In `LateChangesTest`: `whenItsSenderGivesUpJustAfterASignOfLife`, `whenItsSenderGivesUpBeforeItIsHandedOver` and `manyWhoChangeOneThingAtOnceAreAllSavedWithFewSignsOfLife`.
+`HangUpTest.aChangeThatMayBeOldIsSavedOnlyIfItsSenderShowsASignOfLife` has a new connection too.
+
+**Measured** on five nodes in a network namespace, on six cores of a busy machine. One run each.
+
+| | Before | Now |
+| --- | --- | --- |
+| Newer flags removed when the link fails again after a sign of life | 4 of 4 | 0 of 4 |
+| Newer flags removed when the handshake is held up | 4 of 4 | 0 of 4 |
+| 20 senders on HTTP/1.1 each give one account ten customers | 2.7 s, all saved | 11.7 s, all saved |
+| Median of 200 changes, each on a new connection | 33 ms | 34 ms |
+
+**Cost.** A round trip for a change with no position that is its connection's first request, or uses HTTP/2. Two more small entries for a contested change. A change can wait a second behind one whose sender or node is gone.
+A new kind of proposal, in format 6.

@@ -51,6 +51,7 @@ import ringwatch.pipeline.ingest.Headroom;
 import ringwatch.pipeline.ingest.Ingest;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.QueueDelay;
+import ringwatch.pipeline.ingest.Turns;
 import ringwatch.pipeline.order.Sequencer;
 import ringwatch.pipeline.retention.Holds;
 import ringwatch.pipeline.retention.Kept;
@@ -98,6 +99,7 @@ final class Parts {
     final Checkpointer checkpointer;
     final Upgrade upgrade;
     final ClusterClock clock;
+    final Turns turns;
     final Sequencer sequencer;
     final HandOver handOver;
     final PlacementController placementController;
@@ -182,6 +184,7 @@ final class Parts {
         outbox.setOwner(dispatcher);
         worker.setListener(dispatcher);
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
+        turns = new Turns(front, outbox);
         clock = new ClusterClock(
                 id, machine::wallMicros, () -> ledger.placement().seats());
         sequencer = new Sequencer(
@@ -223,7 +226,7 @@ final class Parts {
                 front,
                 ledger,
                 outbox,
-                new Amendments(front, ledger, outbox, keyring::adminTokenHash),
+                new Amendments(front, ledger, outbox, turns, keyring::adminTokenHash),
                 new Headroom(id, ledger, presence, outbox, machine.maxBacklogBytes(), machine::isHeapNearlyFull),
                 new Admission(
                         front,

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -14,11 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.Premise;
@@ -169,7 +168,6 @@ class LateChangesTest {
     }
 
     @Test
-    @KnownBug("A sign of life counts for a second, so a sender with no Ringwatch-Position must not give up sooner")
     void whenItsSenderGivesUpJustAfterASignOfLife() {
         cutOff(node);
         await(send(other, NEWER));
@@ -189,24 +187,60 @@ class LateChangesTest {
         assertThat(saved()).endsWith(NEWER);
     }
 
+    /** An action reads its subject first, and a large request is saved in parts. */
+    @Test
+    void whenItsSenderGivesUpBeforeItIsHandedOver() {
+        long whenLastThere = ((Receipt.Stored) await(send(other, NEWER))).firstPosition();
+        await(send(node, NEWER));
+
+        var older = sendGuarded(
+                node, OLDER, new Author.Watch(whenLastThere, () -> CompletableFuture.completedFuture(false)));
+
+        assertThat(await(older)).isInstanceOf(Receipt.Refused.class);
+        assertThat(saved()).doesNotContain(OLDER);
+    }
+
+    /** HTTP/1 can be asked only a few times, and a delayed acknowledgement makes each take 40 ms. */
+    @Test
+    void manyWhoChangeOneThingAtOnceAreAllSavedWithFewSignsOfLife() {
+        keepChanging(0);
+        var asked = new int[30];
+        var answers = IntStream.range(0, asked.length)
+                .mapToObj(i -> sendGuarded(
+                        cluster.hosts.get(i % cluster.hosts.size()), accountOf("C" + i), new Author.Watch(0, () -> {
+                            asked[i]++;
+                            var isThere = new CompletableFuture<Boolean>();
+                            cluster.scheduler.after(Nanos.millis(40), () -> isThere.complete(true));
+                            return isThere;
+                        })))
+                .toList();
+
+        assertThat(answers.stream().map(this::await)).hasOnlyElementsOfType(Receipt.Stored.class);
+        assertThat(IntStream.of(asked)).allMatch(times -> times <= 3);
+    }
+
+    private void keepChanging(int round) {
+        var _ = send(other, accountOf("R" + round)).thenRun(() -> keepChanging(round + 1));
+    }
+
+    private static Event accountOf(String customer) {
+        return new Event.Account(Name.of("A"), Name.of(customer), null, null);
+    }
+
     private CompletableFuture<Receipt> sendUnbound(Event event, BooleanSupplier isThere) {
-        var author = new Author(
-                node.config.adminTokenHash(),
-                node.machine().monotonicNanos(),
-                () -> true,
-                () -> CompletableFuture.completedFuture(isThere.getAsBoolean()),
-                null);
-        return call(node, intake -> intake.save(new Amendment(List.of(event), author)));
+        return sendGuarded(
+                node,
+                event,
+                new Author.Watch(Long.MAX_VALUE, () -> CompletableFuture.completedFuture(isThere.getAsBoolean())));
     }
 
     private CompletableFuture<Receipt> sendAfter(long position, Event event) {
-        var author = new Author(
-                node.config.adminTokenHash(),
-                node.machine().monotonicNanos(),
-                () -> true,
-                CompletableFuture::new,
-                new Author.Bound(position, Set.of()));
-        return call(node, intake -> intake.save(new Amendment(List.of(event), author)));
+        return sendGuarded(node, event, new Author.Bound(position));
+    }
+
+    private static CompletableFuture<Receipt> sendGuarded(Host host, Event event, Author.Guard guard) {
+        var author = new Author(host.config.adminTokenHash(), host.machine().monotonicNanos(), () -> true, guard);
+        return call(host, intake -> intake.save(new Amendment(List.of(event), author)));
     }
 
     @Test

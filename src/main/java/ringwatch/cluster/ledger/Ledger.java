@@ -115,7 +115,9 @@ public final class Ledger {
                 case Proposal.Batch batch -> save(batch, wallMicros, changes);
                 case Proposal.Provided(var batch, var proviso)
                 when holds(proviso, batch) -> save(batch, wallMicros, changes);
-                case Proposal.Provided(var batch, var _) -> lapse(batch.id(), changes);
+                case Proposal.Provided(var batch, var _) -> pass(batch.id(), new Change.Lapsed(batch.id()), changes);
+                case Proposal.Turn(var id, long ticket, var wishes) ->
+                    pass(id, new Change.Turn(id, ticket, wishes), changes);
                 case Proposal.Notice notice -> announce(notice, wallMicros, changes);
                 case Proposal.Judged judged -> owed.onJudged(new Outcomes(judged), moment);
                 case Proposal.Overdue(long through) -> owed.onOverdue(through, moment);
@@ -228,9 +230,10 @@ public final class Ledger {
                         == RecentChanges.Finding.CLEAR;
     }
 
-    private void lapse(BatchId id, List<Change> changes) {
+    /** For what has its place in a sender's order, and saves nothing. */
+    private void pass(BatchId id, Change change, List<Change> changes) {
         if (isInTurn(id.sender(), id.sequence(), changes)) {
-            changes.add(new Change.Lapsed(id));
+            changes.add(change);
         }
     }
 

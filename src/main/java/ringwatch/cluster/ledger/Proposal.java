@@ -61,4 +61,7 @@ public sealed interface Proposal {
 
     /** A batch that counts only while its proviso holds. Older releases wrote the batch alone. */
     record Provided(Batch batch, Proviso proviso) implements Proposal {}
+
+    /** Saves nothing, and only tells every node. It takes a batch's place in its sender's order. */
+    record Turn(BatchId id, long ticket, Wishes wishes) implements Proposal {}
 }

@@ -19,6 +19,7 @@ import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.ledger.Proviso;
 import ringwatch.cluster.ledger.SavedEvents;
+import ringwatch.cluster.ledger.Wishes;
 
 /**
  * Gets this node's batches into the log exactly once and in order.
@@ -113,6 +114,16 @@ public final class Outbox {
         var id = new BatchId(sender, ++sequence);
         var batch = new Proposal.Provided(new Proposal.Batch(id, chunk, events), proviso);
         send(id, batch, (saved, _) -> then.accept(saved), onLapsed);
+    }
+
+    /** It comes back as a {@link Change.Turn}, which must be passed to {@link #onLapsed}. */
+    public void sendTurn(long ticket, Wishes wishes) {
+        var id = new BatchId(sender, ++sequence);
+        send(id, new Proposal.Turn(id, ticket, wishes), (_, _) -> {}, () -> {});
+    }
+
+    public boolean isOwn(long batchSender) {
+        return batchSender == sender;
     }
 
     private void send(BatchId id, Proposal batch, ObjIntConsumer<SavedEvents> then, Runnable onLapsed) {

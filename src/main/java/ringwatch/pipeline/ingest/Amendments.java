@@ -26,7 +26,7 @@ import ringwatch.cluster.uplink.Outbox;
  * or it has lapsed.
  *
  * <p>A sender who does not wait for that answer is covered by position. No offer is saved above a change that contradicts it and
- * came after the sender's bound, or, if she gave none and is gone, after the first offer. Owned by the front loop.
+ * lies above her {@link Author.Guard}. Owned by the front loop.
  */
 public final class Amendments {
     /** No offer is made later than this. */
@@ -43,24 +43,23 @@ public final class Amendments {
     /** For so long after a pause, a request may be one that lay in its socket throughout. */
     private static final long WAKING_NANOS = Nanos.seconds(1);
 
-    /** One counts for so long, so that many who change one thing at once all get their turn. */
-    private static final long SIGN_OF_LIFE_NANOS = Nanos.seconds(1);
-
     private static final Receipt UNREACHABLE = new Receipt.Refused("This node is behind, or cannot reach the log");
 
     private final Loop loop;
     private final Ledger ledger;
     private final Outbox outbox;
+    private final Turns turns;
     private final Supplier<String> folderTokenHash;
     private final Set<Pending> open = new LinkedHashSet<>();
     private long ranNanos;
     private long awakeNanos;
 
     /** The token of the cluster's folder is the one that the ledger does not know. */
-    public Amendments(Loop loop, Ledger ledger, Outbox outbox, Supplier<String> folderTokenHash) {
+    public Amendments(Loop loop, Ledger ledger, Outbox outbox, Turns turns, Supplier<String> folderTokenHash) {
         this.loop = loop;
         this.ledger = ledger;
         this.outbox = outbox;
+        this.turns = turns;
         this.folderTokenHash = folderTokenHash;
         ranNanos = loop.nowNanos();
         awakeNanos = ranNanos;
@@ -86,6 +85,7 @@ public final class Amendments {
     }
 
     void tick() {
+        turns.tick();
         long now = nowNanos();
         open.stream()
                 .filter(pending -> now - pending.dueNanos >= 0)
@@ -108,20 +108,27 @@ public final class Amendments {
         private final @Nullable Chunk chunk;
         private final Consumer<List<Saved>> onSaved;
         private final Consumer<Receipt> onFailed;
-        private final long cameNanos = loop.nowNanos();
-        private final long lastOfferNanos = cameNanos + PATIENCE_NANOS;
+        private final long lastOfferNanos = loop.nowNanos() + PATIENCE_NANOS;
         private long dueNanos = lastOfferNanos;
-        private long signOfLifeNanos = cameNanos - SIGN_OF_LIFE_NANOS;
+
+        /** An offer is on its way, and may yet be saved. */
         private boolean isOffered;
 
-        /** The last position when it came, or was last offered. */
-        private long clearThrough = ledger.lastPosition();
+        /** No change through this position is held against it. */
+        private long clearThrough;
+
+        /** Null unless it has its turn, or waits for it. */
+        private @Nullable Runnable endTurn;
 
         Pending(Amendment amendment, @Nullable Chunk chunk, Consumer<List<Saved>> onSaved, Consumer<Receipt> onFailed) {
             this.amendment = amendment;
             this.chunk = chunk;
             this.onSaved = onSaved;
             this.onFailed = onFailed;
+            clearThrough = switch (amendment.author().guard()) {
+                case Author.Bound(long position) -> position;
+                case Author.Watch watch -> Math.min(watch.position(), ledger.lastPosition());
+            };
         }
 
         /** At first, and whenever an offer has lapsed. So it is certainly not saved yet. */
@@ -129,14 +136,23 @@ public final class Amendments {
             if (!open.contains(this)) {
                 return;
             }
+            isOffered = false;
+            dueNanos = lastOfferNanos;
             long now = nowNanos();
             var tokenHash = amendment.author().tokenHash();
             var loggedToken = tokenHash.equals(folderTokenHash.get()) ? null : tokenHash;
             var obstacle = obstacle(loggedToken, now);
             if (obstacle.isPresent()) {
                 fail(obstacle.get());
-            } else if (needsSignOfLife(now)) {
-                var _ = amendment.author().signOfLife().get().thenAcceptAsync(this::onSignOfLife, loop);
+                return;
+            }
+            boolean isClear = isClear();
+            if (!isClear && amendment.author().guard() instanceof Author.Bound) {
+                fail(new Receipt.Overtaken());
+            } else if (chunk == null && endTurn == null && (!isClear || turns.isContested(amendment.events()))) {
+                endTurn = turns.await(amendment.events(), this::offer);
+            } else if (!isClear && amendment.author().guard() instanceof Author.Watch watch) {
+                askForSignOfLife(watch);
             } else {
                 send(loggedToken, now);
             }
@@ -154,37 +170,36 @@ public final class Amendments {
             } else if (!ledger.holds(amendment.premise())) {
                 return Optional.of(new Receipt.Outdated());
             }
-            var bound = amendment.author().bound();
-            return bound != null && isOvertaken(bound) ? Optional.of(new Receipt.Overtaken()) : Optional.empty();
+            return Optional.empty();
         }
 
         /** After a barrier, which a chunk does not have, a position beyond the log is from before a restore, and guards nothing. */
-        private boolean isOvertaken(Author.Bound bound) {
-            return (chunk == null && bound.position() > ledger.lastPosition())
-                    || find(isOffered ? clearThrough : bound.position(), bound.ownParts()) != Finding.CLEAR;
+        private boolean isClear() {
+            var events = new Events.Plain(amendment.events());
+            return (chunk != null || clearThrough <= ledger.lastPosition())
+                    && ledger.recent()
+                                    .against(
+                                            events,
+                                            chunk,
+                                            clearThrough,
+                                            amendment.author().ownParts())
+                            == Finding.CLEAR;
         }
 
-        /**
-         * With no bound, it may go above a change that contradicts it only if its sender still waits. What a flood of changes hides
-         * does not count.
-         */
-        private boolean needsSignOfLife(long now) {
-            return amendment.author().bound() == null
-                    && now - signOfLifeNanos >= SIGN_OF_LIFE_NANOS
-                    && find(clearThrough, Set.of()) == Finding.CONTRADICTED;
-        }
-
-        private void onSignOfLife(boolean isThere) {
-            if (isThere) {
-                signOfLifeNanos = loop.nowNanos();
-                offer();
-            } else {
-                fail(new Receipt.Refused("Another request changed the same thing meanwhile"));
-            }
-        }
-
-        private Finding find(long since, Set<Long> own) {
-            return ledger.recent().against(new Events.Plain(amendment.events()), chunk, since, own);
+        /** It vouches only for what was saved before she was asked: she may give up the moment after. */
+        private void askForSignOfLife(Author.Watch watch) {
+            long saved = ledger.lastPosition();
+            var _ = watch.moveTo(saved)
+                    .thenAcceptAsync(
+                            isThere -> {
+                                if (isThere) {
+                                    clearThrough = saved;
+                                    offer();
+                                } else {
+                                    fail(new Receipt.Refused("Another request changed the same thing meanwhile"));
+                                }
+                            },
+                            loop);
         }
 
         private void send(@Nullable String loggedToken, long now) {
@@ -194,6 +209,14 @@ public final class Amendments {
             dueNanos = now + lifeNanos + MARGIN_NANOS;
             var proviso = ledger.proviso(NANOSECONDS.toMicros(lifeNanos), loggedToken, amendment.premise());
             outbox.send(chunk, amendment.events(), proviso, this::succeed, this::offer);
+            leaveLine();
+        }
+
+        private void leaveLine() {
+            if (endTurn != null) {
+                endTurn.run();
+                endTurn = null;
+            }
         }
 
         private void succeed(List<Saved> saved) {
@@ -204,6 +227,7 @@ public final class Amendments {
 
         void fail(Receipt receipt) {
             if (open.remove(this)) {
+                leaveLine();
                 onFailed.accept(receipt);
             }
         }

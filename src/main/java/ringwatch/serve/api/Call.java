@@ -4,7 +4,6 @@ import static ringwatch.client.Call.POSITION_HEADER;
 
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -24,6 +23,7 @@ import ringwatch.serve.query.Read;
  * @param executor where the reply is made: the connection's own thread for a small write, and a worker for all else
  * @param workers the caller's share of them
  * @param isWaiting false once the caller has hung up. Any thread may ask
+ * @param watch null unless it is a change that names no position
  */
 record Call(
         HttpServerRequest request,
@@ -34,16 +34,17 @@ record Call(
         Budget.Lease memory,
         Executor executor,
         Workers.Share workers,
-        BooleanSupplier isWaiting) {
+        BooleanSupplier isWaiting,
+        Author.@Nullable Watch watch) {
     Grant caller() {
         return Objects.requireNonNull(token, "A route for anyone has no caller");
     }
 
     Author author() {
-        var position = request.getHeader(POSITION_HEADER);
-        var bound =
-                position == null ? null : new Author.Bound(CaseRoutes.number(POSITION_HEADER, position, 0), Set.of());
-        return new Author(caller().tokenHash(), arrivedNanos, isWaiting, () -> SignOfLife.ask(request), bound);
+        var guard = watch != null
+                ? watch
+                : new Author.Bound(CaseRoutes.number(POSITION_HEADER, request.getHeader(POSITION_HEADER), 0));
+        return new Author(caller().tokenHash(), arrivedNanos, isWaiting, guard);
     }
 
     /** What stands before the caller's transfer ids inside the hub. */

@@ -9,6 +9,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Grant;
 import ringwatch.base.net.Doorway;
+import ringwatch.pipeline.ingest.Author;
 import ringwatch.serve.query.Read;
 
 /** One request, from its headers to the last byte of its reply. Owned by its connection's thread. */
@@ -105,7 +107,16 @@ final class Exchange {
         try {
             route.handler()
                     .handle(new Call(
-                            request, route, null, body, stageBeganNanos, memory, workers, workers, this::isWaiting))
+                            request,
+                            route,
+                            null,
+                            body,
+                            stageBeganNanos,
+                            memory,
+                            workers,
+                            workers,
+                            this::isWaiting,
+                            null))
                     .whenCompleteAsync(
                             (reply, failure) -> send(reply != null ? rationed(reply) : replyTo(failure)), listener);
         } catch (RuntimeException e) {
@@ -189,24 +200,25 @@ final class Exchange {
         checkNotRevoked();
         enter(Stage.HANDLING);
         if (isRead() || isTransfers() || request.getHeader(POSITION_HEADER) != null) {
-            run(route, grant);
+            run(route, grant, null);
         } else {
-            var _ = SignOfLife.of(request).thenAcceptAsync(isThere -> runIf(isThere, route, grant), listener);
+            var _ = SignOfLife.watch(request, shared.lastPosition().getAsLong())
+                    .thenAcceptAsync(watch -> runIf(watch, route, grant), listener);
         }
     }
 
-    private void runIf(boolean isSenderThere, Routes.Route route, Grant grant) {
+    private void runIf(Optional<Author.Watch> watch, Routes.Route route, Grant grant) {
         try {
-            if (!isSenderThere) {
+            if (watch.isEmpty()) {
                 throw Problem.refused("the request may have been held up, and its sender shows no sign of life");
             }
-            run(route, grant);
+            run(route, grant, watch.get());
         } catch (RuntimeException e) {
             send(replyTo(e));
         }
     }
 
-    private void run(Routes.Route route, Grant grant) {
+    private void run(Routes.Route route, Grant grant, Author.@Nullable Watch watch) {
         var workers = shared.workers().of(grant.name());
         isLight = !isRead() && body.isLight() && !workers.isSloppy();
         if (isLight) {
@@ -221,7 +233,8 @@ final class Exchange {
                 memory,
                 isLight ? listener : workers,
                 workers,
-                this::isWaiting);
+                this::isWaiting,
+                watch);
         CompletionStage<Reply> reply = isLight
                 ? route.handler().handle(call)
                 : CompletableFuture.supplyAsync(() -> route.handler().handle(call), workers)
@@ -277,9 +290,9 @@ final class Exchange {
         response.putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType());
         reply.headers().forEach(response::putHeader);
         if (trustedTokenHash != null && !isTransfers()) {
-            response.putHeader(
-                    POSITION_HEADER, Long.toString(shared.lastPosition().getAsLong()));
-            SignOfLife.onAnswered(request);
+            long position = shared.lastPosition().getAsLong();
+            response.putHeader(POSITION_HEADER, Long.toString(position));
+            SignOfLife.onAnswered(request, position);
         }
         // Such a client may or may not send its body now, so what follows on the connection cannot be understood.
         boolean hangUp = request.version() != HttpVersion.HTTP_2 && waitsToSendBody() && !bodyAskedFor;

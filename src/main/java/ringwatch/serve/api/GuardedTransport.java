@@ -26,7 +26,7 @@ final class GuardedTransport extends EpollTransport {
         super.configure(config, domainSocket, bootstrap.handler(new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel port) {
-                port.pipeline().addLast(doorway, new SignOfLife.OnAccept());
+                port.pipeline().addLast(doorway);
             }
         }));
     }

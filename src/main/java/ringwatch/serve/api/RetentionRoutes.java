@@ -83,8 +83,7 @@ final class RetentionRoutes {
                                     planned.after().edges(),
                                     planned.after().rows() - planned.before().rows(),
                                     planned.after().alerts() - planned.before().alerts()));
-        } else if (planned.retention().isShorterThan(planned.replaces())
-                && call.author().bound() == null) {
+        } else if (planned.retention().isShorterThan(planned.replaces()) && call.watch() != null) {
             throw new Problem(
                     428,
                     POSITION_HEADER

@@ -6,9 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -20,8 +18,10 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import ringwatch.pipeline.ingest.Author;
 
 /**
  * Learns whether the sender of a request is still there. When a broken link returns, TCP delivers what a closed socket still held,
@@ -34,39 +34,35 @@ final class SignOfLife {
     private static final int PING_BYTES = 8;
     private static final int TCP_ESTABLISHED = 1;
 
-    /** The connection's next request is sent after this moment. */
-    private static final AttributeKey<Long> SENT_AFTER_NANOS = AttributeKey.valueOf(SignOfLife.class, "sentAfter");
+    /** The connection's next request is sent after this moment, when this position was saved. */
+    private record LastAnswer(long nanos, long position) {}
 
-    /** For the listening channel. */
-    @ChannelHandler.Sharable
-    static final class OnAccept extends ChannelInboundHandlerAdapter {
-        @Override
-        public void channelRead(ChannelHandlerContext port, Object accepted) {
-            ((Channel) accepted).attr(SENT_AFTER_NANOS).set(System.nanoTime());
-            port.fireChannelRead(accepted);
-        }
-    }
+    private static final AttributeKey<LastAnswer> LAST_ANSWER = AttributeKey.valueOf(SignOfLife.class, "lastAnswer");
 
     private SignOfLife() {}
 
     /** Only HTTP/1 sends one request after the answer to another. */
-    static void onAnswered(HttpServerRequest request) {
+    static void onAnswered(HttpServerRequest request, long position) {
         if (request.version() != HttpVersion.HTTP_2) {
-            Listener.channelOf(request.connection()).attr(SENT_AFTER_NANOS).set(System.nanoTime());
+            Listener.channelOf(request.connection()).attr(LAST_ANSWER).set(new LastAnswer(System.nanoTime(), position));
         }
     }
 
-    /** True once the sender is known to have been there a moment ago. It may complete on any thread. */
-    static CompletableFuture<Boolean> of(HttpServerRequest request) {
-        var channel = Listener.channelOf(request.connection());
-        if (System.nanoTime() - channel.attr(SENT_AFTER_NANOS).get() < NEW_NANOS) {
-            return CompletableFuture.completedFuture(true);
+    /**
+     * Empty unless the sender is known to have been there a moment ago. A new connection is no proof, since a broken link may have held
+     * up the end of its handshake too. It may complete on any thread.
+     */
+    static CompletableFuture<Optional<Author.Watch>> watch(HttpServerRequest request, long savedPosition) {
+        var last = Listener.channelOf(request.connection()).attr(LAST_ANSWER).get();
+        if (last != null && System.nanoTime() - last.nanos < NEW_NANOS) {
+            return CompletableFuture.completedFuture(Optional.of(new Author.Watch(last.position, () -> ask(request))));
         }
-        return ask(request);
+        var watch = new Author.Watch(savedPosition, () -> ask(request));
+        return ask(request).thenApply(isThere -> isThere ? Optional.of(watch) : Optional.empty());
     }
 
-    /** Takes the round trip in any case. Any thread may call. */
-    static CompletableFuture<Boolean> ask(HttpServerRequest request) {
+    /** Any thread may call. */
+    private static CompletableFuture<Boolean> ask(HttpServerRequest request) {
         var channel = Listener.channelOf(request.connection());
         var isThere = new CompletableFuture<Boolean>().completeOnTimeout(false, PATIENCE_SECONDS, SECONDS);
         channel.eventLoop().execute(() -> ask(request, channel, isThere));

@@ -10,7 +10,6 @@ import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
@@ -64,9 +64,10 @@ class HangUpTest {
         client.close().await();
     }
 
-    /** As after an outage, when TCP delivers what a closed socket still held, and the close only later. */
-    @Test
-    void aChangeThatMayBeOldIsSavedOnlyIfItsSenderShowsASignOfLife() throws IOException {
+    /** As after an outage, when TCP delivers what a closed socket still held, and the close only later. That may be its handshake too. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1500})
+    void aChangeThatMayBeOldIsSavedOnlyIfItsSenderShowsASignOfLife(int connectedMillis) throws IOException {
         var change = "{\"country\":\"IR\"}";
         var head = "Content-Length: " + change.length() + "\r\n\r\n";
         var reading = new ReentrantLock();
@@ -84,7 +85,7 @@ class HangUpTest {
         try (var node = new Served(service, Optional.empty(), Limits.DEFAULT);
                 var waiting = Served.open(node.admin, "POST /v1/high-risk", head)) {
             var gone = Served.open(node.admin, "POST /v1/high-risk", head);
-            LockSupport.parkNanos(Duration.ofMillis(1500).toNanos());
+            LockSupport.parkNanos(Duration.ofMillis(connectedMillis).toNanos());
             // The node's thread gets past the request only once its socket is closed, and has not seen the close by
             // then.
             reading.lock();
@@ -139,7 +140,7 @@ class HangUpTest {
                 "{\"country\":\"IR\"}".getBytes(UTF_8),
                 request -> request.header("Ringwatch-Position", "5")));
 
-        assertThat(author.join().bound()).isEqualTo(new Author.Bound(5, Set.of()));
+        assertThat(author.join().guard()).isEqualTo(new Author.Bound(5));
         assertThat(served.admin.get("/v1/rules").header("Ringwatch-Position")).isEqualTo("7");
     }
 
