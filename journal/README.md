@@ -214,7 +214,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node deleted sound files on a suspicion](bug-sound-files-were-deleted.md)
 - [`submit` printed 429, "Not saved", for saved transfers](bug-submit-called-saved-transfers-refused.md)
 - [`submit` ignored its options for NDJSON and XML](bug-submit-ignored-its-options.md)
-- [The answer to `take` vouches for a release that its author has not seen](bug-taking-a-case-vouches-for-a-release.md)
+- [The answer to `take` vouched for a release that its author had not seen](bug-taking-a-case-vouches-for-a-release.md)
 - [Over a slow link the Java client took healthy nodes for frozen](bug-the-client-floods-a-slow-link.md)
 - [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)

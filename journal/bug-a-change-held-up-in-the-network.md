@@ -46,7 +46,7 @@ The node sees the same bytes, and the same answers to anything that it sends, as
 rules need no header. So the first is saved too.
 `HangUpTest.aChangeThatAProxyHeldUpUndoesNoNewerOne` shows it, as a known bug.
 
-**Tests.** `LateChangesTest`, `RecentChangesTest`, `HangUpTest`, `DoubtTest`, and `CaseworkIT.aShorterRetentionNeedsAPositionAndUndoesNoCorrectionAboveIt`.
+**Tests.** `LateChangesTest`, `RecentChangesTest`, `HangUpTest`, `DoubtTest`, and `StaleViewsIT.aShorterRetentionNeedsAPositionAndUndoesNoCorrectionAboveIt`.
 
 **Cost.** A program that shortens a retention over HTTP must send the header. Each node hashes every row of reference data, and keeps up to 6 MiB in each of four windows, in memory and in checkpoints, for a minute.
 Backups leave them out. A new Java client mostly sends its first change twice, since it knows no position yet. Of two plain requests that contradict each other at the same moment, one takes further trips.

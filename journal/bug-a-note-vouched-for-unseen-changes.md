@@ -14,6 +14,6 @@ The console never did: it reads the page again after each action, and sends that
 | Refuse a note from an old view | Programs rely on notes being saved, and one without `seen` would still vouch |
 | Take a `seen` that is a note's position for that note's own `seen` | A fresh view of the case gives the same number, and could then never act |
 
-**Test.** `CaseworkIT.theViewInTheAnswerToANoteVouchesForNothingThatItsAuthorHasNotSeen`.
+**Test.** `StaleViewsIT.theViewInTheAnswerToANoteVouchesForNothingThatItsAuthorHasNotSeen`.
 
 **Cost.** One more field. The same note, sent again within a minute with the answer's `seen`, counts as a resend.

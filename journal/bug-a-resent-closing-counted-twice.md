@@ -10,6 +10,6 @@ A resent `false_alarm` closed a new alert that nobody had seen.
 **Fix.** If the case's last change is the same closing by the same author, the request takes that one's number, and so is its resend. That always holds if no alert is open. Otherwise it holds
 if its `seen` lies below the first, or for a minute if it has none, as for a note.
 
-**Test.** `CaseworkIT.aClosingThatNamesNoLastAlertIsKnownAgainAfterAnotherAlert`.
+**Test.** `StaleViewsIT.aClosingThatNamesNoLastAlertIsKnownAgainAfterAnotherAlert`.
 
 **Cost.** A program that sends neither field, and closes a case again within a minute for the same reason, gets the first answer. Its `open_alert_count` says that the case is open.

@@ -7,4 +7,4 @@ the account unknown, and the resend after a 504 was told that there is no such a
 
 **Fix.** An account that has actions on record is known.
 
-**Test.** `CaseworkIT.clearingAFlagThatWasAllThatWasKnownOfAnAccountCanBeSentAgain`. **Cost.** None.
+**Test.** `StaleViewsIT.clearingAFlagThatWasAllThatWasKnownOfAnAccountCanBeSentAgain`. **Cost.** None.

@@ -16,7 +16,7 @@ Answering a resend with its twin, as the tester proposed for flags, would have l
 
 **What this left** was two [races between the read and the save](bug-actions-crossed-imports-and-resolutions.md).
 
-**Tests.** `CaseworkIT`: `aCopyOfAnActionUndoesNothingThatItsAuthorDidToTheCaseLater` and `aStaleActionUndoesNoLaterFlagWhoeverSetItAndHowever`.
+**Tests.** `StaleViewsIT`: `aCopyOfAnActionUndoesNothingThatItsAuthorDidToTheCaseLater` and `aStaleActionUndoesNoLaterFlagWhoeverSetItAndHowever`.
 `ConditionsTest.aPremiseFailsIfItsAccountIsFlaggedAsReferenceDataAlsoAfterACheckpoint`.
 
 **Cost.** One new question between nodes, and nothing stored changes. A program that sends two actions with one `seen` gets 409 for the second, and so does one

@@ -10,6 +10,6 @@
 again, finds its twin and answers with that. Changing what clashes would have been shorter, but `counts` is worked out at each read, so
 old histories would have changed.
 
-**Test.** `CaseworkIT.oneActionThatIsSentToTwoNodesAtOnceCountsOnce`.
+**Test.** `StaleViewsIT.oneActionThatIsSentToTwoNodesAtOnceCountsOnce`.
 
 **Cost.** Checkpoints hold [hashes of the last minute's changes](bug-a-change-held-up-in-the-network.md).

@@ -44,9 +44,7 @@ final class ActionRoutes {
         long readAt = CaseRoutes.number("read_at", row.get("read_at"), Long.MAX_VALUE);
         long seen = seenBy(action, row);
         return untilSaved(() -> tryOnCase(call, id, action, seen, readAt), MAX_TRIES)
-                .thenCompose(entry -> action.verb().closesCase()
-                        ? withOpenAlerts(call, id, view(entry, row))
-                        : Reply.ok(view(entry, row)).now());
+                .thenCompose(entry -> answerOnCase(call, entry, row));
     }
 
     private CompletionStage<Optional<History.Entry>> tryOnCase(
@@ -82,15 +80,26 @@ final class ActionRoutes {
                 .orElse(file.alertsThrough());
     }
 
-    /** Alerts that its author had not seen keep a case open, and she must learn of them. */
-    private CompletionStage<Reply> withOpenAlerts(Call call, String id, Json.Members closing) {
-        return call.after(service.casework().caseFile(id, 0, 1), read -> {
+    /** Its author must learn of alerts that keep the case open, and her next view must not pass over a colleague's resolution. */
+    private CompletionStage<Reply> answerOnCase(Call call, History.Entry entry, JsonRow row) {
+        var action = entry.action();
+        long seen = Actions.seenIfGiven(row);
+        boolean wasChecked = wasChecked(entry, seen);
+        if (!wasChecked && !action.verb().closesCase()) {
+            return Reply.ok(view(entry, seen, false)).now();
+        }
+        long known = Math.max(seen, CaseRoutes.number("read_at", row.get("read_at"), 0));
+        var page = service.casework().caseFile(action.subject().toString(), 0, wasChecked ? CaseRoutes.MAX_ALERTS : 1);
+        return call.after(page, read -> {
             if (!(read instanceof Read.Found<CaseFile>(CaseFile file))) {
                 throw Problem.unknown();
             }
             return Reply.ok(json -> {
-                closing.write(json);
-                json.writeNumberProperty("open_alert_count", file.state().openAlerts());
+                view(entry, seen, wasChecked && !file.mayHideResolution(entry, known))
+                        .write(json);
+                if (action.verb().closesCase()) {
+                    json.writeNumberProperty("open_alert_count", file.state().openAlerts());
+                }
             });
         });
     }
@@ -107,8 +116,9 @@ final class ActionRoutes {
             var _ = Names.account("id", call.parameter("id"));
         }
         long seen = seenBy(action, row);
+        long given = Actions.seenIfGiven(row);
         return untilSaved(() -> tryOnAccount(call, action, seen), MAX_TRIES)
-                .thenApply(entry -> Reply.ok(view(entry, row)));
+                .thenApply(entry -> Reply.ok(view(entry, given, wasChecked(entry, given))));
     }
 
     private CompletionStage<Optional<History.Entry>> tryOnAccount(Call call, Action action, long seen) {
@@ -171,14 +181,15 @@ final class ActionRoutes {
      * The view to send with the next action moves on only past an action that was checked against it. A note is not, so its
      * position would vouch for changes that its author has not seen.
      */
-    private static Json.Members view(History.Entry entry, JsonRow row) {
-        long seen = Actions.seenIfGiven(row);
-        boolean wasChecked =
-                entry.action().verb() != Action.Verb.NOTE && entry.action().seen() == seen;
+    private static boolean wasChecked(History.Entry entry, long seen) {
+        return entry.action().verb() != Action.Verb.NOTE && entry.action().seen() == seen;
+    }
+
+    private static Json.Members view(History.Entry entry, long seen, boolean movesOn) {
         return json -> {
             CaseViews.action(entry).write(json);
             if (seen != Long.MAX_VALUE) {
-                json.writeNumberProperty("seen", wasChecked ? entry.position() : seen);
+                json.writeNumberProperty("seen", movesOn ? entry.position() : seen);
             }
         };
     }

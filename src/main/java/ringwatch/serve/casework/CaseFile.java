@@ -37,6 +37,19 @@ public record CaseFile(CaseState state, List<Exhibit> exhibits, long alertsThrou
 
     record Page(CaseState state, List<Alert> alerts, boolean more) {}
 
+    /** Whether a colleague resolved one of its transfers between a position and an action. True also if this first page is not all. */
+    public boolean mayHideResolution(History.Entry own, long after) {
+        return next != 0
+                || exhibits.stream()
+                        .flatMap(exhibit ->
+                                exhibit
+                                        .subject
+                                        .history()
+                                        .changeByColleague(own.action().by(), after)
+                                        .stream())
+                        .anyMatch(resolution -> resolution.position() < own.position());
+    }
+
     static void serve(Archive archive, Answers answers) {
         answers.serve(PageOf.class, Page.class, (shard, ask) -> {
             var numbers = archive.alertNumbers(shard, ask.caseId, ask.after, ask.through, ask.limit + 1);

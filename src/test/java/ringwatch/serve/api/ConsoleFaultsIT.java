@@ -145,6 +145,6 @@ class ConsoleFaultsIT extends ConsoleStory {
     }
 
     private static List<String> timeouts(String check) {
-        return CaseworkIT.ids(ana.get("/v1/timeouts?limit=200&late_check=" + check));
+        return CaseworkStory.ids(ana.get("/v1/timeouts?limit=200&late_check=" + check));
     }
 }

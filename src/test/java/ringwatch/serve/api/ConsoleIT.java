@@ -31,9 +31,9 @@ class ConsoleIT extends ConsoleStory {
     @Test
     void aRingIsTakenFromTheQueueRejectedClosedAndExported() throws Exception {
         admin.submitLines(
-                        CaseworkIT.timed("r1", "RA", "RB", "9000", "10:00"),
-                        CaseworkIT.timed("r2", "RB", "RC", "8100", "11:00"),
-                        CaseworkIT.timed("r3", "RC", "RA", "7400", "13:00"))
+                        CaseworkStory.timed("r1", "RA", "RB", "9000", "10:00"),
+                        CaseworkStory.timed("r2", "RB", "RC", "8100", "11:00"),
+                        CaseworkStory.timed("r3", "RC", "RA", "7400", "13:00"))
                 .lines();
         var id = caseOf("r3");
 
@@ -115,7 +115,7 @@ class ConsoleIT extends ConsoleStory {
         muleCase("SM", "s1", "50000");
         var id = muleCase("SM", "s2", "40");
         openCase(id);
-        CaseworkIT.confirm(ben, "/v1/cases/" + id);
+        CaseworkStory.confirm(ben, "/v1/cases/" + id);
 
         browser.act("Release all", "looks fine");
         browser.sees("Not done: ben confirmed fraud at");
@@ -219,7 +219,7 @@ class ConsoleIT extends ConsoleStory {
     void confirmedFraudStaysSoUntilEveryClosingSinceIsUndone() throws Exception {
         muleCase("FM", "f1", "1000");
         var id = muleCase("FM", "f2", "2000");
-        CaseworkIT.confirm(ana, "/v1/cases/" + id);
+        CaseworkStory.confirm(ana, "/v1/cases/" + id);
         muleCase("FM", "f3", "5");
         openCase(id);
         browser.press("Show the new alerts");
@@ -239,7 +239,7 @@ class ConsoleIT extends ConsoleStory {
     @Test
     void lookingAroundListsTheLatestAndClaimsNoMoreThanItListed() throws Exception {
         admin.submitLines(IntStream.range(0, 50)
-                        .mapToObj(i -> CaseworkIT.timed("y" + i, "YA", "YB", "7", "10:%02d".formatted(59 - i)))
+                        .mapToObj(i -> CaseworkStory.timed("y" + i, "YA", "YB", "7", "10:%02d".formatted(59 - i)))
                         .toArray(String[]::new))
                 .lines();
         admin.submit(transfer("y", "YB", "YC", "3")).ok();
@@ -366,7 +366,7 @@ class ConsoleIT extends ConsoleStory {
         browser.press("Payment to the mule UM");
         browser.act("Reject all", "a mule");
         browser.sees("Rejected: 2.");
-        assertThat(CaseworkIT.ids(ana.get("/v1/queue?view=unresolved"))).doesNotContain(id);
+        assertThat(CaseworkStory.ids(ana.get("/v1/queue?view=unresolved"))).doesNotContain(id);
     }
 
     @Test

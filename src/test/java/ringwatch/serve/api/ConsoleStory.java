@@ -71,14 +71,14 @@ abstract class ConsoleStory {
     }
 
     static List<String> resolved() {
-        return CaseworkIT.ids(ana.get("/v1/resolutions"));
+        return CaseworkStory.ids(ana.get("/v1/resolutions"));
     }
 
     static String muleCase(String mule, String id, String amount) throws InterruptedException {
-        return CaseworkIT.muleCase(cluster, admin, mule, id, amount);
+        return CaseworkStory.muleCase(cluster, admin, mule, id, amount);
     }
 
     static String caseOf(String transfer) throws InterruptedException {
-        return CaseworkIT.caseOf(cluster, ana, transfer);
+        return CaseworkStory.caseOf(cluster, ana, transfer);
     }
 }

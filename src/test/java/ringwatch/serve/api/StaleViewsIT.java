@@ -1,0 +1,207 @@
+package ringwatch.serve.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.serve.api.Caller.tree;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes that are sent twice, late, at once or from an old view. */
+class StaleViewsIT extends CaseworkStory {
+    @Test
+    void oneActionThatIsSentToTwoNodesAtOnceCountsOnce() throws Exception {
+        var anaElsewhere = ben.with(ana.token());
+        var path = "/v1/cases/" + muleCase("TWICE", "twice", "10");
+        for (int round = 1; round <= 10; round++) {
+            confirm(ana, path);
+            var reopen = "{'action':'reopen','why':'a second look'}";
+            var twin = CompletableFuture.supplyAsync(() -> anaElsewhere.post(path + "/actions", reopen));
+
+            assertThat(ana.post(path + "/actions", reopen).ok())
+                    .isEqualTo(twin.join().ok());
+            assertThat(ana.get(path + "/file").ok().get("actions")).hasSize(2 * round);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false_alarm, reopen, confirm",
+        "confirm, reopen, take",
+        "take, false_alarm, reopen",
+        "take, false_alarm, confirm",
+        "note, take, put_back",
+        "take, put_back, take"
+    })
+    void aCopyOfAnActionUndoesNothingThatItsAuthorDidToTheCaseLater(String first, String copied, String later)
+            throws Exception {
+        var id = first + copied + later;
+        var path = "/v1/cases/" + muleCase("OWN" + id, id, "10");
+        Function<String, String> onFreshView =
+                verb -> action(verb, ana.get(path + "/file").ok().get("seen"));
+        ana.post(path + "/actions", onFreshView.apply(first)).ok();
+        var copy = onFreshView.apply(copied);
+        var saved = ana.post(path + "/actions", copy).ok();
+        assertThat(ana.post(path + "/actions", copy).ok()).isEqualTo(saved);
+        ana.post(path + "/actions", onFreshView.apply(later)).ok();
+
+        ana.post(path + "/actions", copy).isProblem(409, "ana chose " + later);
+        assertThat(ana.get(path + "/file").ok().get("actions")).hasSize(3);
+    }
+
+    @Test
+    void aCaseCanBeTakenAndClosedFromOneView() throws Exception {
+        var path = "/v1/cases/" + muleCase("ONEVIEW", "one-view", "10") + "/actions";
+
+        ana.post(path, action("take", 0)).ok();
+        ana.post(path, action("confirm", 0)).ok();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"mule, flag_mule, unflag_mule", "exempt, exempt, unexempt"})
+    void aStaleActionUndoesNoLaterFlagWhoeverSetItAndHowever(String flag, String set, String clear) {
+        var account = "STALE-" + flag;
+        var path = "/v1/accounts/" + account + "/actions";
+        var asReferenceData = "{'subject':'%s','flag':'%s'}".formatted(account, flag);
+        admin.post("/v1/accounts", "{'account':'" + account + "'}").ok();
+        admin.post("/v1/flags", asReferenceData).ok();
+        ana.post(path, action(clear, 0)).isProblem(409, "as reference data");
+
+        var copy = action(clear, neighbours("account", account).get("seen"));
+        var saved = ana.post(path, copy).ok();
+        assertThat(ana.post(path, copy).ok()).isEqualTo(saved);
+        ana.post(path, action(set, saved.get("position"))).ok();
+        ana.post(path, copy).isProblem(409, "ana chose " + set);
+
+        var second = action(clear, neighbours("account", account).get("seen"));
+        ana.post(path, second).ok();
+        admin.post("/v1/flags", asReferenceData).ok();
+        ana.post(path, second).isProblem(409, "as reference data");
+        assertThat(neighbours("account", account).at("/account/flags")).isEqualTo(tree("['" + flag + "']"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, confirm, false_alarm", "true, flag_mule, unflag_mule"})
+    void theViewInTheAnswerToANoteVouchesForNothingThatItsAuthorHasNotSeen(
+            boolean isAccount, String change, String undoing) throws Exception {
+        var id = muleCase("NOTED" + change, "noted" + change, "10");
+        var path = (isAccount ? "/v1/accounts/PAYER-noted" + change : "/v1/cases/" + id) + "/actions";
+        var bens = ben.post(path, action(change, 0)).ok().get("seen");
+        var anas = ana.post(path, action("note", 0)).ok().get("seen");
+
+        ana.post(path, action(undoing, anas)).isProblem(409, "ben chose " + change);
+        ben.post(path, action(undoing, ben.post(path, action("note", bens)).ok().get("seen")))
+                .ok();
+    }
+
+    @Test
+    void takingACaseVouchesForNoReleaseThatItsAuthorHasNotSeen() throws Exception {
+        muleCase("TKM", "tk1", "10");
+        var path = "/v1/cases/" + muleCase("TKM", "tk2", "20");
+        var seen = ana.get(path + "/file").ok().get("seen");
+        ben.post("/v1/transfers/tk1/actions", "{'action':'release','why':'fine'}")
+                .ok();
+        var taken = ana.post(path + "/actions", "{'action':'take','seen':" + seen + "}")
+                .ok();
+
+        var bulk = ana.post(path + "/transfers", "{'action':'reject','why':'fraud','seen':" + taken.get("seen") + "}");
+
+        assertThat(bulk.status()).isEqualTo(409);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"take", "put_back", "reopen", "false_alarm"})
+    void theViewInTheAnswerMovesOnOnlyPastReleasesThatWereRead(String verb) throws Exception {
+        muleCase("RD" + verb, "rd1" + verb, "10");
+        var path = "/v1/cases/" + muleCase("RD" + verb, "rd2" + verb, "20");
+        ben.post("/v1/transfers/rd1" + verb + "/actions", action("release", 0)).ok();
+
+        var unaware = ana.post(path + "/actions", action(verb, 0)).ok();
+        ana.post(path + "/transfers", action("reject", unaware.get("seen"))).isProblem(409, "ben has since released");
+
+        var file = ana.get(path + "/file").ok();
+        var aware = ana.post(path + "/actions", action(verb, file.get("seen") + ",'read_at':" + file.get("read_at")))
+                .ok();
+        assertThat(aware.get("seen")).isEqualTo(aware.get("position"));
+        ana.post(path + "/transfers", action("reject", aware.get("seen"))).ok();
+    }
+
+    @Test
+    void anActionOnAViewThatLacksAnAlertOrAColleaguesFlagIsRefused() throws Exception {
+        muleCase("VM", "v1", "10");
+        ana.post("/v1/accounts/PAYER-v1/actions", "{'action':'flag_mule','why':'police'}")
+                .ok();
+
+        ben.post("/v1/transfers/v1/actions", "{'action':'release','why':'fine','alerts_through':0}")
+                .isProblem(409, "raised a mule alert since");
+        ben.post("/v1/accounts/PAYER-v1/actions", "{'action':'exempt','why':'a shop','seen':0}")
+                .isProblem(409, "ana chose flag_mule");
+        var seen = neighbours("account", "PAYER-v1").get("seen");
+        ben.post("/v1/accounts/PAYER-v1/actions", "{'action':'unflag_mule','why':'a shop','seen':" + seen + "}")
+                .ok();
+        assertThat(neighbours("account", "PAYER-v1").at("/account/flags")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aClosingThatNamesNoLastAlertIsKnownAgainAfterAnotherAlert(boolean hasView, boolean isInItsCase)
+            throws Exception {
+        var id = "again" + hasView + isInItsCase;
+        var path = "/v1/cases/" + muleCase("M" + id, id, "10") + "/actions";
+        var closing = hasView ? action("false_alarm", 0) : "{'action':'false_alarm','why':'a gift'}";
+        var first = ana.post(path, closing).ok();
+        muleCase((isInItsCase ? "M" : "OTHER") + id, id + "2", "900000");
+
+        var second = ana.post(path, closing).ok();
+        assertThat(second.get("position")).isEqualTo(first.get("position"));
+        assertThat(second.get("open_alert_count").asInt()).isEqualTo(isInItsCase ? 1 : 0);
+    }
+
+    @Test
+    void clearingAFlagThatWasAllThatWasKnownOfAnAccountCanBeSentAgain() {
+        var clear = "{'action':'unflag_mule','why':'a slip'}";
+        ana.post("/v1/accounts/ONLY-FLAGGED/actions", clear).isProblem(404, "account");
+        admin.post("/v1/flags", "{'subject':'ONLY-FLAGGED','flag':'mule'}").ok();
+
+        ana.post("/v1/accounts/ONLY-FLAGGED/actions", clear).ok();
+        ana.post("/v1/accounts/ONLY-FLAGGED/actions", clear).ok();
+    }
+
+    @Test
+    void changesThatContradictEachOtherAreAllSavedWhileTheirSendersWait() {
+        try (var senders = Executors.newFixedThreadPool(8)) {
+            var answers = IntStream.range(0, 80)
+                    .mapToObj(i -> CompletableFuture.supplyAsync(
+                            () -> (i % 3 == 0 ? ben.with(admin.token()) : admin)
+                                    .post(
+                                            "/v1/flags",
+                                            "{'subject':'CONTESTED','flag':'mule','remove':%s}".formatted(i % 2 == 0)),
+                            senders))
+                    .toList();
+
+            answers.forEach(answer -> answer.join().ok());
+        }
+    }
+
+    @Test
+    void aShorterRetentionNeedsAPositionAndUndoesNoCorrectionAboveIt() {
+        var shorter = "{'records':'P9D'}";
+        var refused = admin.post("/v1/retention", shorter);
+        refused.isProblem(428, "Ringwatch-Position");
+        admin.post("/v1/retention", "{'records':null}").ok();
+
+        admin.send(
+                        "POST",
+                        "/v1/retention",
+                        Caller.quoted(shorter).getBytes(UTF_8),
+                        request -> request.header("Ringwatch-Position", refused.header("Ringwatch-Position")))
+                .isProblem(412, "could undo");
+        assertThat(admin.get("/v1/retention").ok().get("records").isNull()).isTrue();
+    }
+}
