@@ -115,9 +115,9 @@ final class Lane extends VerticleBase {
         return Future.succeededFuture();
     }
 
-    /** Any thread may call. */
-    CompletableFuture<Reply> send(Call call) {
-        var exchange = new Exchange(call);
+    /** Its time for retries counts from {@code startNanos}. Any thread may call. */
+    CompletableFuture<Reply> send(Call call, long startNanos) {
+        var exchange = new Exchange(call, startNanos);
         waiting.add(exchange);
         if (waitingCount.getAndIncrement() == 0) {
             context.runOnContext(_ -> sendWaiting());
@@ -202,7 +202,7 @@ final class Lane extends VerticleBase {
     private final class Exchange implements Link.Listener {
         private final Call call;
         private final CompletableFuture<Reply> reply = new CompletableFuture<>();
-        private final long startNanos = System.nanoTime();
+        private final long startNanos;
         private long bound = position.get();
         private long attemptNanos;
         private int node;
@@ -211,7 +211,8 @@ final class Lane extends VerticleBase {
         private int moves;
         private boolean maybeSaved;
 
-        Exchange(Call call) {
+        Exchange(Call call, long startNanos) {
+            this.startNanos = startNanos;
             this.call = call;
         }
 

@@ -68,7 +68,11 @@ public final class RingwatchClient implements AutoCloseable {
 
     /** Any call of the API. */
     public CompletableFuture<Reply> call(Call call) {
-        return (call.isSmallTransfer() ? firstLaneWithRoom() : lane(turn.getAndIncrement())).send(call);
+        return call(call, System.nanoTime());
+    }
+
+    private CompletableFuture<Reply> call(Call call, long startNanos) {
+        return (call.isSmallTransfer() ? firstLaneWithRoom() : lane(turn.getAndIncrement())).send(call, startNanos);
     }
 
     /** The fewer connections are in use, the more answers share a packet. Each lane has its time as the first, to stay connected. */
@@ -159,7 +163,7 @@ public final class RingwatchClient implements AutoCloseable {
 
         CompletableFuture<Reply> run() {
             var body = ndjson(open.stream().map(transfers::get).toList());
-            var sent = call(Call.transfers(Call.NDJSON, body));
+            var sent = call(Call.transfers(Call.NDJSON, body), startNanos);
             return sent.handle((_, failure) -> failure == null).thenCompose(isAnswered -> {
                 if (isAnswered) {
                     return after(sent.join());

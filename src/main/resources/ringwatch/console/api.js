@@ -8,11 +8,13 @@ export class Problem extends Error {
    * @param {number} status
    * @param {string} detail
    * @param {number} [despite] what to send to overrule the objections to a release
+   * @param {number} [position] the node's last when it answered
    */
-  constructor(status, detail, despite) {
+  constructor(status, detail, despite, position = 0) {
     super(detail);
     this.status = status;
     this.despite = despite;
+    this.position = position;
   }
 }
 
@@ -33,8 +35,11 @@ export async function call(path, body, patienceMillis = PATIENCE_MILLIS) {
   });
   if (response.ok) return response;
   const { detail, despite } = await response.json();
-  throw new Problem(response.status, detail, despite);
+  throw new Problem(response.status, detail, despite, positionOf(response));
 }
+
+/** @param {Response} response */
+export const positionOf = (response) => Number(response.headers.get("ringwatch-position"));
 
 /**
  * @template T

@@ -1,6 +1,6 @@
 // Finding things, and walking from one to its neighbours.
 import { actionButton, activity } from "./act.js";
-import { json, messageOf, Problem } from "./api.js";
+import { call, json, messageOf, Problem, positionOf } from "./api.js";
 import { card, el, facts, heading, table, toast } from "./dom.js";
 import { drawGraph } from "./graph.js";
 import { accountHref, chip, chips, count, hrefOf, link, money, stateOf, time } from "./show.js";
@@ -11,8 +11,9 @@ import { counted, expand, TIES } from "./web.js";
 /** @param {Visit} visit */
 export async function searchPage(visit) {
   const text = visit.query.get("q") ?? "";
+  const answer = await call(`search?${new URLSearchParams({ q: text })}`);
   /** @type {{ items: Thing[] }} */
-  const { items } = await json(`search?${new URLSearchParams({ q: text })}`);
+  const { items } = await answer.json();
   const [first] = items;
   if (first && items.length === 1 && !visit.signal.aborted) location.replace(hrefOf(first.kind, first.id));
   const rows = table(items, { Kind: (thing) => thing.kind, Id: (thing) => link(thing.kind, thing.id) });
@@ -21,17 +22,22 @@ export async function searchPage(visit) {
     "empty",
     "Nothing has this id. Give a whole transfer id, account, customer, phone, email, address or device.",
   );
-  return [heading(text, "Search"), card("", first ? rows : none), !first && unknownAccount(text, visit)];
+  return [
+    heading(text, "Search"),
+    card("", first ? rows : none),
+    !first && unknownAccount(text, positionOf(answer), visit),
+  ];
 }
 
 /**
  * A mule may be reported before its first transfer.
  * @param {string} id
+ * @param {number} seen the position at which nothing was known of it
  * @param {Visit} visit
  */
-function unknownAccount(id, visit) {
+function unknownAccount(id, seen, visit) {
   const about = "If this is an account that has made no transfer yet, it can be flagged all the same.";
-  return card("", el("p", "soft", about), actionButton({ kind: "account", id }, "flag_mule", visit.reload));
+  return card("", el("p", "soft", about), actionButton({ kind: "account", id, seen }, "flag_mule", visit.reload));
 }
 
 /**
@@ -42,8 +48,11 @@ export const lookPage = (kind) => async (visit) => {
   const start = { kind, id: visit.id, via: visit.query.get("via") ?? "" };
   const centre = await neighboursOf(start).catch((failure) => {
     if (!(kind === "account" && failure instanceof Problem && failure.status === 404)) throw failure;
+    return failure;
   });
-  if (!centre) return [heading(visit.id, "Nothing is known of this account."), unknownAccount(visit.id, visit)];
+  if (centre instanceof Problem) {
+    return [heading(visit.id, "Nothing is known of this account."), unknownAccount(visit.id, centre.position, visit)];
+  }
   const top = el("div");
   const picture = el("div", {
     className: "graph tall",

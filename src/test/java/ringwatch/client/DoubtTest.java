@@ -24,6 +24,24 @@ class DoubtTest {
     private static final Handler<FakeNode.Seen> HANG_UP =
             call -> call.request().connection().close();
 
+    /** Of two seconds, the first round takes one, and the second is refused whole after the rest. */
+    @Test
+    void allRoundsOfLinesShareOneTimeForRetries() {
+        var laterCalls = new AtomicInteger();
+
+        var statuses = statusesAfter(delayed(lines(200, 429)), delayed(call -> {
+            laterCalls.incrementAndGet();
+            call.answer(429, "{}");
+        }));
+
+        assertThat(statuses).startsWith(200);
+        assertThat(laterCalls.get()).isLessThanOrEqualTo(1);
+    }
+
+    private static Handler<FakeNode.Seen> delayed(Handler<FakeNode.Seen> answer) {
+        return call -> Vertx.currentContext().owner().setTimer(1000, _ -> answer.handle(call));
+    }
+
     @Test
     void aLineIsReportedAsRefusedOnlyIfEveryAttemptRefusedIt() {
         assertThat(statusesAfter(lines(504, 429), lines(429, 429))).containsExactly(504, 429);

@@ -20,6 +20,7 @@ import ringwatch.serve.backup.Horizon;
 import ringwatch.serve.casework.CaseQueue;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Sentence;
+import ringwatch.serve.casework.TimeoutQueue;
 import ringwatch.serve.query.Results;
 import ringwatch.store.FactKey;
 import ringwatch.store.Table;
@@ -82,6 +83,32 @@ class RetentionTest {
 
         cluster.healAndCheck();
         assertThat(cluster.alertsFor(ring.closingLeg())).hasSize(1);
+    }
+
+    @Test
+    void aTimeoutWaitsInItsQueueForAsLongAsItsTransferIsKept() {
+        cluster.retain(TWO_SECONDS);
+        var ring = cluster.openRing(4);
+        cluster.runFor(ofMillis(500));
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "check", Nanos.seconds(5)));
+        long position = cluster.decide(cluster.leader(), ring.closingLeg()).position();
+        cluster.runFor(ofSeconds(4));
+        assertThat(cluster.witness.cutoff.rows()).isEqualTo(4);
+        assertThat(timeouts()).containsExactly(position);
+
+        cluster.runUntil("its check has ended", () -> !cluster.witness.alerts.isEmpty());
+        assertThat(timeouts()).containsExactly(position);
+
+        cluster.runUntil("it is forgotten", () -> cluster.witness.cutoff.records() >= position);
+        assertThat(timeouts()).isEmpty();
+        cluster.healAndCheck();
+    }
+
+    private List<Long> timeouts() {
+        var all = List.of(TimeoutQueue.LateCheck.values());
+        return cluster.ask(node -> node.casework().timeouts(all, Long.MAX_VALUE, 10)).rows().items().stream()
+                .map(row -> row.standing().file().position())
+                .toList();
     }
 
     @Test

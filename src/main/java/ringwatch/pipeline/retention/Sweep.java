@@ -51,8 +51,9 @@ final class Sweep {
         long forgotten = Kept.forgottenThrough(table, cutoff);
         return switch (table) {
             case IDS -> eraseBelow(shard, table, Ids.lowestKept(cutoff));
-            case TRANSFERS, ROWS, TIMEOUTS, CASE_FEED -> eraseBelow(shard, table, FactKey.of(forgotten + 1));
+            case TRANSFERS, ROWS, CASE_FEED -> eraseBelow(shard, table, FactKey.of(forgotten + 1));
             case TRANSFER_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.records() + 1));
+            case TIMEOUTS -> eraseResults(shard, table, FactKey::number);
             case ROW_FEED ->
                 eraseResults(shard, table, row -> RowSink.rowIn(row).position());
             case ALERTS ->

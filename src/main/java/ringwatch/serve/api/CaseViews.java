@@ -117,7 +117,7 @@ record CaseViews(Currency currency) {
                             .confirmation()
                             .map(entry -> entry.action().alertsThrough())
                             .orElse(0L));
-            json.writeNumberProperty("closed_through", file.state().history().closedThrough());
+            json.writeNumberProperty("closed_through", file.state().closedThrough());
             Json.objects(json, "actions", file.state().history().entries(), CaseViews::action);
             Json.objects(json, "alerts", file.exhibits(), this::exhibit);
             json.writeStringProperty("next", file.next() == 0 ? null : Long.toString(file.next()));

@@ -191,8 +191,7 @@ public final class CaseQueue {
 
         private Optional<Hit> ifOpen(Rank rank, String caseId, long number) {
             long passed = passedThrough.computeIfAbsent(
-                    caseId,
-                    _ -> archive.history(Action.Target.CASE, Name.of(caseId)).closedThrough());
+                    caseId, _ -> closedThrough(caseId, archive.history(Action.Target.CASE, Name.of(caseId))));
             if (number <= passed || number > scan.through) {
                 return Optional.empty();
             }
@@ -200,9 +199,14 @@ public final class CaseQueue {
             return Optional.of(new Hit(rank, caseId, number));
         }
 
+        private long closedThrough(String caseId, History history) {
+            return CaseState.closedThrough(archive, shard, caseId, history, scan.through);
+        }
+
         private Optional<Hit> ifInView(Rank rank, String caseId) {
             var history = archive.history(Action.Target.CASE, Name.of(caseId));
-            var open = archive.alertNumbers(shard, caseId, history.closedThrough(), scan.through, 1);
+            long closed = closedThrough(caseId, history);
+            var open = archive.alertNumbers(shard, caseId, closed, scan.through, 1);
             boolean inView = scan.filter.view == View.MINE
                     ? history.owner().equals(Optional.of(scan.filter.asker))
                     : open.isEmpty();
@@ -211,7 +215,7 @@ public final class CaseQueue {
             }
             if (scan.filter.view == View.UNRESOLVED) {
                 // No alert of the case is above this number.
-                return Optional.of(new Hit(rank, caseId, history.closedThrough()));
+                return Optional.of(new Hit(rank, caseId, closed));
             }
             var shown = open.isEmpty() ? archive.alertNumbers(shard, caseId, 0, scan.through, 1) : open;
             return shown.stream().findFirst().map(number -> new Hit(rank, caseId, number));

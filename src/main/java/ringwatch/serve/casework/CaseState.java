@@ -9,17 +9,22 @@ import ringwatch.base.model.Name;
  *
  * @param alerts how many it has, counted no further than {@link #MAX_COUNT}, as are {@code openAlerts}
  */
-public record CaseState(String id, History history, int alerts, int openAlerts) {
+public record CaseState(String id, History history, long closedThrough, int alerts, int openAlerts) {
     public static final int MAX_COUNT = 1000;
 
     static CaseState read(Archive archive, int shard, String id, long through) {
         var history = archive.history(Action.Target.CASE, Name.of(id));
-        long closed = history.closedThrough();
+        long closed = closedThrough(archive, shard, id, history, through);
         int alerts = archive.alertNumbers(shard, id, 0, through, MAX_COUNT).size();
         int open = closed == 0
                 ? alerts
                 : archive.alertNumbers(shard, id, closed, through, MAX_COUNT).size();
-        return new CaseState(id, history, alerts, open);
+        return new CaseState(id, history, closed, alerts, open);
+    }
+
+    static long closedThrough(Archive archive, int shard, String id, History history, long through) {
+        return history.closedThrough(
+                after -> !archive.alertNumbers(shard, id, after, through, 1).isEmpty());
     }
 
     /** Nothing if it is open. Confirmed fraud stays so, whatever is said of later alerts. */

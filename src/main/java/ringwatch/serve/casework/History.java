@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import ringwatch.base.model.Action;
 
@@ -117,8 +118,8 @@ public record History(List<Entry> entries) {
                 .filter(action -> action.verb().closesCase());
     }
 
-    /** The confirmation of fraud that stands. Closing later alerts as a false alarm does not undo it; reopening does, however often it was repeated. */
-    public Optional<Entry> confirmation() {
+    /** The closings that stand, oldest first. Each reopening undoes the last, however often that was repeated. */
+    List<Entry> closings() {
         var closings = new ArrayList<Entry>();
         for (var entry : entries) {
             if (entry.counts && entry.action.verb().closesCase()) {
@@ -130,15 +131,29 @@ public record History(List<Entry> entries) {
                 closings.removeLast();
             }
         }
-        return closings.stream()
+        return closings;
+    }
+
+    /** The confirmation of fraud that stands. Closing later alerts as a false alarm does not undo it. */
+    public Optional<Entry> confirmation() {
+        return closings().stream()
                 .filter(entry -> entry.action.verb() == Action.Verb.CONFIRM)
                 .max(Comparator.comparingLong((Entry entry) -> entry.action.alertsThrough())
                         .thenComparingLong(Entry::position));
     }
 
-    /** A case is open as long as it has an alert with a higher number than this. */
-    public long closedThrough() {
-        return closing().map(Action::alertsThrough).orElse(0L);
+    /**
+     * A case is open as long as it has an alert with a higher number than this. A reopened one stays closed for what earlier closings cover,
+     * but is always open.
+     */
+    long closedThrough(LongPredicate hasAlertAbove) {
+        return closing()
+                .map(Action::alertsThrough)
+                .orElseGet(() -> closings().reversed().stream()
+                        .mapToLong(entry -> entry.action.alertsThrough())
+                        .filter(hasAlertAbove)
+                        .findFirst()
+                        .orElse(0));
     }
 
     private Optional<Entry> last(Predicate<Action> wanted) {

@@ -5,7 +5,7 @@ import java.util.TreeMap;
 
 /**
  * Stretches of the feed of decisions in which a shard has no unresolved timeout, as far as scans have found. A resolution
- * is final and the feed grows only at its end, so they stay true, and losing them costs only time. Any thread may call.
+ * is final, as is forgetting, and the feed grows only at its end, so they stay true, and losing them costs only time. Any thread may call.
  */
 final class ResolvedRuns {
     private static final int MAX_RUNS = 2048;

@@ -104,7 +104,10 @@ public final class TimeoutQueue {
                 standing, check == LateCheck.CLEAN && !standing.objections().isEmpty() ? LateCheck.FLAGGED : check);
     }
 
-    /** Seeks again after each run that it can jump over. */
+    /**
+     * Seeks again after each run that it can jump over. A timeout stays for as long as its transfer, which a slow check keeps longer than
+     * its row is in the feed.
+     */
     private Hits scan(int shard, Scan scan) {
         var runs = resolved.of(shard);
         var boundedScan = new BoundedScan<Hit>(scan.wanted);
@@ -112,19 +115,27 @@ public final class TimeoutQueue {
         boolean[] jumped = {true};
         while (jumped[0]) {
             jumped[0] = false;
-            archive.facts.scanNumbers(shard, Table.TIMEOUTS, FactKey.NONE, after[0], Long.MAX_VALUE, (key, value) -> {
-                long number = FactKey.number(key);
-                boolean looked = boundedScan.step(Rank.of(number), () -> {
-                    var file = archive.transfer(shard, FactKey.number(value));
-                    boolean isResolved = file.history().resolution().isPresent();
-                    runs.add(after[0], isResolved ? number : number - 1);
-                    return Optional.of(new Hit(Rank.of(number), file))
-                            .filter(_ -> !isResolved && scan.wantedChecks.contains(checkOf(file, scan.checkedThrough)));
-                });
-                after[0] = runs.skip(number);
-                jumped[0] = looked && after[0] > number;
-                return looked && !jumped[0];
-            });
+            archive.facts
+                    .stored()
+                    .scanNumbers(shard, Table.TIMEOUTS, FactKey.NONE, after[0], Long.MAX_VALUE, (key, value) -> {
+                        long number = FactKey.number(key);
+                        boolean looked = boundedScan.step(Rank.of(number), () -> {
+                            long position = FactKey.number(value);
+                            if (position <= archive.facts.cutoff().records()) {
+                                runs.add(after[0], number);
+                                return Optional.empty();
+                            }
+                            var file = archive.transfer(shard, position);
+                            boolean isResolved = file.history().resolution().isPresent();
+                            runs.add(after[0], isResolved ? number : number - 1);
+                            return Optional.of(new Hit(Rank.of(number), file))
+                                    .filter(_ -> !isResolved
+                                            && scan.wantedChecks.contains(checkOf(file, scan.checkedThrough)));
+                        });
+                        after[0] = runs.skip(number);
+                        jumped[0] = looked && after[0] > number;
+                        return looked && !jumped[0];
+                    });
         }
         return new Hits(boundedScan.items(), boundedScan.next());
     }

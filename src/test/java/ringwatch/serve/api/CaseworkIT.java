@@ -201,6 +201,34 @@ class CaseworkIT extends CaseworkStory {
     }
 
     @Test
+    void reopeningBringsBackOnlyTheAlertsOfTheClosingThatItUndoes() throws Exception {
+        var id = muleCase("UM", "u1", "777777");
+        var path = "/v1/cases/" + id;
+        confirm(ana, path);
+        muleCase("UM", "u2", "7");
+        ana.post(path + "/actions", "{'action':'false_alarm','why':'small'}").ok();
+
+        ana.post(path + "/actions", "{'action':'reopen','why':'a second look'}").ok();
+        assertThat(ana.get(path + "/file").ok().get("open_alert_count").asInt()).isOne();
+        assertThat(ids(ana.get("/v1/queue?view=newest"))).contains(id);
+        assertThat(ids(ana.get("/v1/queue?min_amount=777777"))).doesNotContain(id);
+
+        ana.post(path + "/actions", "{'action':'reopen','why':'at both'}").ok();
+        assertThat(ana.get(path + "/file").ok().get("open_alert_count").asInt()).isEqualTo(2);
+    }
+
+    @Test
+    void reopeningOpensACaseThatWasClosedTwiceForTheSameAlerts() throws Exception {
+        var path = "/v1/cases/" + muleCase("WM", "w1", "10");
+        ana.post(path + "/actions", "{'action':'false_alarm','why':'a gift'}").ok();
+        confirm(ana, path);
+
+        ana.post(path + "/actions", "{'action':'reopen','why':'a second look'}").ok();
+
+        assertThat(ana.get(path + "/file").ok().get("status").asString()).isEqualTo("open");
+    }
+
+    @Test
     void noReleaseCountsAfterAConfirmationThatWasSentToAnotherNodeAtTheSameMoment() throws Exception {
         for (int i = 0; i < 40; i++) {
             var id = "race" + i;

@@ -387,6 +387,23 @@ class ConsoleIT extends ConsoleStory {
     }
 
     @Test
+    void anUnknownAccountIsNotFlaggedFromAPageOlderThanAColleaguesClearing() {
+        browser.enter("[type=search]", "cleared since");
+        browser.sees("Nothing has this id");
+        ben.post("/v1/accounts/CLEAREDSINCE/actions", "{'action':'flag_mule','why':'a report'}")
+                .ok();
+        ben.post("/v1/accounts/CLEAREDSINCE/actions", "{'action':'unflag_mule','why':'withdrawn'}")
+                .ok();
+
+        browser.act("Flag as mule", "the same report");
+        browser.sees("Not done: ben removed the mule flag");
+
+        browser.reload();
+        browser.act("Flag as mule", "a new report");
+        browser.sees("Remove mule flag");
+    }
+
+    @Test
     void theQueueOutlivesABadLeastValueANewTabAndAPhone() throws Exception {
         var id = muleCase("DE89370400440532013000", "p1", "1234567");
         browser.press("Cases");

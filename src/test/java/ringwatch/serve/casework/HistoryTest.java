@@ -35,9 +35,9 @@ class HistoryTest {
                 .with(4, onCase("ana", Verb.CONFIRM, 0));
 
         assertThat(history.entries()).map(History.Entry::counts).containsExactly(true, true, false, true);
-        assertThat(history.closedThrough()).isEqualTo(7);
+        assertThat(history.closedThrough(_ -> true)).isEqualTo(7);
         assertThat(history.owner()).isEmpty();
-        assertThat(history.with(5, onCase("ben", Verb.REOPEN, 4)).closedThrough())
+        assertThat(history.with(5, onCase("ben", Verb.REOPEN, 4)).closedThrough(_ -> true))
                 .isZero();
     }
 
