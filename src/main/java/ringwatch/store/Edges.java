@@ -46,6 +46,7 @@ public interface Edges {
      * The edges of one list whose amount and time lie in these ranges, ends included.
      *
      * @param pastRef unless it is {@link #FROM_THE_FIRST}, the edges of the nearest time are left out through this ref
+     * @param unwanted unless it is {@link #NOBODY}, a slice may leave out any of the edges with this key at their far end
      */
     record Band(
             long account,
@@ -54,12 +55,30 @@ public interface Edges {
             long maxAmount,
             long minTime,
             long maxTime,
-            long pastRef) {
+            long pastRef,
+            long unwanted) {
         /** So the ref of any cut serves as that of the band beyond it. */
         public static final long FROM_THE_FIRST = Cut.ALL;
 
+        public static final long NOBODY = 0;
+
         public Band(long account, Direction direction, long minAmount, long maxAmount, long minTime, long maxTime) {
             this(account, direction, minAmount, maxAmount, minTime, maxTime, FROM_THE_FIRST);
+        }
+
+        public Band(
+                long account,
+                Direction direction,
+                long minAmount,
+                long maxAmount,
+                long minTime,
+                long maxTime,
+                long pastRef) {
+            this(account, direction, minAmount, maxAmount, minTime, maxTime, pastRef, NOBODY);
+        }
+
+        public Band without(long farEnd) {
+            return new Band(account, direction, minAmount, maxAmount, minTime, maxTime, pastRef, farEnd);
         }
 
         public long nearTime() {
@@ -77,8 +96,8 @@ public interface Edges {
         public Band beyond(Cut cut) {
             int step = cut.ref == Cut.ALL ? 1 : 0;
             return direction == Direction.OUT
-                    ? new Band(account, direction, minAmount, maxAmount, cut.time + step, maxTime, cut.ref)
-                    : new Band(account, direction, minAmount, maxAmount, minTime, cut.time - step, cut.ref);
+                    ? new Band(account, direction, minAmount, maxAmount, cut.time + step, maxTime, cut.ref, unwanted)
+                    : new Band(account, direction, minAmount, maxAmount, minTime, cut.time - step, cut.ref, unwanted);
         }
     }
 
@@ -86,8 +105,8 @@ public interface Edges {
      * A band's nearest edges: the earliest of an out-list, the latest of an in-list.
      *
      * @param edges four longs each, as a {@link Visitor} gets them, the nearest first
-     * @param cut every edge of the band from its near end to this place is here, and no other
-     * @param remaining about how many lie beyond the cut. It is 0 only if none does
+     * @param cut every edge of the band from its near end to this place is here, but for unwanted ones, and no other
+     * @param remaining about how many lie beyond the cut. It is 0 only if no wanted one does
      */
     record Slice(long[] edges, Cut cut, long remaining) {
         public static final int STRIDE = 4;

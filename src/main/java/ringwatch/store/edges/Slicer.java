@@ -21,6 +21,9 @@ final class Slicer implements Source.Parts {
     /** After stepping over this many edges that do not match, a slice settles for fewer than its limit. */
     private static final int MAX_MISSES = 1 << 15;
 
+    /** Passing over so many edges takes about as long as a search needs for one that it is given. */
+    private static final int UNWANTED_FOR_ONE = 256;
+
     /** In place of a bucket, for a part that is not yet taken apart. */
     private static final int WHOLE_PART = -1;
 
@@ -186,6 +189,7 @@ final class Slicer implements Source.Parts {
         int step = 1;
         if (isInBand(amount) && ref <= maxRef) {
             keep(edges.other(index), amount, rank(nearest.rank), ref);
+            step = band.unwanted() == Band.NOBODY ? 1 : Math.max(1, unwantedAhead(nearest));
         } else if (entersZone(index) && !edges.zoneOverlaps(index, band.minAmount(), band.maxAmount())) {
             step = ZONE_EDGES;
         } else {
@@ -198,6 +202,20 @@ final class Slicer implements Source.Parts {
             rests.dequeue();
         }
         return refOf(edges, index);
+    }
+
+    /**
+     * How many unwanted edges come next in a row, up to a limit. The first of them is given all the same, so that the size of a
+     * slice still bounds its cost, and tells that to whoever counts work.
+     */
+    private int unwantedAhead(Rest rest) {
+        int most = Math.min(UNWANTED_FOR_ONE, rest.high - rest.low);
+        int step = earliestFirst ? 1 : -1;
+        int passed = 0;
+        for (int index = nearIndex(rest); passed < most && rest.edges.other(index) == band.unwanted(); index += step) {
+            passed++;
+        }
+        return passed;
     }
 
     /** Notes the rank of the nearest edge, and returns whether that is in the bucket and the band's time. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import ringwatch.store.Direction;
 import ringwatch.store.EdgeStore;
@@ -88,12 +89,15 @@ record EdgeModel(List<Edge> edges) {
         var throughCut = inBand.stream()
                 .filter(edge -> slice.cut().isPast(band.direction(), edge.time(), edge.ref()))
                 .toList();
-        assertThat(edgesOf(band, slice)).isEqualTo(throughCut);
-        assertThat(slice.remaining()).isGreaterThanOrEqualTo(inBand.size() - throughCut.size());
+        var given = edgesOf(band, slice);
+        Predicate<Edge> isWanted = edge -> band.unwanted() == Band.NOBODY || edge.other() != band.unwanted();
+        assertThat(given).isEqualTo(throughCut.stream().filter(isWanted.or(given::contains)).toList());
+        assertThat(slice.remaining())
+                .isGreaterThanOrEqualTo(inBand.stream().filter(isWanted).count() - throughCut.stream().filter(isWanted).count());
         if (slice.remaining() > 0) {
             assertThat(slice.cut().time()).isBetween(band.minTime(), band.maxTime());
         }
-        assertThat(throughCut).hasSizeLessThanOrEqualTo(limit);
+        assertThat(given).hasSizeLessThanOrEqualTo(limit);
         return slice;
     }
 }

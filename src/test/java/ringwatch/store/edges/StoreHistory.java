@@ -169,6 +169,13 @@ final class StoreHistory {
                 assertThat(EdgeModel.edgesOf(band, slice)).hasSize(limit);
                 model.checkSlice(store, band.beyond(slice.cut()), limit, position);
             }
+            if (slice.edges().length > 0) {
+                var without = band.without(slice.edges()[0]);
+                var first = model.checkSlice(store, without, limit, position);
+                if (first.remaining() > 0) {
+                    model.checkSlice(store, without.beyond(first.cut()), limit, position);
+                }
+            }
         }
     }
 

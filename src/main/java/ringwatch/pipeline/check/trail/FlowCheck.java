@@ -119,6 +119,6 @@ public final class FlowCheck implements Check {
                                 rules.flowMinLegs(),
                                 hard.limits.maxTrails()),
                         found -> done.accept(found.map(Witness::asFlow)))
-                .startIn(new KeyedGraph(keys, reader, false));
+                .startIn(new KeyedGraph(keys, reader, Ends.of(keys, subject), false));
     }
 }

@@ -8,7 +8,7 @@ import ringwatch.base.model.Name;
 import ringwatch.store.Edges;
 
 /** The graph as stored. Accounts that share a key look like one, so what is found here needs confirming. */
-record KeyedGraph(Keys keys, Reader reader, boolean skipExempt) implements Graph {
+record KeyedGraph(Keys keys, Reader reader, Ends ends, boolean skipExempt) implements Graph {
     @Override
     public long number(Name account) {
         return keys.key(account);
@@ -19,7 +19,8 @@ record KeyedGraph(Keys keys, Reader reader, boolean skipExempt) implements Graph
         var wanted = new ArrayList<Wanted>(probes.size());
         for (var probe : probes) {
             var trail = probe.trail();
-            wanted.add(new Wanted(trail.band(trail.account), probe.limit(), trail.followedBy));
+            var band = trail.band(trail.account).without(trail.cameFrom(ends));
+            wanted.add(new Wanted(band, probe.limit(), trail.followedBy));
         }
         reader.list(wanted, skipExempt, then);
     }

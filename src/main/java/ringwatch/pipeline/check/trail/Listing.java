@@ -12,7 +12,7 @@ import ringwatch.store.Edges;
  */
 @WireId(403)
 record Listing(long position, boolean skipExempt, Question.Lane lane, long[] probes) implements Question<Listed> {
-    static final int FIELDS = 8;
+    static final int FIELDS = 9;
 
     /** A listing that the ring check answers, from its {@link DeadEnds} if those know every leg through {@code judged}. */
     @WireId(404)
@@ -38,13 +38,21 @@ record Listing(long position, boolean skipExempt, Question.Lane lane, long[] pro
         probes[at + 5] = band.direction() == Direction.OUT ? wanted.limit() : -wanted.limit();
         probes[at + 6] = wanted.followedBy();
         probes[at + 7] = band.pastRef();
+        probes[at + 8] = band.unwanted();
     }
 
     Edges.Band band(int number) {
         int at = number * FIELDS;
         var direction = probes[at + 5] > 0 ? Direction.OUT : Direction.IN;
         return new Edges.Band(
-                probes[at], direction, probes[at + 1], probes[at + 2], probes[at + 3], probes[at + 4], probes[at + 7]);
+                probes[at],
+                direction,
+                probes[at + 1],
+                probes[at + 2],
+                probes[at + 3],
+                probes[at + 4],
+                probes[at + 7],
+                probes[at + 8]);
     }
 
     int limit(int number) {

@@ -92,7 +92,7 @@ public final class RingCheck implements Check {
                 Scope.of(subject, rules.ringWindowMicros(), barred, graph),
                 knownLegs(graph, rules),
                 hard.limits.maxTrails());
-        var stored = new KeyedGraph(keys, reader, rules.ringSkipsExempt());
+        var stored = new KeyedGraph(keys, reader, Ends.of(keys, subject), rules.ringSkipsExempt());
         new Pursuit(keys, subject, Reason.RING, reader, hard, searchIn, onEnd)
                 .startIn(barred.isEmpty() ? stored : new ScreenedGraph(stored));
     }

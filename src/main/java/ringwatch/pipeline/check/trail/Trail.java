@@ -143,6 +143,11 @@ final class Trail {
         return !visits(other) && !scope.barred().contains(other);
     }
 
+    /** The account before its own, which for a trail of no legs is the judged transfer's other one. No ring or chain turns straight back. */
+    long cameFrom(Ends ends) {
+        return legs == 0 ? ends.goal(heading) : shorter().account;
+    }
+
     /** The trail of one leg fewer, never a twin. */
     Trail shorter() {
         var previous = Objects.requireNonNull(parent);

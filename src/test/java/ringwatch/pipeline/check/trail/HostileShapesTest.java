@@ -6,7 +6,6 @@ import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Keys;
@@ -80,13 +79,28 @@ final class HostileShapesTest {
 
     /** No ring can use any of these. The bound is the least that a search may do beside the other checks. */
     @Test
-    @KnownBug("Payments between two accounts that often pay each other time out other banks' transfers")
     void thePayersAndPayeesOwnTransfersWithEachOtherAreNotAllRead() {
-        for (int i = 0; i < 100_000; i++) {
-            bank.pay("U", "V", 100 + random.nextInt(2 * (int) AMOUNT), during(1000, 1_000_000));
-            bank.pay("V", "U", 100 + random.nextInt(2 * (int) AMOUNT), during(1000, 1_000_000));
-        }
+        payEachOther("U", "V");
         assertNoRingWithin(2_048);
+    }
+
+    @Test
+    void aRingIsFoundAmongThePairsOwnTransfers() {
+        bank.pay("V", "A", AMOUNT + 10, 500_000);
+        payEachOther("U", "V");
+        bank.pay("A", "U", AMOUNT + 5, 500_001);
+
+        assertThat(bank.ring(judged())).isPresent();
+        assertWorkBelow(2_048);
+    }
+
+    @Test
+    void aChainIsNotLookedForAmongThePairsOwnTransfers() {
+        bank.save(new Event.HighRisk(Bank.RISKY, false));
+        payEachOther("U", "V");
+
+        assertThat(bank.flow(bank.pay("U", "V", AMOUNT, NOW, Bank.RISKY))).isEmpty();
+        assertWorkBelow(2_048);
     }
 
     @Test
@@ -218,6 +232,13 @@ final class HostileShapesTest {
             bank.pay("V", any("L0-", width), amountAt.applyAsLong(199_999), during(1000, 1000));
             long amount = amountAt.applyAsLong(100_000L * (depth + 1));
             bank.pay(any("R" + (depth - 1) + "-", width), "U", Math.min(amount, 113_000), during(2_000_000, 1000));
+        }
+    }
+
+    private void payEachOther(String one, String other) {
+        for (int i = 0; i < 100_000; i++) {
+            bank.pay(one, other, 100 + random.nextInt(2 * (int) AMOUNT), during(1000, 1_000_000));
+            bank.pay(other, one, 100 + random.nextInt(2 * (int) AMOUNT), during(1000, 1_000_000));
         }
     }
 
