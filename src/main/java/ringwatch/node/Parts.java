@@ -37,6 +37,7 @@ import ringwatch.pipeline.check.LogTail;
 import ringwatch.pipeline.check.Recorder;
 import ringwatch.pipeline.check.Takeover;
 import ringwatch.pipeline.check.Worker;
+import ringwatch.pipeline.check.mule.ComingFlags;
 import ringwatch.pipeline.check.mule.MuleCheck;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
@@ -92,6 +93,7 @@ final class Parts {
     final Keyring keyring;
     final Reporter reporter;
     final List<Check> checks;
+    final ComingFlags comingFlags;
     final HardSearches hardSearches;
     final LegExchange legExchange;
     final LegCacheFiles legCacheFiles;
@@ -221,12 +223,14 @@ final class Parts {
                 stores,
                 machine.disk());
 
+        comingFlags =
+                new ComingFlags(front, mesh, mules, () -> ledger.placement().holders(), presence::canCheck);
         var lookup = new TransferLookup(keys, ledger, shards.front());
         ingest = new Ingest(
                 front,
                 ledger,
                 outbox,
-                new Amendments(front, ledger, outbox, turns, keyring::adminTokenHash),
+                new Amendments(front, ledger, outbox, turns, comingFlags, keyring::adminTokenHash),
                 new Headroom(id, ledger, presence, outbox, machine.maxBacklogBytes(), machine::isHeapNearlyFull),
                 new Admission(
                         front,

@@ -118,6 +118,7 @@ final class Relay implements Follower.Listener {
         parts.sequencer.wake();
         parts.handOver.setStandsStill(parts.placementController.standsStill(parts.id));
         parts.handOver.tick();
+        parts.comingFlags.tick();
         parts.ingest.tick();
         if (begun) {
             parts.outbox.tick();

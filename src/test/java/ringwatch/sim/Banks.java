@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.loop.Nanos;
@@ -53,6 +54,9 @@ final class Banks {
 
     int linesPerRequest = 1;
 
+    /** What they send. By default, payments between new accounts. */
+    Supplier<Transfer> transfers;
+
     /** How many transfers are sent and not answered. */
     int underWay;
 
@@ -62,6 +66,7 @@ final class Banks {
         this.scheduler = cluster.scheduler;
         this.startNanos = scheduler.now();
         this.nodes = cluster.hosts;
+        this.transfers = cluster.world::harmless;
     }
 
     /** All banks send equally, and the time passes. */
@@ -77,7 +82,7 @@ final class Banks {
         double gapNanos = (double) Nanos.seconds(lines) / perSecond;
         for (double at = 0; at < duration.toNanos(); at += gapNanos * scheduler.random.nextExponential()) {
             scheduler.after((long) at, () -> {
-                var request = Stream.generate(cluster.world::harmless).limit(lines);
+                var request = Stream.generate(transfers).limit(lines);
                 send(scheduler.pick(banks), request.toList(), 1);
             });
         }

@@ -13,8 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
@@ -28,6 +26,7 @@ import ringwatch.pipeline.ingest.Outcome;
 class FlaggedHubsTest {
     private static final int PAYERS = 22_000;
     private static final int HOLDERS = 2_000;
+    private static final int SHOPS = 400;
     private static final int CHUNK_EVENTS = 2_000;
 
     private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
@@ -91,7 +90,8 @@ class FlaggedHubsTest {
 
         cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(1)));
         cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of(mule), Flag.MULE, false)));
-        cluster.runFor(ofMillis(50));
+        cluster.runFor(ofMillis(1_500));
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(1)));
         var near = new ArrayList<Transfer>();
         for (int i = 0; i < 10; i++) {
             near.add(transfer("S" + transfers, nearIt));
@@ -104,24 +104,54 @@ class FlaggedHubsTest {
                 .allSatisfy(transfer -> assertThat(cluster.alertsFor(transfer)).hasSize(1));
         cluster.runFor(ofSeconds(1));
         assertThat(outcomesOf(sent)).hasSameSizeAs(sent).allMatch(Outcome.Decided.class::isInstance);
-        assertThat(outcomesOf(sent.subList(sent.size() * 5 / 7, sent.size())))
-                .noneMatch(outcome -> ((Outcome.Decided) outcome).row().timedOut());
+        assertThat(outcomesOf(sent)).noneMatch(outcome -> ((Outcome.Decided) outcome).row().timedOut());
         cluster.healAndCheck();
     }
 
-    /** As above, a stall stands for the reading at full size. No payee here has anything to do with the flagged account. */
+    /** As above, a stall stands for the reading at full size. The payees have transfers and links, but none near the flagged account. */
     @ParameterizedTest
-    @ValueSource(strings = {"HUB", "HOLDER0"})
-    @KnownBug("Flagging a hub, or a holder of a wide identifier, times out other banks' transfers")
-    void aFlagTimesOutNoTransferBetweenStrangers(String mule) {
-        var banks = new Banks(cluster);
-        banks.send(300, ofSeconds(1));
+    @CsvSource({"HUB, FRIEND, false", "HOLDER0, PAL, false", "HUB, FRIEND, true", "HOLDER0, PAL, true"})
+    void aFlagTimesOutNoTransferBetweenStrangers(String mule, String nearIt, boolean isImported) {
+        var banks = banksThatPayShops();
+        banks.begin(Banks.ALL, 300, ofSeconds(3));
+        cluster.runFor(ofSeconds(1));
 
         cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.millis(300)));
-        flag(mule, true);
-        banks.send(300, ofSeconds(1));
+        var chunk = isImported ? new Chunk("hubs", chunks++) : null;
+        cluster.clients.save(cluster.leader(), chunk, List.of(new Event.Flagged(Name.of(mule), Flag.MULE, false)));
+        cluster.runFor(ofSeconds(1));
+        assertEachNodeFinds(nearIt, Reason.NEAR_MULE);
+        cluster.runFor(ofSeconds(2));
 
-        assertThat(banks.all().timeouts()).isZero();
+        assertThat(banks.all().timeouts() + banks.all().refused()).isZero();
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void aNodeThatCannotPrepareKeepsNoMuleUnflagged() {
+        cluster.faults.stall(cluster.followers().getFirst(), "slow", Nanos.seconds(20));
+
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of("HUB"), Flag.MULE, false)));
+        cluster.runFor(ofSeconds(16));
+
+        assertThat(cluster.decide(cluster.leader(), transfer("S", "HUB")).reasons())
+                .containsExactly(Reason.MULE);
+    }
+
+    @Test
+    void aNodeThatMissedAFlagIsNotReadyBeforeItHasTheNeighbours() {
+        cluster.awaitTrim();
+        var away = cluster.followers().getFirst();
+        var restart = cluster.faults.kill(away);
+        cluster.runFor(ofSeconds(1));
+        flag("HUB", true);
+
+        restart.run();
+        cluster.faults.stall(away, "slow", Nanos.seconds(4));
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(away.isReady()).isFalse();
+        cluster.runUntil("it is back", away::isReady);
     }
 
     /** While a hub is flagged, each payment to one of 400 holders of a phone has the accounts of all of them listed. */
@@ -161,6 +191,16 @@ class FlaggedHubsTest {
         assertThat(cheap.between(3, 9).timeouts()).isZero();
     }
 
+    /** Each shop has a phone in common with three others, and twenty customers who pay other shops too. */
+    private Banks banksThatPayShops() {
+        load(SHOPS, i -> new Event.Account(Name.of("SHOP" + i), Name.of("keeper" + i), null, null));
+        load(SHOPS, i -> new Event.Identifier(Name.of("keeper" + i), Name.of("phone:" + i / 4), false));
+        load(20 * SHOPS, i -> new Event.History(transfer("BUYER" + i / 5, "SHOP" + i % SHOPS)));
+        var banks = new Banks(cluster);
+        banks.transfers = () -> transfer("S" + transfers, "SHOP" + transfers % SHOPS);
+        return banks;
+    }
+
     private void flagHubBesideAHostel() {
         var lodgers = IntStream.range(0, 400)
                 .boxed()
@@ -192,7 +232,8 @@ class FlaggedHubsTest {
 
     private void load(int count, IntFunction<Event> event) {
         for (int from = 0; from < count; from += CHUNK_EVENTS) {
-            var events = IntStream.range(from, from + CHUNK_EVENTS).mapToObj(event);
+            var events =
+                    IntStream.range(from, Math.min(count, from + CHUNK_EVENTS)).mapToObj(event);
             save(new Chunk("hubs", chunks++), events.toList());
         }
     }

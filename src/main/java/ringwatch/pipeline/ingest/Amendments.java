@@ -17,6 +17,7 @@ import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.RecentChanges.Finding;
 import ringwatch.cluster.uplink.Outbox;
+import ringwatch.pipeline.check.mule.ComingFlags;
 
 /**
  * Gets each {@link Amendment} into the log soon or never, so that a late copy cannot undo a newer change.
@@ -29,7 +30,7 @@ import ringwatch.cluster.uplink.Outbox;
  * lies above her {@link Author.Guard}. Owned by the front loop.
  */
 public final class Amendments {
-    /** No offer is made later than this. */
+    /** No offer is made later than this, not counting the wait for {@link ComingFlags}. */
     private static final long PATIENCE_NANOS = Nanos.seconds(5);
 
     private static final long LIFE_NANOS = Nanos.seconds(3);
@@ -49,17 +50,19 @@ public final class Amendments {
     private final Ledger ledger;
     private final Outbox outbox;
     private final Turns turns;
+    private final ComingFlags flags;
     private final Supplier<String> folderTokenHash;
     private final Set<Pending> open = new LinkedHashSet<>();
     private long ranNanos;
     private long awakeNanos;
 
     /** The token of the cluster's folder is the one that the ledger does not know. */
-    public Amendments(Loop loop, Ledger ledger, Outbox outbox, Turns turns, Supplier<String> folderTokenHash) {
+    public Amendments(Loop loop, Ledger ledger, Outbox outbox, Turns turns, ComingFlags flags, Supplier<String> folderTokenHash) {
         this.loop = loop;
         this.ledger = ledger;
         this.outbox = outbox;
         this.turns = turns;
+        this.flags = flags;
         this.folderTokenHash = folderTokenHash;
         ranNanos = loop.nowNanos();
         awakeNanos = ranNanos;
@@ -74,7 +77,12 @@ public final class Amendments {
                         saved.isEmpty() ? 0 : saved.getFirst().position())),
                 then);
         open.add(pending);
-        outbox.barrier(pending::offer);
+        outbox.barrier(pending::prepare);
+    }
+
+    /** For a chunk, before {@link #load}. */
+    void prepare(Amendment rows, Runnable then) {
+        flags.prepare(rows.events(), then);
     }
 
     /** {@code onSaved} gets no events if the chunk was saved before. */
@@ -108,7 +116,7 @@ public final class Amendments {
         private final @Nullable Chunk chunk;
         private final Consumer<List<Saved>> onSaved;
         private final Consumer<Receipt> onFailed;
-        private final long lastOfferNanos = loop.nowNanos() + PATIENCE_NANOS;
+        private long lastOfferNanos = loop.nowNanos() + PATIENCE_NANOS;
         private long dueNanos = lastOfferNanos;
 
         /** An offer is on its way, and may yet be saved. */
@@ -129,6 +137,17 @@ public final class Amendments {
                 case Author.Bound(long position) -> position;
                 case Author.Watch watch -> Math.min(watch.position(), ledger.lastPosition());
             };
+        }
+
+        void prepare() {
+            if (open.contains(this)) {
+                long beganNanos = loop.nowNanos();
+                dueNanos += ComingFlags.MOST_WAIT_NANOS;
+                flags.prepare(amendment.events(), () -> {
+                    lastOfferNanos += loop.nowNanos() - beganNanos;
+                    offer();
+                });
+            }
         }
 
         /** At first, and whenever an offer has lapsed. So it is certainly not saved yet. */

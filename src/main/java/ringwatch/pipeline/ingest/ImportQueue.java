@@ -160,6 +160,17 @@ final class ImportQueue {
             var load = waiting.remove();
             load.sentNanos = loop.nowNanos();
             underWay.add(load);
+            if (headroom.hasLiveTraffic()) {
+                amendments.prepare(load.rows, () -> send(load));
+            } else {
+                send(load);
+            }
+        }
+    }
+
+    private void send(Load load) {
+        if (underWay.contains(load)) {
+            load.sentNanos = loop.nowNanos();
             amendments.load(load.chunk, load.rows, saved -> onSaved(load, saved), receipt -> finish(load, receipt));
         }
     }

@@ -91,9 +91,12 @@ record EdgeModel(List<Edge> edges) {
                 .toList();
         var given = edgesOf(band, slice);
         Predicate<Edge> isWanted = edge -> band.unwanted() == Band.NOBODY || edge.other() != band.unwanted();
-        assertThat(given).isEqualTo(throughCut.stream().filter(isWanted.or(given::contains)).toList());
+        assertThat(given)
+                .isEqualTo(
+                        throughCut.stream().filter(isWanted.or(given::contains)).toList());
         assertThat(slice.remaining())
-                .isGreaterThanOrEqualTo(inBand.stream().filter(isWanted).count() - throughCut.stream().filter(isWanted).count());
+                .isGreaterThanOrEqualTo(inBand.stream().filter(isWanted).count()
+                        - throughCut.stream().filter(isWanted).count());
         if (slice.remaining() > 0) {
             assertThat(slice.cut().time()).isBetween(band.minTime(), band.maxTime());
         }

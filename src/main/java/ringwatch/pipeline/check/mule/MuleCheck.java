@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Answers;
@@ -88,6 +89,15 @@ public final class MuleCheck implements Check {
     @Override
     public boolean isWarm() {
         return filters.isWarm();
+    }
+
+    /** Begins to read the neighbours of accounts that are about to be flagged. It changes nothing but speed. */
+    void prepare(List<Name> mules) {
+        filters.prepare(mules);
+    }
+
+    boolean isPreparing() {
+        return filters.isPreparing();
     }
 
     /** For the check of flows, from memory: false only if the payee's row adds no high-risk country to that of its IBAN. */

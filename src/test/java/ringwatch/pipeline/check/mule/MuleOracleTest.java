@@ -61,6 +61,18 @@ class MuleOracleTest {
         assertThat(found.get(Reason.NEAR_MULE)).isPositive();
     }
 
+    /** Flags come before, during and long after the reads for them, or never. */
+    @Test
+    void agreesWhileAccountsArePreparedForTheirFlags() {
+        var found = new EnumMap<Reason, Long>(Reason.class);
+        for (long seed = 0; seed < WORLDS; seed++) {
+            var world = new World(seed, found);
+            world.preparePercent = seed % 2 == 0 ? 4 : 15;
+            world.run();
+        }
+        assertThat(found.get(Reason.NEAR_MULE)).isPositive();
+    }
+
     private record Node(MuleCheck check, MemoryDisk disk) {}
 
     private static final class World {
@@ -80,6 +92,7 @@ class MuleOracleTest {
         private final List<Subject> subjects = new ArrayList<>();
         private final List<Event> removals = new ArrayList<>();
         private long keptPositions = Long.MAX_VALUE;
+        private int preparePercent;
         private int rowsSpared;
         private int begun;
         private int ended;
@@ -110,6 +123,9 @@ class MuleOracleTest {
             startNode(new MemoryDisk(), 0);
             startNode(new MemoryDisk(), 0);
             for (int i = 0; i < EVENTS; i++) {
+                if (preparePercent > 0 && chance(preparePercent)) {
+                    prepare();
+                }
                 save(nextEvent());
                 if (chance(10)) {
                     anyNode().check.save();
@@ -129,6 +145,16 @@ class MuleOracleTest {
             }
             assertThat(ended).as("checks ended with seed %d", seed).isEqualTo(begun);
             return ended;
+        }
+
+        private void prepare() {
+            var mules = List.of(account(), account());
+            nodes.stream().filter(_ -> chance(80)).forEach(node -> node.check.prepare(mules));
+            var flag = new Event.Flagged(mules.getFirst(), Flag.MULE, false);
+            removals.addAll(List.of(flag, new Event.Flagged(flag.subject(), Flag.MULE, true)));
+            if (chance(20)) {
+                save(flag);
+            }
         }
 
         private Node anyNode() {

@@ -1,7 +1,9 @@
 package ringwatch.pipeline.check.mule.filter;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.atomic.LongAdder;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -32,6 +34,9 @@ public final class Filter {
 
     private static final int WIDE_IDENTIFIERS_KEPT = 64;
 
+    /** A flag is expected for this many times {@link Thresholds#idleNotices}, far longer than its request can take. */
+    private static final int IDLE_SPANS_EXPECTED = 16;
+
     public final LinkGraph graph;
     public final MuleLegs legs;
 
@@ -40,6 +45,9 @@ public final class Filter {
     private final LongAdder misled = new LongAdder();
     /** Each change makes a new one. */
     private volatile Map<Name, LinkGraph> wide = Map.of();
+
+    /** The accounts that were prepared and are not flagged yet, each with the count of notices when it was last asked for, oldest first. */
+    private final SequencedMap<Name, Long> expected = new LinkedHashMap<>();
 
     private long soundBytes;
     private long staleBytes;
@@ -112,23 +120,36 @@ public final class Filter {
         }
     }
 
+    /** Begins to read the neighbours of accounts that are about to be flagged. No check waits for that until they are. */
+    void prepare(List<Name> accounts) {
+        var unread = accounts.stream()
+                .filter(account -> !context.table().isMule(account, context.notices().through))
+                .filter(account -> expected.putLast(account, context.notices().count) == null)
+                .toList();
+        if (!unread.isEmpty()) {
+            unread.forEach(this::count);
+            graph.prepare(unread);
+        }
+    }
+
     /** The account table has taken the event already. */
     void follow(Saved saved) {
         long position = saved.position();
         switch (saved.event()) {
             case Event.Payment payment -> {
                 var leg = Leg.of(payment.transfer(), position);
-                legs.follow(leg.payer(), leg.payee(), leg);
-                legs.follow(leg.payee(), leg.payer(), leg);
+                legs.follow(leg.payer(), leg.payee(), leg, expected::containsKey);
+                legs.follow(leg.payee(), leg.payer(), leg, expected::containsKey);
             }
             case Event.Flagged(Name mule, Flag flag, boolean remove)
             when flag == Flag.MULE -> {
                 boolean wasMule = context.table().isMule(mule, position - 1);
-                if (!remove && !wasMule) {
+                if (!remove && expected.remove(mule) != null) {
+                    graph.need(mule);
+                } else if (!remove && !wasMule) {
                     readMule(mule, position);
                 } else if (remove && wasMule) {
-                    staleBytes += graph.log.end() / Math.max(1, mules);
-                    lastRemoval = position;
+                    onMuleGone(position);
                 }
             }
             case Event.Forgot _ -> lastRemoval = position;
@@ -142,6 +163,12 @@ public final class Filter {
     }
 
     void advance() {
+        long longAgo = context.notices().count
+                - (long) IDLE_SPANS_EXPECTED * context.limits().idleNotices();
+        while (!expected.isEmpty() && expected.firstEntry().getValue() < longAgo) {
+            expected.pollFirstEntry();
+            onMuleGone(context.notices().through);
+        }
         graph.advance();
         if (!wide.isEmpty()) {
             wide.values().forEach(LinkGraph::advance);
@@ -179,13 +206,22 @@ public final class Filter {
     }
 
     private void readMule(Name mule, long since) {
-        mules++;
-        muleKeys.add(context.keys().key(mule));
+        count(mule);
         graph.read(Level.MULE, mule, since);
     }
 
-    private void planMule(int entry) {
-        legs.plan(entry);
+    private void count(Name mule) {
+        mules++;
+        muleKeys.add(context.keys().key(mule));
+    }
+
+    private void onMuleGone(long position) {
+        staleBytes += graph.log.end() / Math.max(1, mules);
+        lastRemoval = position;
+    }
+
+    private void planMule(Stages via, int entry) {
+        legs.plan(via, entry);
     }
 
     private void addWide(Name identifier) {
@@ -200,7 +236,7 @@ public final class Filter {
         kept.computeIfAbsent(identifier, _ -> {
             var log = new EntryLog(Level.values().length, context.limits().chunkBits());
             var holders = new LinkGraph(
-                    context, Level.MULE_IDENTIFIER, Level.NEIGHBOUR, graph.floor, log, new int[0], _ -> {});
+                    context, Level.MULE_IDENTIFIER, Level.NEIGHBOUR, graph.floor, log, new int[0], (_, _) -> {});
             holders.isClosed = isClosed();
             holders.read(Level.MULE_IDENTIFIER, identifier, 0);
             holders.advance();

@@ -137,8 +137,18 @@ public final class Filters {
         }
     }
 
-    public boolean isWarm() {
-        return Stream.of(filters).anyMatch(Filter::isWarm);
+    /** See {@link Filter#prepare}. What is left of an earlier preparation holds checks up from now on. */
+    public void prepare(List<Name> mules) {
+        notices.change(() -> Stream.of(filters).forEach(filter -> filter.prepare(mules)));
+    }
+
+    public synchronized boolean isPreparing() {
+        return Stream.of(filters).anyMatch(filter -> filter.graph.isPreparing());
+    }
+
+    /** A node that starts was not prepared for the flags that it replays, and reads for those first. */
+    public synchronized boolean isWarm() {
+        return Stream.of(filters).anyMatch(filter -> filter.isWarm() && !filter.graph.holdsChecksUp());
     }
 
     /** About how much of the heap all this takes. */

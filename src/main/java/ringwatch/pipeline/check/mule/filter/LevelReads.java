@@ -45,6 +45,11 @@ final class LevelReads {
     private IntArrayList queued = new IntArrayList(0);
     private IntArrayList pass = new IntArrayList(0);
     private int taken;
+
+    /** So many of the pass's entries have all their answers. */
+    private int settled;
+
+    private boolean isHandedOver;
     private int unanswered;
     private int reads;
     private long target = -1;
@@ -63,6 +68,19 @@ final class LevelReads {
 
     void queue(int entry) {
         queued.add(entry);
+        doneBelow = Math.min(doneBelow, entry);
+        passEnd = Math.min(passEnd, entry);
+    }
+
+    boolean isIdle() {
+        return queued.isEmpty() && settled == pass.size();
+    }
+
+    /** The other reads anew for the entries that are unfinished here, and answers that are still to come are dropped. */
+    void handOverTo(LevelReads other) {
+        isHandedOver = true;
+        pass.subList(settled, pass.size()).forEach((int entry) -> other.queue(entry));
+        queued.forEach((int entry) -> other.queue(entry));
     }
 
     /** The read joins the pass that is under way. */
@@ -96,6 +114,7 @@ final class LevelReads {
             pass = queued;
             queued = new IntArrayList(0);
             taken = 0;
+            settled = 0;
             passNotice = notices.count;
         }
         sendWave(isAwaited);
@@ -105,12 +124,14 @@ final class LevelReads {
     private boolean sendWave(boolean isAwaited) {
         int most =
                 isAwaited || notices.isBulk ? limits.waveReads() : Math.ceilDiv(limits.waveReads(), BACKGROUND_DIVISOR);
+        settled = ready.isEmpty() ? taken : settled;
         while (ready.size() < most && taken < pass.size()) {
             plan.accept(pass.getInt(taken++));
         }
         if (ready.isEmpty()) {
             covered = Math.max(covered, target);
             doneBelow = passEnd;
+            settled = taken;
             reads = 0;
             isLong = false;
             return false;
@@ -131,6 +152,9 @@ final class LevelReads {
                 read.shard,
                 question,
                 answer -> notices.change(() -> {
+                    if (isHandedOver) {
+                        return;
+                    }
                     read.then.accept(answer);
                     if (--unanswered == 0) {
                         onWaveEnded.run();

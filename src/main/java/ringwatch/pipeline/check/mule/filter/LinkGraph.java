@@ -2,8 +2,8 @@ package ringwatch.pipeline.check.mule.filter;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
-import java.util.stream.Stream;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -50,11 +50,21 @@ public final class LinkGraph {
     private final Level first;
     private final Level last;
     private final LevelReads[] stages = new LevelReads[Level.LINKED.ordinal()];
-    private final IntConsumer planRoot;
+    private final ObjIntConsumer<Stages> planRoot;
+    private @Nullable Preparation preparation;
+
+    /** The reads that checks wait for. */
+    final Stages needed = level -> stages[level.ordinal()];
 
     /** {@code planRoot} may add more reads for an entry of the first level. */
     LinkGraph(
-            Context context, Level first, Level last, long floor, EntryLog log, int[] doneBelow, IntConsumer planRoot) {
+            Context context,
+            Level first,
+            Level last,
+            long floor,
+            EntryLog log,
+            int[] doneBelow,
+            ObjIntConsumer<Stages> planRoot) {
         this.context = context;
         this.keys = context.keys;
         this.first = first;
@@ -63,14 +73,7 @@ public final class LinkGraph {
         this.log = log;
         this.planRoot = planRoot;
         lastUsedNotice = context.notices.count;
-        Arrays.setAll(
-                stages,
-                i -> new LevelReads(
-                        context.notices,
-                        context.limits,
-                        i < doneBelow.length ? doneBelow[i] : 0,
-                        this::plan,
-                        this::advance));
+        Arrays.setAll(stages, i -> newStage(needed, i < doneBelow.length ? doneBelow[i] : 0));
         for (int entry = 0; entry < log.end(); entry = log.after(entry)) {
             int level = log.kind(entry);
             if (level < last.ordinal() && log.number(entry) != 0 && entry >= stages[level].doneBelow) {
@@ -94,6 +97,11 @@ public final class LinkGraph {
         return isLeftOut(last);
     }
 
+    /** Whether checks have to wait for long reads. */
+    boolean holdsChecksUp() {
+        return Arrays.stream(stages, 0, Level.NEIGHBOUR.ordinal()).anyMatch(stage -> stage.isLong);
+    }
+
     public int newest(Level level, Name name) {
         return log.newest(level.ordinal(), keys.key(name), name);
     }
@@ -113,7 +121,27 @@ public final class LinkGraph {
 
     /** Has a name read, whether or not it was before. It follows the events above {@code since}. */
     void read(Level level, Name name, long since) {
-        stages[level.ordinal()].queue(log.add(level.ordinal(), keys.key(name), Math.max(READ, since), name));
+        read(needed, level, name, since);
+    }
+
+    /** Has roots read that no check needs yet. They follow the events from now on. */
+    void prepare(List<Name> roots) {
+        if (preparation != null) {
+            preparation.handOverFrom(first);
+        }
+        var ahead = new Preparation(needed, via -> newStage(via, log.end()));
+        preparation = ahead;
+        roots.forEach(root -> read(ahead, first, root, context.notices.through));
+        advance();
+    }
+
+    boolean isPreparing() {
+        return preparation != null && preparation.isReading();
+    }
+
+    /** Checks need a root that was prepared, from the event that is being followed on. */
+    void need(Name root) {
+        onReached(needed, first, root);
     }
 
     /** Whether the account has entered as the far end of a mule's transfer. */
@@ -121,7 +149,8 @@ public final class LinkGraph {
         return hasEntry(Level.NEIGHBOUR, account, null, Integer.MAX_VALUE);
     }
 
-    void enter(Level level, Name name, @Nullable Name inner) {
+    void enter(Stages via, Level level, Name name, @Nullable Name inner) {
+        onReached(via, level, name);
         if (level.compareTo(last) > 0 || isLeftOut(level) || hasEntry(level, name, inner, REPEATS_LOOKED_AT)) {
             return;
         }
@@ -132,12 +161,12 @@ public final class LinkGraph {
                 ? log.add(level.ordinal(), keys.key(name), isRead ? READ : 0, name)
                 : log.add(level.ordinal(), keys.key(name), isRead ? READ : 0, name, inner);
         if (isRead) {
-            stages[level.ordinal()].queue(entry);
+            via.at(level).queue(entry);
         }
         if (level == Level.NEIGHBOUR && inner != null) {
-            enter(Level.NEIGHBOUR_CUSTOMER, inner, name);
+            enter(via, Level.NEIGHBOUR_CUSTOMER, inner, name);
         } else if (inner == null ? level == Level.NEIGHBOUR_HOLDER : level == Level.MULE_HOLDER) {
-            linkLeftOutIdentifiers(name);
+            linkLeftOutIdentifiers(via, name);
         }
     }
 
@@ -152,8 +181,13 @@ public final class LinkGraph {
 
     /** Sends the reads that are due, and notes how far each level is complete. */
     void advance() {
+        if (!context.notices.isCurrent || isClosed) {
+            return;
+        } else if (preparation != null) {
+            preparation.advance(log.end());
+        }
         long covered = context.notices.through;
-        for (int i = first.ordinal(); i < last.ordinal() && context.notices.isCurrent && !isClosed; i++) {
+        for (int i = first.ordinal(); i < last.ordinal(); i++) {
             boolean isOptional = Level.of(i + 1).isOptional();
             stages[i].advance(covered, log.end(), isAwaited && !isOptional, isOptional && stages[i].covered >= floor);
             covered = stages[i].covered;
@@ -164,12 +198,25 @@ public final class LinkGraph {
         }
     }
 
-    LevelReads rootStage() {
-        return stages[first.ordinal()];
+    int[] doneBelow() {
+        return IntStream.range(0, stages.length)
+                .map(i -> Math.min(stages[i].doneBelow, preparation == null ? log.end() : preparation.doneBelow(i)))
+                .toArray();
     }
 
-    int[] doneBelow() {
-        return Stream.of(stages).mapToInt(stage -> stage.doneBelow).toArray();
+    private LevelReads newStage(Stages via, int doneBelow) {
+        return new LevelReads(context.notices, context.limits, doneBelow, entry -> plan(via, entry), this::advance);
+    }
+
+    private void read(Stages via, Level level, Name name, long since) {
+        onReached(via, level, name);
+        via.at(level).queue(log.add(level.ordinal(), keys.key(name), Math.max(READ, since), name));
+    }
+
+    private void onReached(Stages via, Level level, Name name) {
+        if (preparation != null) {
+            preparation.onReached(via, level, keys.key(name));
+        }
     }
 
     private boolean follow(Level accounts, Saved saved) {
@@ -181,20 +228,20 @@ public final class LinkGraph {
                 var customer = row.customer();
                 boolean isStale = spreads(accounts, row.account());
                 if (customer != null && isStale && (accounts == Level.MULE || hasLeg(row.account()))) {
-                    link(accounts, row.account(), customer);
+                    link(needed, accounts, row.account(), customer);
                 }
                 if (customer != null && spreads(holders, customer)) {
-                    link(holders, customer, row.account());
+                    link(needed, holders, customer, row.account());
                 }
                 yield isStale;
             }
             case Event.Identifier(Name customer, Name identifier, boolean remove) -> {
                 if (!remove && spreads(customers, customer)) {
-                    link(customers, customer, identifier);
+                    link(needed, customers, customer, identifier);
                 }
                 boolean isHere = spreads(identifiers, identifier);
                 if (!remove && isHere && !context.table.isExemptIdentifier(identifier, saved.position())) {
-                    link(identifiers, identifier, customer);
+                    link(needed, identifiers, identifier, customer);
                 }
                 yield remove && isHere;
             }
@@ -211,12 +258,12 @@ public final class LinkGraph {
     }
 
     /** Takes a relative of a name at a level. */
-    private void link(Level level, Name name, Name relative) {
+    private void link(Stages via, Level level, Name name, Name relative) {
         if (level != Level.NEIGHBOUR_CUSTOMER || isNearWithout(name, relative)) {
-            enter(level.outer(), relative, name);
+            enter(via, level.outer(), relative, name);
         }
         if (level.kind() == Level.Kind.ACCOUNT) {
-            enter(level.outer().outer().outer(), relative, null);
+            enter(via, level.outer().outer().outer(), relative, null);
         }
     }
 
@@ -233,12 +280,12 @@ public final class LinkGraph {
     }
 
     /** A customer has one more way to a mule. Only while it had one identifier at most could that be left out. */
-    private void linkLeftOutIdentifiers(Name customer) {
+    private void linkLeftOutIdentifiers(Stages via, Name customer) {
         int entry = newest(Level.MULE_HOLDER, customer);
         for (int left = 2; left > 0 && entry != EntryLog.NONE; entry = log.older(entry, customer)) {
             var identifier = inner(entry);
             if (identifier != null) {
-                link(Level.NEIGHBOUR_CUSTOMER, customer, identifier);
+                link(via, Level.NEIGHBOUR_CUSTOMER, customer, identifier);
                 left--;
             }
         }
@@ -248,37 +295,38 @@ public final class LinkGraph {
         return level.compareTo(last) < 0 && has(level, keys.key(name), name);
     }
 
-    private void plan(int entry) {
+    private void plan(Stages via, int entry) {
         var level = Level.of(log.kind(entry));
-        list(level, log.name(entry, 0), null);
+        list(via, level, log.name(entry, 0), null);
         if (level == first) {
-            planRoot.accept(entry);
+            planRoot.accept(via, entry);
         }
     }
 
-    private void list(Level level, Name name, @Nullable Name from) {
+    private void list(Stages via, Level level, Name name, @Nullable Name from) {
         if (isLeftOut(level.outer())) {
             return;
         }
         var stage = stages[level.ordinal()];
         var known = from == null ? context.prefetch.find(level.kind(), name, span(stage)) : null;
         if (known == null) {
-            stage.add(
-                    keys.shard(name),
-                    lane -> new LoadQuestions.Related(level.kind(), name, from, span(stage), lane, true),
-                    found -> take(level, name, found));
+            via.at(level)
+                    .add(
+                            keys.shard(name),
+                            lane -> new LoadQuestions.Related(level.kind(), name, from, span(stage), lane, true),
+                            found -> take(via, level, name, found));
         } else {
-            take(level, name, known);
+            take(via, level, name, known);
         }
     }
 
-    private void take(Level level, Name name, LoadQuestions.Relatives found) {
+    private void take(Stages via, Level level, Name name, LoadQuestions.Relatives found) {
         var flag = level.kind() == Level.Kind.ACCOUNT ? Flag.EXEMPT_ACCOUNT : Flag.EXEMPT_IDENTIFIER;
         context.table.add(flag, name, found.exempt());
-        found.page().names().forEach(relative -> link(level, name, relative));
+        found.page().names().forEach(relative -> link(via, level, name, relative));
         if (found.page().next() != null) {
-            stages[level.ordinal()].slowDown();
-            list(level, name, found.page().next());
+            via.at(level).slowDown();
+            list(via, level, name, found.page().next());
         }
     }
 

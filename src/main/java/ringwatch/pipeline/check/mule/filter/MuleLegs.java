@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
@@ -124,15 +125,16 @@ public final class MuleLegs {
         return context.table().isMule(mule, position) && find(mule) == null;
     }
 
-    /** A mule's transfers are followed only while it is flagged, and read again if it is flagged again. */
-    void follow(Name mule, Name other, Leg leg) {
+    /** A mule's transfers are followed only while it is flagged or expected, and read again after any gap. */
+    void follow(Name mule, Name other, Leg leg, Predicate<Name> isExpected) {
         long key = keys.key(mule);
-        if (!graph.has(Level.MULE, key, mule) || !context.table().isMule(mule, key, leg.position())) {
+        if (!graph.has(Level.MULE, key, mule)
+                || !(context.table().isMule(mule, key, leg.position()) || isExpected.test(mule))) {
             return;
         }
         var hub = find(mule);
         if (hub == null) {
-            add(mule, other, leg);
+            add(graph.needed, mule, other, leg);
             if (followedLegs.addTo(key, 1) >= context.limits().muleEdges()) {
                 makeHub(mule, key);
             }
@@ -143,20 +145,20 @@ public final class MuleLegs {
     }
 
     /** Adds the reads for a mule's earlier transfers. */
-    void plan(int entry) {
+    void plan(Stages via, int entry) {
         var mule = log.name(entry, 0);
         long key = log.key(entry);
-        var stage = graph.rootStage();
+        var stage = via.at(Level.MULE);
         stage.add(keys.shard(key), lane -> new LoadQuestions.MuleEdges(key, context.notices().through, lane), found -> {
             for (long ref : found.refs()) {
                 stage.add(
                         Ref.idShard(ref),
                         lane -> new LoadQuestions.MuleLeg(Ref.position(ref), lane),
-                        kept -> add(mule, kept.leg()));
+                        kept -> add(via, mule, kept.leg()));
             }
             if (found.sketchWords() > 0) {
                 makeHub(mule, key);
-                fetch(new Hub(mule, key, new Sketch(found.sketchWords())), log.number(entry));
+                fetch(stage, new Hub(mule, key, new Sketch(found.sketchWords())), log.number(entry));
             }
         });
     }
@@ -167,13 +169,13 @@ public final class MuleLegs {
                 .sum();
     }
 
-    private void fetch(Hub hub, long since) {
+    private void fetch(LevelReads stage, Hub hub, long since) {
         var sketch = Objects.requireNonNull(hub.sketch);
         int pages = sketch.pages(context.limits());
         int[] missing = {pages};
-        graph.rootStage().slowDown();
+        stage.slowDown();
         for (int page = 0; page < Math.min(pages, PAGES_AT_ONCE); page++) {
-            fetch(hub, sketch, page, since, () -> {
+            fetch(stage, hub, sketch, page, since, () -> {
                 if (--missing[0] == 0) {
                     put(hub);
                 }
@@ -181,40 +183,39 @@ public final class MuleLegs {
         }
     }
 
-    private void fetch(Hub hub, Sketch sketch, int page, long since, Runnable done) {
-        graph.rootStage()
-                .add(
-                        keys.shard(hub.key),
-                        lane -> new LoadQuestions.SketchPage(
-                                hub.key,
-                                sketch.words(),
-                                page,
-                                Math.min(since, context.notices().through),
-                                context.notices().through,
-                                lane),
-                        found -> {
-                            if (found.words().length == 0) {
-                                fetch(hub, sketch, page, since, done);
-                            } else {
-                                sketch.setPage(page, found.words(), context.limits());
-                                if (page + PAGES_AT_ONCE < sketch.pages(context.limits())) {
-                                    fetch(hub, sketch, page + PAGES_AT_ONCE, since, done);
-                                }
-                                done.run();
-                            }
-                        });
+    private void fetch(LevelReads stage, Hub hub, Sketch sketch, int page, long since, Runnable done) {
+        stage.add(
+                keys.shard(hub.key),
+                lane -> new LoadQuestions.SketchPage(
+                        hub.key,
+                        sketch.words(),
+                        page,
+                        Math.min(since, context.notices().through),
+                        context.notices().through,
+                        lane),
+                found -> {
+                    if (found.words().length == 0) {
+                        fetch(stage, hub, sketch, page, since, done);
+                    } else {
+                        sketch.setPage(page, found.words(), context.limits());
+                        if (page + PAGES_AT_ONCE < sketch.pages(context.limits())) {
+                            fetch(stage, hub, sketch, page + PAGES_AT_ONCE, since, done);
+                        }
+                        done.run();
+                    }
+                });
     }
 
-    private void add(Name mule, @Nullable Leg leg) {
+    private void add(Stages via, Name mule, @Nullable Leg leg) {
         var other = leg == null ? null : leg.otherThan(mule);
         if (leg != null && other != null) {
-            add(mule, other, leg);
+            add(via, mule, other, leg);
         }
     }
 
-    private void add(Name mule, Name other, Leg leg) {
+    private void add(Stages via, Name mule, Name other, Leg leg) {
         log.add(LEG, keys.key(other), leg.position(), other, mule, leg.id());
-        graph.enter(Level.NEIGHBOUR, other, null);
+        graph.enter(via, Level.NEIGHBOUR, other, null);
     }
 
     private void makeHub(Name mule, long key) {

@@ -1,0 +1,152 @@
+package ringwatch.pipeline.check.mule;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.Transport;
+
+/**
+ * Has every node that checks read the neighbours of a new mule before its flag is saved. Once it is saved, every check waits for
+ * what is still unread, since any payee may be near. So the flag's own request waits instead.
+ *
+ * <p>It changes nothing but who waits. Owned by the front loop.
+ */
+public final class ComingFlags {
+    /** Then the flag is saved all the same, so that no slow node keeps a mule unflagged. */
+    public static final long MOST_WAIT_NANOS = Nanos.seconds(15);
+
+    private static final long REPEAT_NANOS = Nanos.millis(500);
+
+    @WireId(530)
+    record Expect(long number, List<Name> mules) {}
+
+    @WireId(531)
+    record Prepared(long number) {}
+
+    private record Asker(int node, long number) {}
+
+    /** One of this node's own requests. */
+    private static final class Wait {
+        final Expect message;
+        final Runnable then;
+        final long beganNanos;
+        final Set<Integer> prepared = new HashSet<>();
+        long askedNanos;
+
+        Wait(Expect message, Runnable then, long beganNanos) {
+            this.message = message;
+            this.then = then;
+            this.beganNanos = beganNanos;
+        }
+    }
+
+    private final Loop loop;
+    private final Mesh mesh;
+    private final MuleCheck check;
+    private final Supplier<List<Integer>> holders;
+    private final IntPredicate canCheck;
+    private final Map<Long, Wait> waits = new LinkedHashMap<>();
+
+    // All that other nodes ask during one reading go into the next.
+    private final Map<Asker, List<Name>> queued = new LinkedHashMap<>();
+    private final List<Asker> served = new ArrayList<>();
+
+    /** It starts from the clock, so that an answer to an earlier process fits no request of this one. */
+    private long lastNumber;
+
+    public ComingFlags(Loop loop, Mesh mesh, MuleCheck check, Supplier<List<Integer>> holders, IntPredicate canCheck) {
+        this.loop = loop;
+        this.mesh = mesh;
+        this.check = check;
+        this.holders = holders;
+        this.canCheck = canCheck;
+        this.lastNumber = loop.nowNanos();
+        mesh.listen(Expect.class, loop, this::onExpect);
+        mesh.listen(Prepared.class, loop, this::onPrepared);
+    }
+
+    /** Goes on when the events may be saved, which is at once unless they flag a mule. */
+    public void prepare(List<Event> events, Runnable then) {
+        var mules = new ArrayList<Name>(0);
+        for (var event : events) {
+            if (event instanceof Event.Flagged(Name subject, Flag flag, boolean remove)
+                    && flag == Flag.MULE
+                    && !remove) {
+                mules.add(subject);
+            }
+        }
+        if (mules.isEmpty()) {
+            then.run();
+        } else {
+            var wait = new Wait(new Expect(++lastNumber, mules), then, loop.nowNanos());
+            waits.put(lastNumber, wait);
+            ask(wait);
+        }
+    }
+
+    public void tick() {
+        serve();
+        List.copyOf(waits.values()).forEach(this::review);
+    }
+
+    private void review(Wait wait) {
+        // One that was away may have started anew.
+        wait.prepared.removeIf(node -> !canCheck.test(node));
+        if (awaited(wait).isEmpty() || loop.nowNanos() - wait.beganNanos >= MOST_WAIT_NANOS) {
+            waits.remove(wait.message.number);
+            wait.then.run();
+        } else if (loop.nowNanos() - wait.askedNanos >= REPEAT_NANOS) {
+            ask(wait);
+        }
+    }
+
+    private void ask(Wait wait) {
+        wait.askedNanos = loop.nowNanos();
+        awaited(wait).forEach(node -> mesh.send(node, wait.message, Transport.Way.LARGE));
+    }
+
+    private List<Integer> awaited(Wait wait) {
+        return holders.get().stream()
+                .filter(node -> canCheck.test(node) && !wait.prepared.contains(node))
+                .toList();
+    }
+
+    private void onPrepared(int from, Prepared answer) {
+        var wait = waits.get(answer.number);
+        if (wait != null) {
+            wait.prepared.add(from);
+            review(wait);
+        }
+    }
+
+    private void onExpect(int from, Expect message) {
+        var asker = new Asker(from, message.number);
+        if (!served.contains(asker)) {
+            queued.put(asker, message.mules);
+            serve();
+        }
+    }
+
+    private void serve() {
+        if ((served.isEmpty() && queued.isEmpty()) || check.isPreparing()) {
+            return;
+        }
+        served.forEach(asker -> mesh.send(asker.node, new Prepared(asker.number)));
+        served.clear();
+        served.addAll(queued.keySet());
+        check.prepare(queued.values().stream().flatMap(List::stream).toList());
+        queued.clear();
+    }
+}
