@@ -33,7 +33,10 @@ final class HardSearch {
     /** Since the search last started. */
     long work;
 
-    /** How much of that its sender has been charged for. */
+    /** The most that it had done when it had to start again. */
+    long lostWork;
+
+    /** How much of its work its sender has been charged for. */
     long chargedWork;
 
     /** Null unless it is leased and has its answers. */

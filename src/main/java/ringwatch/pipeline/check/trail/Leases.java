@@ -9,7 +9,8 @@ import ringwatch.pipeline.check.trail.HardSearches.Level;
 /**
  * Deals out each level's leases among the senders, under the lock of {@link HardSearches}. A search keeps its lease for as long as
  * it can use it. But one that rests behind its sender's cheap searches yields to another sender's that would run, so that no flood
- * keeps others out. Floods end in refusals, and then it starts again.
+ * keeps others out. Floods end in refusals, and then it starts again. And the last level sets no limit of work, so there a search
+ * yields to one that may be far smaller.
  */
 final class Leases {
     private final List<Level> levels;
@@ -32,13 +33,42 @@ final class Leases {
                 share.leaseNext(level, nowNanos);
             }
         }
+        if (!levels.isEmpty() && isFull(levels.size() - 1)) {
+            letSmallerIn(levels.size() - 1, nowNanos);
+        }
+    }
+
+    /**
+     * A search gives way once it has done twice as much as one that waits ever has, so each waits in proportion to its own size. The
+     * oldest never does, so all end.
+     */
+    private void letSmallerIn(int level, long nowNanos) {
+        shares.stream()
+                .filter(share -> wouldRun(share, level))
+                .map(share -> share.waiting.get(level).getFirst())
+                .min(Comparator.comparingLong(waiter -> waiter.lostWork))
+                .ifPresent(waiter -> shares.stream()
+                        .flatMap(share -> share.leased.stream())
+                        .filter(claim -> claim.level == level)
+                        .sorted((one, other) -> Long.signum(one.hardSinceNanos - other.hardSinceNanos))
+                        .skip(1)
+                        .filter(claim -> claim.nextStep != null && claim.work > 2 * waiter.lostWork)
+                        .findFirst()
+                        .ifPresent(claim -> {
+                            claim.share.takeBackLease(claim, nowNanos);
+                            waiter.share.leaseNext(level, nowNanos);
+                        }));
+    }
+
+    private boolean wouldRun(SenderShare share, int level) {
+        return !share.waiting.get(level).isEmpty() && !share.restsAt(level) && hasRoom(share, level);
     }
 
     /** Of the senders with a search that would run at this level, the one that has had least. */
     private @Nullable SenderShare nextAt(int level) {
         SenderShare next = null;
         for (var share : shares) {
-            if (!share.waiting.get(level).isEmpty() && !share.restsAt(level) && hasRoom(share, level)) {
+            if (wouldRun(share, level)) {
                 next = share.orLessServed(next);
             }
         }

@@ -164,6 +164,7 @@ final class SenderShare {
         } else if (claim.isHard()) {
             waiting.get(claim.level).remove(claim);
         }
+        claim.lostWork = Math.max(claim.lostWork, claim.work);
         claim.leased = false;
         claim.nextStep = null;
     }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.KnownBug;
+import ringwatch.base.model.Keys;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.reads.Question;
@@ -24,7 +25,7 @@ import ringwatch.cluster.reads.Reads;
 final class HardSearchesTest {
     private static final long DAY = 86_400_000_000L;
 
-    private final Bank bank = new Bank();
+    private Bank bank = new Bank();
     private final SplittableRandom random = new SplittableRandom(8);
     private final List<Subject> ended = new ArrayList<>();
     private final Set<Subject> inRings = new HashSet<>();
@@ -215,6 +216,27 @@ final class HardSearchesTest {
         runWhile(() -> !ended.contains(third) && bank.work() - work < 10_000_000);
 
         assertThat(inRings).containsExactly(third);
+    }
+
+    /** The levels are scaled down, so that all three searches reach the last. */
+    @Test
+    void aVeryLargeSearchDoesNotWaitForTwoFarLargerOnesOfOtherSenders() {
+        bank = new Bank(new Keys(1, 8), Integer.MAX_VALUE, 1, Bank.allHard(500_000), DeadEnds.Limits.DEFAULT);
+        var larger = new ArrayList<Subject>();
+        for (var sender : List.of("one", "two")) {
+            bank.sendAs(sender);
+            larger.add(crowds(sender, 40_000, true));
+        }
+        bank.sendAs("third");
+        var third = crowds("T", 1000, true);
+        begin(larger);
+        runWhile(() -> bank.work() < 100_000);
+        begin(List.of(third));
+
+        runUntilEnded(3);
+
+        assertThat(ended).startsWith(third);
+        assertThat(inRings).hasSize(3);
     }
 
     @Test
