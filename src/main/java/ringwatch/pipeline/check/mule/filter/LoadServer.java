@@ -9,6 +9,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.WhileHeld;
 import ringwatch.store.Countries;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges;
@@ -31,7 +32,7 @@ public final class LoadServer {
     private final Facts facts;
     private final ReferenceData reference;
     private final Thresholds limits;
-    private final SharedAnswers shared;
+    private final WhileHeld<SharedAnswers> shared;
 
     /** {@code holdings} gives another object whenever the shards that this node holds have changed. */
     public LoadServer(Keys keys, Edges edges, Facts facts, Thresholds limits, Supplier<Object> holdings) {
@@ -39,7 +40,7 @@ public final class LoadServer {
         this.facts = facts;
         this.reference = new ReferenceData(keys, facts);
         this.limits = limits;
-        this.shared = new SharedAnswers(holdings, limits.idleNotices());
+        this.shared = new WhileHeld<>(holdings, () -> new SharedAnswers(limits.idleNotices()));
     }
 
     public void serve(Answers answers) {
@@ -55,25 +56,25 @@ public final class LoadServer {
         answers.serve(
                 LoadQuestions.Related.class,
                 LoadQuestions.Relatives.class,
-                (_, q) -> q.shared() ? shared.get(q, 0, 0, () -> relatives(q), LoadServer::weight) : relatives(q));
+                (_, q) -> q.shared() ? shared.get().answer(q, 0, 0, () -> relatives(q), LoadServer::weight) : relatives(q));
         answers.serve(LoadQuestions.MuleEdges.class, LoadQuestions.Refs.class, (_, q) -> edgesOf(q));
         answers.serve(LoadQuestions.SketchPage.class, LoadQuestions.Words.class, (_, q) -> sketchPage(q));
         answers.serve(
                 LoadQuestions.MuleLeg.class,
                 LoadQuestions.KeptLeg.class,
-                (shard, q) -> shared.get(q, 0, 0, () -> legAt(shard, q.position()), _ -> 0));
+                (shard, q) -> shared.get().answer(q, 0, 0, () -> legAt(shard, q.position()), _ -> 0));
     }
 
     /** By one thread. */
     public void onNotice() {
-        shared.onNotice();
+        shared.get().onNotice();
     }
 
     private EventPage accountFacts(int shard, LoadQuestions.AccountFacts q) {
         Predicate<Event> wanted = event -> event instanceof Event.Account row
                 ? AccountTable.matters(row, q.countries()::contains)
                 : q.exemptions();
-        return shared.get(
+        return shared.get().answer(
                 new Page(shard, ByteBuffer.wrap(q.from()), q.exemptions(), q.countries()),
                 q.since(),
                 q.position(),
@@ -117,7 +118,7 @@ public final class LoadServer {
     }
 
     private LoadQuestions.Words sketchPage(LoadQuestions.SketchPage q) {
-        var scan = shared.get(
+        var scan = shared.get().answer(
                 new Scan(q.hub(), q.words()),
                 q.since(),
                 q.position(),

@@ -16,28 +16,24 @@ final class SharedAnswers {
 
     private static final int KEY_WEIGHT = 3;
 
-    /** An answer that was read while a shard was dropped may lack anything, so it lasts only as long as the holdings. */
-    private record Kept(Object answer, long position, Object holdings) {}
+    private record Kept(Object answer, long position) {}
 
-    private final Supplier<Object> holdings;
     private final int lifeNotices;
     private final AtomicLong weight = new AtomicLong();
     private volatile Map<Object, Kept> young = new ConcurrentHashMap<>();
     private volatile Map<Object, Kept> old = Map.of();
     private int age;
 
-    SharedAnswers(Supplier<Object> holdings, int lifeNotices) {
-        this.holdings = holdings;
+    SharedAnswers(int lifeNotices) {
         this.lifeNotices = lifeNotices;
     }
 
     /** An answer as of {@code since} or later, or else a new one as of {@code position}. */
     @SuppressWarnings({"unchecked", "ReferenceEquality"}) // Each kind of key has one kind of answer.
-    <A> A get(Object key, long since, long position, Supplier<A> read, ToIntFunction<A> weightOf) {
-        var now = holdings.get();
+    <A> A answer(Object key, long since, long position, Supplier<A> read, ToIntFunction<A> weightOf) {
         var kept = young.getOrDefault(key, old.get(key));
-        if (kept == null || kept.position < since || kept.holdings != now) {
-            kept = new Kept(read.get(), position, now);
+        if (kept == null || kept.position < since) {
+            kept = new Kept(read.get(), position);
         }
         if (young.put(key, kept) != kept
                 && weight.addAndGet(KEY_WEIGHT + weightOf.applyAsInt((A) kept.answer)) > MAX_WEIGHT) {

@@ -21,7 +21,6 @@ final class KeptEdges {
     private static final int LOOKS_FOR_AN_EDGE = 4;
 
     final long account;
-    final Object holdings;
     volatile long lastUsedNotice;
 
     private final long readAt;
@@ -38,11 +37,10 @@ final class KeptEdges {
     private long size;
 
     /** It must be given every edge above {@code readAt}. It adds its size to {@code total}. */
-    KeptEdges(long account, long readAt, Object holdings, AtomicLong total, int chunkBits) {
+    KeptEdges(long account, long readAt, AtomicLong total, int chunkBits) {
         this.account = account;
         this.unread = EdgePage.Cursor.start(account);
         this.readAt = readAt;
-        this.holdings = holdings;
         this.total = total;
         this.log = new EntryLog(1, chunkBits);
     }

@@ -1,13 +1,11 @@
 package ringwatch.pipeline.check.mule.hubs;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +14,7 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.WhileHeld;
 import ringwatch.pipeline.check.mule.filter.Filters;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.pipeline.check.mule.filter.WantedKeys;
@@ -35,14 +34,10 @@ public final class Prober {
     private final Edges edges;
     private final Filters filters;
     private final Thresholds limits;
-    private final Supplier<Object> holdings;
+    private final WhileHeld<KeptHubs> hubs;
     private final SavedEvents.Sieve touchesHub = (_, payer, payee) -> isKept(payer) || isKept(payee);
     private final Consumer<Saved> follow = this::follow;
 
-    /** Each change makes a new one, under this object's lock. */
-    private volatile Long2ObjectLinkedOpenHashMap<KeptEdges> hubs = new Long2ObjectLinkedOpenHashMap<>();
-
-    private final AtomicLong keptEdges = new AtomicLong();
     private volatile long notices;
     private long announced;
 
@@ -52,7 +47,7 @@ public final class Prober {
         this.edges = edges;
         this.filters = filters;
         this.limits = limits;
-        this.holdings = holdings;
+        this.hubs = new WhileHeld<>(holdings, KeptHubs::new);
     }
 
     /** From any thread. */
@@ -68,17 +63,18 @@ public final class Prober {
 
     /** On the writer's thread, before any probe that needs the notice. */
     public synchronized void onAnnounced(long through, List<Saved> events) {
-        if (!hubs.isEmpty()) {
+        var kept = hubs.get();
+        if (!kept.all().isEmpty()) {
             SavedEvents.sift(events, keys, touchesHub, follow);
         }
         announced = through;
         notices = notices + 1;
-        while (isFull() && !hubs.isEmpty()) {
-            var oldest = Collections.min(hubs.values(), Comparator.comparingLong(hub -> hub.lastUsedNotice));
-            if (keptEdges.get() <= 2 * limits.keptEdges() && notices - oldest.lastUsedNotice <= limits.idleNotices()) {
+        while (isFull() && !kept.all().isEmpty()) {
+            var oldest = Collections.min(kept.all(), Comparator.comparingLong(hub -> hub.lastUsedNotice));
+            if (kept.edges() <= 2 * limits.keptEdges() && notices - oldest.lastUsedNotice <= limits.idleNotices()) {
                 break;
             }
-            replace(oldest.account, null);
+            kept.forget(oldest);
         }
     }
 
@@ -139,30 +135,13 @@ public final class Prober {
         return probe.answer(scan.refs, isWhole);
     }
 
-    /** What was read while a shard was dropped may lack anything, so it lasts only as long as the holdings. */
-    @SuppressWarnings("ReferenceEquality")
     private KeptEdges kept(long account) {
-        var now = holdings.get();
-        var hub = hubs.get(account);
-        if (hub != null && hub.holdings == now) {
+        var hub = hubs.get().find(account);
+        if (hub != null) {
             return hub;
         }
         synchronized (this) {
-            hub = hubs.get(account);
-            if (hub == null || hub.holdings != now) {
-                hub = new KeptEdges(account, announced, now, keptEdges, limits.chunkBits());
-                replace(account, hub);
-            }
-            return hub;
-        }
-    }
-
-    private void replace(long account, @Nullable KeptEdges hub) {
-        var changed = hubs.clone();
-        var old = hub == null ? changed.remove(account) : changed.put(account, hub);
-        hubs = changed;
-        if (old != null) {
-            old.stopCounting();
+            return hubs.get().keep(account, announced, limits.chunkBits());
         }
     }
 
@@ -177,17 +156,17 @@ public final class Prober {
     }
 
     private void add(long account, long other, long ref) {
-        var hub = hubs.get(account);
+        var hub = hubs.get().find(account);
         if (hub != null) {
             hub.add(other, ref);
         }
     }
 
     private boolean isKept(long account) {
-        return hubs.containsKey(account);
+        return hubs.get().find(account) != null;
     }
 
     private boolean isFull() {
-        return keptEdges.get() > limits.keptEdges();
+        return hubs.get().edges() > limits.keptEdges();
     }
 }

@@ -19,7 +19,7 @@ class KeptEdgesTest {
     private static final int STEPS = 64;
     private static final long PROVIDER = 7;
 
-    private final KeptEdges hub = new KeptEdges(1, 0, this, new AtomicLong(), 10);
+    private final KeptEdges hub = new KeptEdges(1, 0, new AtomicLong(), 10);
     private final Neighbours wanted = new Neighbours();
 
     @Test

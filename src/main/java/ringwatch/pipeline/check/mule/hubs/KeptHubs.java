@@ -1,0 +1,46 @@
+package ringwatch.pipeline.check.mule.hubs;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Collection;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The hubs whose edges a node keeps. Any thread may read it. It is changed under the {@link Prober}'s lock. */
+final class KeptHubs {
+    private final AtomicLong edges = new AtomicLong();
+
+    /** Each change makes a new one. */
+    private volatile Long2ObjectLinkedOpenHashMap<KeptEdges> hubs = new Long2ObjectLinkedOpenHashMap<>();
+
+    @Nullable
+    KeptEdges find(long account) {
+        return hubs.get(account);
+    }
+
+    Collection<KeptEdges> all() {
+        return hubs.values();
+    }
+
+    long edges() {
+        return edges.get();
+    }
+
+    /** One that is new must be given every edge above {@code readAt}. */
+    KeptEdges keep(long account, long readAt, int chunkBits) {
+        var hub = find(account);
+        if (hub == null) {
+            hub = new KeptEdges(account, readAt, edges, chunkBits);
+            var changed = hubs.clone();
+            changed.put(account, hub);
+            hubs = changed;
+        }
+        return hub;
+    }
+
+    void forget(KeptEdges hub) {
+        var changed = hubs.clone();
+        changed.remove(hub.account);
+        hubs = changed;
+        hub.stopCounting();
+    }
+}
