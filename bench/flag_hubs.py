@@ -68,7 +68,8 @@ class Sent:
 @dataclass
 class Phase:
     flagged: str | None
-    position: int
+    # The position of the flag or its removal, and the seconds that its request took.
+    change: Future[tuple[int, float]]
     cores: float = 0
     groups: list[Sent] = field(default_factory=list)
     flows: list[Sent] = field(default_factory=list)
@@ -91,10 +92,13 @@ class Cluster:
         except urllib.error.HTTPError:
             return {}
 
-    def flag(self, account: str, remove: bool) -> int:
+    def flag(self, account: str | None, remove: bool) -> tuple[int, float]:
+        if not account:
+            return 0, 0
+        began = time.time()
         for _ in range(300):
             if saved := self.post("/v1/flags", {"subject": account, "flag": "mule", "remove": remove}):
-                return int(saved["position"])
+                return int(saved["position"]), time.time() - began
             time.sleep(0.1)
         sys.exit(f"The flag of {account} was refused for 30 s")
 
@@ -165,11 +169,11 @@ def send_flow(cluster: Cluster, pool: ThreadPoolExecutor) -> Sent:
 
 def play(cluster: Cluster, began: float, seconds: int) -> list[Phase]:
     phases: list[Phase] = []
-    with ThreadPoolExecutor(64) as pool:
+    with ThreadPoolExecutor(64) as pool, ThreadPoolExecutor(1) as flagger:
         for number, flagged in enumerate(PHASES):
             time.sleep(max(0, began + number * seconds - time.time()))
             changed = flagged or (phases[-1].flagged if phases else None)
-            phases.append(Phase(flagged, cluster.flag(changed, remove=not flagged) if changed else 0))
+            phases.append(Phase(flagged, flagger.submit(cluster.flag, changed, remove=not flagged)))
             cpu_before = cluster.cpu_seconds()
             for tick in range(seconds * TOUCHING_RATE):
                 time.sleep(max(0, began + number * seconds + tick / TOUCHING_RATE - time.time()))
@@ -186,21 +190,21 @@ def outcome(phases: list[Phase], sent: Sent) -> str:
         return "refused"
     if "timeout" in row["reasons"]:
         return "timeout"
-    flagged = [phase.flagged for phase in phases if phase.position < row["position"]][-1]
+    flagged = [phase.flagged for phase in phases if phase.change.result()[0] < row["position"]][-1]
     expected = ([sent.if_flagged] if flagged == sent.mule else []) + sent.always
     return "right" if row["reasons"] == expected else "wrong"
 
 
 def report(phases: list[Phase], seconds_file: Path, length: int) -> bool:
     seconds = [row for row in csv.DictReader(seconds_file.read_text().splitlines()) if row["warm_up"] == "false"]
-    print(f"{'':14}|{' bench':24}|{' groups':30}| flows")
-    print("flagged  cores| p99 ms timeouts refused" + "| right  late  ref. wrong maxms" * 2)
+    print(f"{'':21}|{' bench':24}|{' groups':30}| flows")
+    print("flagged   after cores| p99 ms timeouts refused" + "| right  late  ref. wrong maxms" * 2)
     sound = True
     for number, phase in enumerate(phases):
         own = seconds[number * length : (number + 1) * length]
         p99 = max((float(second["p99_ms"]) for second in own), default=0)
         bench = "".join(f"{sum(int(second[name]) for second in own):8}" for name in ("timeouts", "refusals"))
-        line = f"{phase.flagged or '-':8}{phase.cores:6.1f}|{p99:8.0f}{bench}"
+        line = f"{phase.flagged or '-':8}{phase.change.result()[1]:5.1f} s{phase.cores:6.1f}|{p99:8.0f}{bench}"
         for group in (phase.groups, phase.flows):
             outcomes = [outcome(phases, sent) for sent in group]
             line += "|" + "".join(f"{outcomes.count(name):6}" for name in OUTCOMES)
