@@ -149,7 +149,7 @@ final class Parts {
                 storage.copies::whole,
                 Thresholds.DEFAULT,
                 Optional.of(new FilterFiles(machine.disk(), config.id().toString())),
-                hardSearches::turnsFor);
+                hardSearches);
         var rings = new RingCheck(keys, stores.edges(), kept, hardSearches);
         var allChecks = Stream.of(
                         rings, mules, new FlowCheck(keys, stores.edges(), kept, hardSearches, mules::rowMayBeHighRisk))

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.DoubleSupplier;
 import ringwatch.base.loop.Nanos;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.store.FactStore;
@@ -113,6 +114,15 @@ final class Faults {
             network.restore();
             log.loss = 0;
         });
+    }
+
+    /** From now on the threads of all hosts have so many cores between them, in equal shares. */
+    void shareCores(int cores) {
+        DoubleSupplier crowding = () -> {
+            var loops = hosts.stream().flatMap(host -> host.machine().loops().stream());
+            return Math.max(1, (double) loops.filter(SimulatedLoop::isBusy).count() / cores);
+        };
+        hosts.forEach(host -> host.processor.crowding = crowding);
     }
 
     /** Leaves a host this share of its processor's time, across restarts too. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
@@ -175,6 +176,32 @@ class FlaggedHubsTest {
     /** Once it is rationed, the costly bank gets fewer transfers in than the other sends. */
     @Test
     void aFloodOfCostlyMuleChecksGetsOnlyItsSenderRefused() {
+        var cheap = bankBesideAFloodOfCostlyChecks();
+
+        assertThat(cheap.all().refused()).isZero();
+        assertThat(cheap.between(3, 9).timeouts()).isZero();
+    }
+
+    @Test
+    void aFloodOfCostlyMuleChecksLeavesOthersTheCoresThatTheyNeed() {
+        cluster.faults.shareCores(2);
+
+        var cheap = bankBesideAFloodOfCostlyChecks();
+
+        assertThat(cheap.all().refused()).isZero();
+        assertThat(cheap.between(3, 9).timeouts()).isZero();
+    }
+
+    @Test
+    @KnownBug("Where nodes are short of cores, a flood of costly mule checks times out other banks' transfers as it begins")
+    void aFloodOfCostlyMuleChecksTimesOutNobodyElseAsItBegins() {
+        cluster.faults.shareCores(2);
+
+        assertThat(bankBesideAFloodOfCostlyChecks().all().timeouts()).isZero();
+    }
+
+    /** The flood begins after two of its nine seconds. */
+    private Banks bankBesideAFloodOfCostlyChecks() {
         flagHubBesideAHostel();
         cluster.hosts.forEach(host -> host.answerNanos = Nanos.micros(50));
         var cheap = new Banks(cluster);
@@ -186,9 +213,7 @@ class FlaggedHubsTest {
             cluster.clients.submitOnce("costly", cluster.scheduler.pick(cluster.hosts), costly.toList(), 0, _ -> {});
             cluster.runFor(ofMillis(10));
         }
-
-        assertThat(cheap.all().refused()).isZero();
-        assertThat(cheap.between(3, 9).timeouts()).isZero();
+        return cheap;
     }
 
     /** Each shop has a phone in common with three others, and twenty customers who pay other shops too. */

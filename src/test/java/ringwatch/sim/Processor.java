@@ -1,5 +1,6 @@
 package ringwatch.sim;
 
+import java.util.function.DoubleSupplier;
 import ringwatch.base.loop.Nanos;
 
 /**
@@ -11,6 +12,9 @@ final class Processor {
 
     private long runsNanos = PERIOD_NANOS;
     private long phaseNanos;
+
+    /** How many times longer work takes now, because more threads compute than there are cores. */
+    DoubleSupplier crowding = () -> 1;
 
     /** Hosts that are starved together stand still at different times. */
     void starve(double share, Scheduler scheduler) {

@@ -67,7 +67,13 @@ final class SimulatedLoop implements Loop {
 
     /** Like {@link #occupy}, but a starved processor takes longer over it. */
     void compute(long nanos) {
-        busyUntilNanos = machine.processor().endOf(Math.max(busyUntilNanos, scheduler.now()), nanos);
+        var processor = machine.processor();
+        long crowdedNanos = (long) (nanos * processor.crowding.getAsDouble());
+        busyUntilNanos = processor.endOf(Math.max(busyUntilNanos, scheduler.now()), crowdedNanos);
+    }
+
+    boolean isBusy() {
+        return busyUntilNanos > scheduler.now();
     }
 
     void setHung(boolean isHung) {

@@ -11,6 +11,11 @@ public interface Turns {
 
     interface Giver {
         Turns open(Subject subject, Reads reads);
+
+        /** From any thread: whether the sender has so many searches taking turns on this node that its others get less beside the checks. */
+        default boolean isCrowded(Subject subject) {
+            return false;
+        }
     }
 
     /**

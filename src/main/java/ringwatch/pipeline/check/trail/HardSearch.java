@@ -45,6 +45,9 @@ final class HardSearch {
 
     boolean triedToProve;
 
+    /** It is of another kind, and goes on by {@link HardTurns}. */
+    boolean takesTurns;
+
     HardSearch(SenderShare share, Reader reader, @Nullable Ends ends, Runnable startAfresh, Runnable endWithNothing) {
         this.share = share;
         this.reader = reader;

@@ -5,9 +5,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
@@ -31,7 +33,7 @@ import ringwatch.pipeline.check.Turns;
  *
  * <p>For any thread. Steps run outside the lock, on the loop that {@link Reads#slowly} leads to.
  */
-public final class HardSearches {
+public final class HardSearches implements Turns.Giver {
     /** The most work that a hard search plans for one round, which is a few milliseconds' worth. */
     static final int STEP_WORK = 8192;
 
@@ -50,6 +52,9 @@ public final class HardSearches {
     private static final int QUICK_FOR_ONE = 4;
 
     private static final int QUICK_FOR_ALL = 16;
+
+    /** So many of one sender's searches that take {@link Turns}. */
+    private static final int CROWD = 8;
 
     private static final int MOST_COUNTED_SENDERS = 256;
 
@@ -89,6 +94,7 @@ public final class HardSearches {
 
     private volatile boolean hasProofs;
     private volatile List<HardChecks> status = List.of();
+    private volatile Set<String> crowded = Set.of();
 
     /** The loop is the one that {@link Reads#slowly} leads to. */
     public HardSearches(Keys keys, Loop loop) {
@@ -115,8 +121,14 @@ public final class HardSearches {
     }
 
     /** For a search of another kind, which is hard from now on. */
-    public Turns turnsFor(Subject subject, Reads reads) {
+    @Override
+    public Turns open(Subject subject, Reads reads) {
         return new HardTurns(this, subject, new Reader(keys, subject, reads));
+    }
+
+    @Override
+    public boolean isCrowded(Subject subject) {
+        return crowded.contains(subject.sender());
     }
 
     /** Whether a proof, made for any sender, shows that the transfer is in no ring. It costs next to nothing while there is none. */
@@ -155,6 +167,7 @@ public final class HardSearches {
 
     /** The search awaits no answer, and goes on when it has a lease. */
     synchronized void makeHard(HardSearch claim) {
+        claim.takesTurns = true;
         if (claim.share.claims.contains(claim)) {
             moveUp(claim, () -> 0);
         }
@@ -355,6 +368,10 @@ public final class HardSearches {
             }
         }
         status = List.copyOf(reviewed);
+        crowded = shares.values().stream()
+                .filter(share -> share.claims.stream().filter(claim -> claim.takesTurns).count() >= CROWD)
+                .map(share -> share.sender)
+                .collect(Collectors.toSet());
         shares.values().removeIf(share -> share.claims.isEmpty() && share.prover == null);
         reviewing = shares.values().stream().anyMatch(share -> !share.claims.isEmpty());
         if (reviewing) {

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Turns;
@@ -25,6 +25,9 @@ final class Agenda {
     /** So many questions are about the work that any search for a ring may do beside the other checks. */
     private static final int FREE_QUESTIONS = 64;
 
+    /** A sender with a crowd of costly searches gets only so many, which is more than most checks need. */
+    private static final int FEW_QUESTIONS = 12;
+
     /** A question takes about as long as listing this many edges. */
     private static final int WORK_OF_A_QUESTION = 32;
 
@@ -38,7 +41,8 @@ final class Agenda {
     private final List<Runnable> deferred = new ArrayList<>(0);
     private final List<Asked<?>> round = new ArrayList<>(0);
     private final Consumer<Optional<Path>> done;
-    private final Function<Reads, Turns> takeTurns;
+    private final Turns.Giver giver;
+    private final Subject subject;
 
     /** Null until it is costly. */
     private @Nullable Turns turns;
@@ -53,8 +57,9 @@ final class Agenda {
     private int pauses;
     private boolean mustPause;
 
-    Agenda(Function<Reads, Turns> takeTurns, Consumer<Optional<Path>> done) {
-        this.takeTurns = takeTurns;
+    Agenda(Turns.Giver giver, Subject subject, Consumer<Optional<Path>> done) {
+        this.giver = giver;
+        this.subject = subject;
         this.done = done;
     }
 
@@ -115,11 +120,15 @@ final class Agenda {
     }
 
     private boolean hasRoom() {
-        return round.size() < width && cost() - chargedCost < (turns == null ? FREE_QUESTIONS : MAX_WIDTH);
+        return round.size() < width && (turns == null ? isStillFree() : cost() - chargedCost < MAX_WIDTH);
+    }
+
+    private boolean isStillFree() {
+        return cost() < FEW_QUESTIONS || (cost() < FREE_QUESTIONS && !giver.isCrowded(subject));
     }
 
     private void awaitTurn(Reads reads) {
-        turns = turns == null ? takeTurns.apply(reads) : turns;
+        turns = turns == null ? giver.open(subject, reads) : turns;
         long work = (long) WORK_OF_A_QUESTION * (cost() - chargedCost);
         chargedCost = cost();
         turns.next(work, slow -> run(slow.inSlowLane()));

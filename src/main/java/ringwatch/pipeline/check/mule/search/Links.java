@@ -125,7 +125,11 @@ final class Links {
                 var held = path.given(new Claim.Held(identifier, customer, position));
                 // The customer that led here is a holder too, and its own accounts are tried by that shorter link.
                 if (!path.claims().contains(held.claims().getLast())) {
-                    agenda.add(() -> step(held, Level.NEIGHBOUR_CUSTOMER, customer, identifier, account));
+                    agenda.add(() -> {
+                        if (search.isStillNear(account)) {
+                            step(held, Level.NEIGHBOUR_CUSTOMER, customer, identifier, account);
+                        }
+                    });
                 }
             }
         }

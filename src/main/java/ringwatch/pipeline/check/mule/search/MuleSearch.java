@@ -67,12 +67,13 @@ public final class MuleSearch {
 
     private @Nullable MuleNeighbours neighbours;
     private boolean hasListed;
+    private int staleAccounts;
 
     private record Lead(Name from, long ref) {}
 
     private MuleSearch(
             Keys keys, Filters filters, Turns.Giver turns, Subject subject, Consumer<Optional<Evidence>> done) {
-        this.agenda = new Agenda(reads -> turns.open(subject, reads), this::finish);
+        this.agenda = new Agenda(turns, subject, this::finish);
         this.keys = keys;
         this.filters = filters;
         this.subject = subject;
@@ -119,6 +120,13 @@ public final class MuleSearch {
         } else if (level == Level.NEIGHBOUR && neighbours().everHas(keys.key(account))) {
             unlessExempt(path.to(account), this::stepToMule);
         }
+    }
+
+    /** For an account in the filter. A former mule may have left a whole crowd there, which counts toward building another. */
+    boolean isStillNear(Name account) {
+        boolean isNear = neighbours().has(keys.key(account), subject.forgottenThrough(), position);
+        staleAccounts += isNear ? 0 : 1;
+        return isNear;
     }
 
     /** False once any of its claims has been refuted. */
@@ -326,8 +334,9 @@ public final class MuleSearch {
 
     private void finish(Optional<Path> found) {
         int wasted = agenda.cost() - (found.isPresent() ? FAIR_QUESTIONS_TO_FIND : 1) - (confirmed.isEmpty() ? 0 : 1);
-        if (neighbours != null && !hasListed && wasted > 0) {
-            neighbours.filter().onMisled(wasted);
+        int misled = hasListed ? staleAccounts : wasted;
+        if (neighbours != null && misled > 0) {
+            neighbours.filter().onMisled(misled);
         }
         done.accept(found.map(Path::evidence));
     }
