@@ -194,6 +194,19 @@ final class HardSearchesTest {
         assertThat(inRings).containsExactly(cheap);
     }
 
+    /** Each takes some milliseconds of a check loop, and ends before the next begins. */
+    @Test
+    @KnownBug("A steady stream of searches that each fit their allowance is charged to nobody")
+    void aStreamOfSearchesThatEachFitIsChargedToItsSender() {
+        crowds("M", 1500, false);
+
+        for (int i = 0; i < 200; i++) {
+            assertThat(bank.ring(closing("M", 1500))).isEmpty();
+        }
+
+        assertThat(bank.hard.totals()).isNotEmpty();
+    }
+
     @Test
     void aRingBetweenLargeCrowdsCanBeCheapToFind() {
         assertThat(bank.ring(crowdsWithAnEarlyRing("C"))).isPresent();
