@@ -105,7 +105,8 @@ class FlaggedHubsTest {
                 .allSatisfy(transfer -> assertThat(cluster.alertsFor(transfer)).hasSize(1));
         cluster.runFor(ofSeconds(1));
         assertThat(outcomesOf(sent)).hasSameSizeAs(sent).allMatch(Outcome.Decided.class::isInstance);
-        assertThat(outcomesOf(sent)).noneMatch(outcome -> ((Outcome.Decided) outcome).row().timedOut());
+        assertThat(outcomesOf(sent))
+                .noneMatch(outcome -> ((Outcome.Decided) outcome).row().timedOut());
         cluster.healAndCheck();
     }
 
@@ -193,7 +194,8 @@ class FlaggedHubsTest {
     }
 
     @Test
-    @KnownBug("Where nodes are short of cores, a flood of costly mule checks times out other banks' transfers as it begins")
+    @KnownBug(
+            "Where nodes are short of cores, a flood of costly mule checks times out other banks' transfers as it begins")
     void aFloodOfCostlyMuleChecksTimesOutNobodyElseAsItBegins() {
         cluster.faults.shareCores(2);
 

@@ -57,7 +57,8 @@ public final class Amendments {
     private long awakeNanos;
 
     /** The token of the cluster's folder is the one that the ledger does not know. */
-    public Amendments(Loop loop, Ledger ledger, Outbox outbox, Turns turns, ComingFlags flags, Supplier<String> folderTokenHash) {
+    public Amendments(
+            Loop loop, Ledger ledger, Outbox outbox, Turns turns, ComingFlags flags, Supplier<String> folderTokenHash) {
         this.loop = loop;
         this.ledger = ledger;
         this.outbox = outbox;

@@ -369,7 +369,8 @@ public final class HardSearches implements Turns.Giver {
         }
         status = List.copyOf(reviewed);
         crowded = shares.values().stream()
-                .filter(share -> share.claims.stream().filter(claim -> claim.takesTurns).count() >= CROWD)
+                .filter(share ->
+                        share.claims.stream().filter(claim -> claim.takesTurns).count() >= CROWD)
                 .map(share -> share.sender)
                 .collect(Collectors.toSet());
         shares.values().removeIf(share -> share.claims.isEmpty() && share.prover == null);

@@ -88,7 +88,8 @@ final class PreparationTest {
             graph.stop(check);
             var files = Optional.of(new FilterFiles(disk, "cluster"));
             check = graph.restart(
-                    new MuleCheck(graph.keys(), graph.edges(), graph.facts(), () -> graph, LIMITS, files, Turns.UNCOUNTED),
+                    new MuleCheck(
+                            graph.keys(), graph.edges(), graph.facts(), () -> graph, LIMITS, files, Turns.UNCOUNTED),
                     List.of());
         }
     }

@@ -56,7 +56,9 @@ public final class LoadServer {
         answers.serve(
                 LoadQuestions.Related.class,
                 LoadQuestions.Relatives.class,
-                (_, q) -> q.shared() ? shared.get().answer(q, 0, 0, () -> relatives(q), LoadServer::weight) : relatives(q));
+                (_, q) -> q.shared()
+                        ? shared.get().answer(q, 0, 0, () -> relatives(q), LoadServer::weight)
+                        : relatives(q));
         answers.serve(LoadQuestions.MuleEdges.class, LoadQuestions.Refs.class, (_, q) -> edgesOf(q));
         answers.serve(LoadQuestions.SketchPage.class, LoadQuestions.Words.class, (_, q) -> sketchPage(q));
         answers.serve(
@@ -74,12 +76,13 @@ public final class LoadServer {
         Predicate<Event> wanted = event -> event instanceof Event.Account row
                 ? AccountTable.matters(row, q.countries()::contains)
                 : q.exemptions();
-        return shared.get().answer(
-                new Page(shard, ByteBuffer.wrap(q.from()), q.exemptions(), q.countries()),
-                q.since(),
-                q.position(),
-                () -> reference.rowsAndExemptions(shard, q.from(), q.position(), pageNames(q.lane()), wanted),
-                page -> page.events().size());
+        return shared.get()
+                .answer(
+                        new Page(shard, ByteBuffer.wrap(q.from()), q.exemptions(), q.countries()),
+                        q.since(),
+                        q.position(),
+                        () -> reference.rowsAndExemptions(shard, q.from(), q.position(), pageNames(q.lane()), wanted),
+                        page -> page.events().size());
     }
 
     private LoadQuestions.Relatives relatives(LoadQuestions.Related q) {
@@ -118,12 +121,13 @@ public final class LoadServer {
     }
 
     private LoadQuestions.Words sketchPage(LoadQuestions.SketchPage q) {
-        var scan = shared.get().answer(
-                new Scan(q.hub(), q.words()),
-                q.since(),
-                q.position(),
-                () -> new SketchScan(edges.open(q.hub(), q.position()), q.words()),
-                _ -> q.words() / Long.SIZE);
+        var scan = shared.get()
+                .answer(
+                        new Scan(q.hub(), q.words()),
+                        q.since(),
+                        q.position(),
+                        () -> new SketchScan(edges.open(q.hub(), q.position()), q.words()),
+                        _ -> q.words() / Long.SIZE);
         return new LoadQuestions.Words(scan.advance(Thresholds.LONG_STEP * limits.sliceEdges())
                 .map(sketch -> sketch.page(q.page(), limits))
                 .orElse(new long[0]));
