@@ -117,7 +117,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](bug-a-cheap-ring-behind-hard-searches.md)
 - [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
 - [An action that kept a case as it was got 200, and was not saved](bug-a-correction-was-taken-for-a-resend.md)
-- [A flagged hub stops every check (open)](bug-a-flagged-hub-stops-every-check.md)
+- [A flagged hub stopped every check](bug-a-flagged-hub-stops-every-check.md)
 - [A clock that stepped back and forth made a retention forget early](bug-a-flapping-clock-forgot-early.md)
 - [A flipped bit in the list of seats spread to other members](bug-a-flipped-bit-in-the-seats.md)
 - [One bank's flood timed out a calm bank for as long as it lasted](bug-a-flood-timed-out-a-calm-bank.md)
@@ -202,6 +202,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The first payments to a large hub got other banks refused](bug-reading-a-hub-fills-the-check-loops.md)
 - [*Release anyway* counted above a later confirmation of fraud](bug-release-counted-above-a-confirmation.md)
 - [Removing all five members of the log never ended](bug-removing-all-members-never-ended.md)
+- [A very large search waited for two other banks' to end](bug-a-very-large-search-waited-for-two-others.md)
 - [Two banks' floods kept a third bank's search from starting](bug-resting-searches-kept-their-leases.md)
 - [A restore held every node's edges in its own memory](bug-restore-held-all-edges.md)
 - [A graph node that returned after a loan was ready with no shards](bug-returned-node-held-nothing.md)
@@ -220,7 +221,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)
 - [Trails that met at one account were tried in pairs, in one step](bug-trails-joined-in-pairs.md)
-- [Payments between two accounts that often pay each other time out other banks](bug-two-accounts-that-pay-each-other.md)
+- [Payments between two accounts that often pay each other timed out other banks](bug-two-accounts-that-pay-each-other.md)
 - [Two changes of the retention at once undid each other](bug-two-changes-of-retention-undid-each-other.md)
 - [Unicode forms, `(0)` in a phone, and padded customers](bug-unicode-forms-trunk-zeros-and-padded-customers.md)
 - [`up` waited for a node that had left](bug-up-waited-for-a-node-that-had-left.md)

@@ -23,9 +23,26 @@ A sender now stays dear while the rationing lasts and it has any hard search (`F
 | Before | 1,713 | 2,292 | 4.8 s |
 | Now | none | 1,266 | 1.0 s |
 
-**Still open:** those timeouts. We suppose that five nodes' hard searches, at their fixed pace, take most of such a machine. We did not trace it, nor repeat the run on many machines.
-
 **Cost.** A costly check that is alone takes a turn of the slow loop longer, and no node asks more than 62,500 such questions a second. A sender of thousands is refused for its quota.
 
 **Not done.** The slices of a hub's first reading count as one question each. Charged by their edges, they would get the hub's payers refused for work that is done once for all.
 An ordinary check still lists its payee's links while a hub is flagged, at about four questions. That is bounded, and the same for all senders.
+
+## The timeouts: mended in part
+
+The simulator now has cores that all hosts share (`Faults.shareCores`). With two, and 50 µs for an answer, the flood's story times out the other bank too. Of its 400 transfers a second:
+
+| | Timeouts in the flood's first five seconds |
+| --- | --- |
+| As it was | 332, 260, 277, 50, 0 |
+| Hard searches at an eighth of their pace | 320, 290, 205, 79, 0 |
+| 16 free questions for a sender with a crowd of costly searches | 117, 0, 0, 0, 0 |
+| 12 | 96, 0, 0, 0, 0 |
+| 8 | 73, 0, 0, 0, 0 |
+
+We had supposed that the pace of hard searches took the cores. In this story it is the 64 questions that each search asks first, on the check loops.
+A sender with eight costly mule searches on a node now gets 12 there, which is what finding a mule may fairly take. `aFloodOfCostlyMuleChecksLeavesOthersTheCoresThatTheyNeed` holds that.
+
+**Still open.** The flood's first second (`aFloodOfCostlyMuleChecksTimesOutNobodyElseAsItBegins`, expected to fail). And real nodes gained little. On six cores of a machine whose load was about 140 on 32,
+the flood above timed out 1,719 of another bank's 2,467 transfers before, and 1,354 of 2,443 after, all through the flood. That is one run each, and up to 18 percent timed out there with no flood.
+So the story lacks some cost, which we did not trace.

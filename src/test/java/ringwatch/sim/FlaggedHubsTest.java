@@ -80,7 +80,7 @@ class FlaggedHubsTest {
         assertThat(cluster.alerts()).hasSize(21 * cluster.hosts.size());
     }
 
-    /** The simulator's edges cost no time, so a stall of the loops for long work stands for the scan of a hub of full size. */
+    /** The simulator's edges cost no time, so stalls of the loops for long work stand for the reading at full size, before the flag and after. */
     @ParameterizedTest
     @CsvSource({"HUB, FRIEND", "HOLDER0, PAL"})
     void aFlagUnderLoadRefusesNobodyAndMakesNoAlertLate(String mule, String nearIt) {
