@@ -71,7 +71,6 @@ public final class NodeProcess {
     /** Never returns. The node is not ready until {@code warmUp}, which runs beside its start, has ended. */
     public void run(Runnable warmUp) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> windDown.run(), "stop"));
         try (var lock = FileChannel.open(
                 Folders.create(data).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
@@ -91,6 +90,7 @@ public final class NodeProcess {
                     tls,
                     Founding.marker(folder.foundingMarker(self.id())),
                     NodeProcess::halt);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> onTerminated(ratis), "stop"));
             // An empty or old disk knows of no removal until it has caught up.
             transport.shutOut(folder.left());
             ratis.shutOut(folder.left());
@@ -181,6 +181,11 @@ public final class NodeProcess {
     }
 
     /** Runs on SIGTERM, and the process ends when it returns. */
+    private void onTerminated(RatisLog log) {
+        windDown.run();
+        isDoneWithin(CompletableFuture.runAsync(log::leave, Thread.ofPlatform().daemon()::start), STOP_MILLIS);
+    }
+
     private void stop(Node node, ApiServer api) {
         LOG.info("Node {} is stopping", self.id());
         var drained = api.drain();

@@ -25,6 +25,7 @@ record Context(
         LogLoop loop,
         Founding founding,
         Witness witness,
+        Incarnations incarnations,
         Hazards hazards,
         FailureDetector detector,
         Logger logger,

@@ -123,11 +123,13 @@ final class Guard {
             fenceWanted = new Stopwatch();
         } else if (fenceWanted.passed(LEADERLESS)) {
             fenceWanted = null;
-            ruling = survey(inbox.report(), named, term).rule(seating);
+            survey = survey(inbox.report(), named, term);
+            ruling = survey.rule(seating);
         }
         switch (ruling) {
             case GuardRule.Floor floor -> {
                 inbox.moveToTerm(floor.term());
+                context.incarnations().onPassed(survey.others(), survey.resumed(seating));
                 open(floor);
             }
             case GuardRule.Fence _ -> {}

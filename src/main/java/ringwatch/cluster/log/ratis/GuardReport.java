@@ -17,6 +17,7 @@ record GuardReport(
         Place last,
         Seating seating,
         Landmark seen,
+        Lineage lineage,
         boolean founder,
         boolean counts,
         boolean leads) {
@@ -28,6 +29,7 @@ record GuardReport(
                 Place.NOWHERE,
                 new Seating(-1, List.of(), List.of()),
                 context.witness().testify(),
+                Lineage.UNKNOWN,
                 context.founding().permitted(),
                 false,
                 false);

@@ -18,6 +18,10 @@ import ringwatch.base.config.ClusterConfig;
  * So the three must have left its term: they are <em>fenced</em> to a higher one, unless they already follow a leader
  * that has itself reported.
  *
+ * <p>Four members also do if each counts or was stopped in order, and their {@link Lineage}s agree. A disk that was put back to a
+ * planned stop has had a later incarnation, which asked three other members before it passed. Two of those are among the four,
+ * and at most one of the two has a bad disk as well. The other tells.
+ *
  * <p>Three of any five former members saw their seats begin to move, and at most two disks are bad at once. The third shows the
  * move in its log, or, if it has had a bad disk since, a {@link Landmark} beyond it. So only the newest seats can pass. A member
  * that is declared lost uses up that margin, so then every node must be heard or declared lost.
@@ -75,7 +79,8 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
                 .mapToLong(report -> Math.max(report.term(), report.last().term()))
                 .max()
                 .orElseThrow();
-        for (var seats : seating.electorates()) {
+        var electorates = resumed(seating).isEmpty() ? seating.electorates() : List.<List<Seat>>of();
+        for (var seats : electorates) {
             if (!allAnswered(seats) && counting(seats, 0) < MAJORITY) {
                 return new Unheard(unheard(seats));
             }
@@ -103,6 +108,24 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
                 .sorted()
                 .toList();
         return witnesses.isEmpty() ? new Floor(term, last) : new Outdated(witnesses, unheard(everyNode()));
+    }
+
+    /** The members that go on from a planned stop, if this is one of them and no member in reach can have forgotten anything. */
+    List<Integer> resumed(Seating seating) {
+        var heard = reports().filter(report -> seating.holds(report.node())).toList();
+        var starting = heard.stream().filter(report -> !report.counts()).toList();
+        boolean isProven = heard.size() > MAJORITY
+                && starting.contains(own)
+                && heard.stream()
+                        .allMatch(report -> report.seating().electorates().equals(List.of(seating.current())))
+                && starting.stream().allMatch(member -> allConfirm(heard, member));
+        return isProven ? starting.stream().map(GuardReport::node).toList() : List.of();
+    }
+
+    private static boolean allConfirm(List<GuardReport> heard, GuardReport member) {
+        return heard.stream()
+                .filter(other -> other.node() != member.node())
+                .allMatch(other -> other.lineage().confirms(member.node(), member.lineage()));
     }
 
     private boolean restsOnTheOperatorsWord(List<Seat> seats) {

@@ -41,6 +41,7 @@ final class Inbox {
 
     private final Context context;
     private final Gate gate;
+    private final MemberLinks peers;
     private final TrimPoint trimPoint;
     private final RaftServer server;
     private final Object order = new Object();
@@ -57,7 +58,8 @@ final class Inbox {
     /** Owned by the loop. */
     private boolean mayStand = true;
 
-    Inbox(Context context, Gate gate, TrimPoint trimPoint, RaftServer server) {
+    Inbox(Context context, Gate gate, MemberLinks peers, TrimPoint trimPoint, RaftServer server) {
+        this.peers = peers;
         this.context = context;
         this.gate = gate;
         this.trimPoint = trimPoint;
@@ -80,7 +82,9 @@ final class Inbox {
                     case Message.Stand(var leadersLast) -> new Message.Answer(stand(Seat.id(from), leadersLast));
                     case Message.HandOver request -> handOver(request);
                     case Message.Bid(var last) -> new Message.Answer(backs(from, last));
-                    case Message.Ask(long fence) -> new Message.Reported(report(fence));
+                    case Message.Ask ask -> new Message.Reported(report(from, ask));
+                    case Message.RollCall _ ->
+                        new Message.Present(context.incarnations().present());
                     case Message.Ping _ -> YES;
                     default -> throw new RaftException("That is no call");
                 });
@@ -93,6 +97,11 @@ final class Inbox {
         gate.admitLeader(commit.term(), division().getInfo().getCurrentTerm());
         if (!entries.isEmpty() && context.detector().shuns(commit.term(), System.nanoTime())) {
             throw new RaftException("This member backs another for the lead");
+        }
+        for (var entry : entries) {
+            if (entry.getConfigurationEntry().getOldPeersCount() > 0) {
+                context.incarnations().onSeatsMoving();
+            }
         }
         var request = request(from, append, entries);
         long agreed = append.previous().index() + entries.size();
@@ -302,9 +311,10 @@ final class Inbox {
     }
 
     /** Answers another member's guard. */
-    private GuardReport report(long fence) throws IOException {
+    private GuardReport report(int from, Message.Ask ask) throws IOException {
+        peers.onAsked(from, ask);
         if (gate.counts()) {
-            moveToTerm(fence);
+            moveToTerm(ask.fence());
         }
         return report();
     }
@@ -317,12 +327,14 @@ final class Inbox {
             // Ratis changes term and role under this lock.
             synchronized (division) {
                 var info = division.getInfo();
+                var last = Replica.last(division);
                 return new GuardReport(
                         context.node(),
                         info.getCurrentTerm(),
-                        Replica.last(division),
+                        last,
                         Seating.of(division.getRaftConf()),
                         context.witness().testify(),
+                        context.incarnations().lineage(info.getCurrentTerm(), last),
                         founder,
                         counts,
                         info.isLeader());

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
 import ringwatch.base.files.Volume;
 
-/** One member's files: Ratis's folder for the cluster, the {@link Witness}'s file, a lock, and whatever was found damaged. */
+/** One member's files: Ratis's folder for the cluster, the files of {@link Witness} and {@link Incarnations}, a lock, and whatever was found damaged. */
 final class LogFolder implements AutoCloseable {
     private final Path root;
     private final Path group;
@@ -74,6 +74,10 @@ final class LogFolder implements AutoCloseable {
 
     Path landmark() {
         return group.resolveSibling(group.getFileName() + ".seen");
+    }
+
+    Path farewell() {
+        return group.resolveSibling(group.getFileName() + ".stopped");
     }
 
     DamagedLogs damaged() {

@@ -46,8 +46,25 @@ final class MemberLinks {
 
     /** From any thread. Completes with nothing if the member does not answer. */
     CompletableFuture<Optional<GuardReport>> ask(Seat seat, long fence) {
-        return call(seat, new Message.Ask(fence), Settings.CALL_TIMEOUT)
+        context.loop().execute(() -> callTheRoll(seat));
+        return call(seat, new Message.Ask(fence, context.incarnations().present()), Settings.CALL_TIMEOUT)
                 .thenApply(answer ->
                         answer instanceof Message.Reported(var report) ? Optional.of(report) : Optional.empty());
+    }
+
+    /** On the loop, before a node's question is answered. */
+    void onAsked(int node, Message.Ask ask) {
+        context.incarnations().onAsked(node, ask.incarnation());
+        Seat.find(context.knownNodes(), node).ifPresent(this::callTheRoll);
+    }
+
+    /** On the loop. */
+    void callTheRoll(Seat seat) {
+        var heard = context.incarnations().onCalling(seat.node());
+        var _ = link(seat).call(new Message.RollCall()).thenAccept(answer -> {
+            if (answer instanceof Message.Present(long incarnation)) {
+                heard.accept(incarnation);
+            }
+        });
     }
 }

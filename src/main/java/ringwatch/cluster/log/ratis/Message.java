@@ -43,7 +43,7 @@ sealed interface Message {
     record Stand(Place leadersLast) implements Message {}
 
     /** Asks for a report, from a member that has first moved to the term {@code fence} if it counts. */
-    record Ask(long fence) implements Message {}
+    record Ask(long fence, long incarnation) implements Message {}
 
     record Reported(GuardReport report) implements Message {}
 
@@ -52,6 +52,11 @@ sealed interface Message {
 
     /** Asks for any answer, to keep a connection ready. Sent unasked, it says that a long message is still arriving. */
     record Ping() implements Message {}
+
+    /** Asks which incarnation of a node is running. */
+    record RollCall() implements Message {}
+
+    record Present(long incarnation) implements Message {}
 
     record Answer(boolean yes) implements Message {}
 

@@ -29,6 +29,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** A node without a seat has little to look at. */
     private static final Duration IDLE_TICK = Duration.ofMillis(100);
 
+    private static final Duration KEEPER_PATIENCE = Settings.CALL_TIMEOUT.multipliedBy(5);
+
     private final Context context;
     private final Consumer<Throwable> fatal;
     private final Gate gate = new Gate();
@@ -70,6 +72,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 new LogLoop(this::fail),
                 founding,
                 witness,
+                new Incarnations(folder.farewell()),
                 hazards,
                 new FailureDetector(System.nanoTime()),
                 logger,
@@ -159,7 +162,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     public void append(byte[] entry) {
         Invariant.check(entry.length <= Settings.MAX_ENTRY_BYTES, "an entry is at most 4 MiB", entry.length);
         var running = keeper.replica();
-        if (running != null) {
+        if (running != null && !stopped.get()) {
             proposals.add(running, entry);
         }
     }
@@ -244,6 +247,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         guard.declareLost(node);
     }
 
+    /** Whether this member would confirm a planned stop of the other. */
+    boolean knows(RatisLog other) {
+        var claim = new Lineage(Lineage.NOBODY, other.context.incarnations().present(), List.of());
+        return context.incarnations().lineage(0, Place.NOWHERE).confirms(other.context.node(), claim);
+    }
+
     private void keep() {
         try {
             while (!stopped.get()) {
@@ -296,13 +305,29 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         }
     }
 
+    /**
+     * Leaves the log at a planned stop, and notes that on disk, so that the next start needs only three of the other members.
+     * Without the note, as after {@link #close}, nothing is lost.
+     */
+    public void leave() {
+        try {
+            if (stopped.compareAndSet(false, true) && keeping.join(KEEPER_PATIENCE) && keeper.leave()) {
+                context.logger().info("Node {} has left the log in order", context.node());
+            }
+        } catch (IOException e) {
+            context.logger().warn("Cannot note that this member has stopped in order: {}", e.toString());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
     @Override
     public void close() {
         stopped.set(true);
         try (var _ = context.folder();
                 var _ = context.loop()) {
             if (!keeping.equals(Thread.currentThread())) {
-                keeping.join(Settings.CALL_TIMEOUT.multipliedBy(5));
+                keeping.join(KEEPER_PATIENCE);
             }
             gate.shut();
             keeper.close();

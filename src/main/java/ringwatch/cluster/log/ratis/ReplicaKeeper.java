@@ -3,6 +3,7 @@ package ringwatch.cluster.log.ratis;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.protocol.exceptions.RaftException;
@@ -101,10 +102,11 @@ final class ReplicaKeeper {
     private void listenAsSpare() throws IOException {
         if (asSpare == null) {
             var port = new Port(context, (from, frame) -> {
-                if (!(frame.message() instanceof Message.Ask
+                if (!(frame.message() instanceof Message.Ask ask
                         && context.hazards().hears(from))) {
                     throw new RaftException("This node has no seat");
                 }
+                context.incarnations().onAsked(from, ask.incarnation());
                 return CompletableFuture.completedFuture(new Message.Reported(GuardReport.ofSpare(context)));
             });
             asSpare = port;
@@ -128,6 +130,32 @@ final class ReplicaKeeper {
         if (running != null) {
             running.close();
         }
+    }
+
+    /** Once the steps have ended and nothing more is proposed. Closes too, and returns whether the disk says how it was left. */
+    boolean leave() throws IOException, InterruptedException {
+        var running = replica;
+        boolean counted = gate.counts();
+        gate.shut();
+        // What the loop had let in by now is then in the log.
+        var end = CompletableFuture.supplyAsync(
+                        () -> Optional.ofNullable(running).flatMap(Replica::lastIfOpen), context.loop())
+                .join();
+        if (running == null || !counted || end.isEmpty()) {
+            close();
+            return false;
+        }
+        var last = end.get();
+        for (var waiting = new Stopwatch();
+                running.log().getFlushIndex() < last.index() && !waiting.passed(Settings.CALL_TIMEOUT); ) {
+            Thread.sleep(LogLoop.TICK);
+        }
+        close();
+        if (running.log().getFlushIndex() > last.index()) {
+            return false;
+        }
+        context.incarnations().leave(running.info().getCurrentTerm(), last);
+        return true;
     }
 
     private void dropDamagedLogs(Replica running) throws IOException {

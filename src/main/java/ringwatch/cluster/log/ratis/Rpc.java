@@ -74,7 +74,7 @@ final class Rpc implements RaftServerRpc {
 
         @Override
         public RaftServerRpc newRaftServerRpc(RaftServer server) {
-            return new Rpc(context, self, gate, peers, new Inbox(context, gate, trimPoint, server));
+            return new Rpc(context, self, gate, peers, new Inbox(context, gate, peers, trimPoint, server));
         }
 
         @Override

@@ -16,7 +16,7 @@ final class Succession {
     /** A member whose own loop or disk has stood still this long cannot blame the leader. All may have stalled together. */
     private static final Duration HELD_UP = Duration.ofMillis(40);
 
-    /** All members are pinged this often, so that an election finds its connections made. */
+    /** All members are called this often, which also lets an election find its connections made. */
     private static final Duration ROUND = Duration.ofSeconds(1);
 
     private final Context context;
@@ -46,7 +46,7 @@ final class Succession {
         sinceTick.reset();
         if (sinceRound.passed(ROUND)) {
             sinceRound.reset();
-            others(replica).forEach(seat -> ping(peers.link(seat)));
+            others(replica).forEach(peers::callTheRoll);
         }
         long term = replica.info().getCurrentTerm();
         int leader = replica.leader();
@@ -57,10 +57,6 @@ final class Succession {
             // Ratis lets a member stand out of turn only if it holds an entry of the current term.
             replica.lastIfOpen().filter(last -> last.term() == term).ifPresent(last -> bid(replica, leader, last));
         }
-    }
-
-    private static void ping(Link link) {
-        var _ = link.call(new Message.Ping());
     }
 
     /** A process that ends closes its connections, and its machine then refuses new ones. */

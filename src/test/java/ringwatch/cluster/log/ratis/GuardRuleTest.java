@@ -91,7 +91,15 @@ class GuardRuleTest {
     @Test
     void aLogMustReachEachLandmarkByTermAndNotOnlyByIndex() {
         var healed = new GuardReport(
-                4, 0, Place.NOWHERE, SEATING, new Landmark(NEW, seats(0, 1, 2, 3, 4, 5)), false, false, false);
+                4,
+                0,
+                Place.NOWHERE,
+                SEATING,
+                new Landmark(NEW, seats(0, 1, 2, 3, 4, 5)),
+                Lineage.UNKNOWN,
+                false,
+                false,
+                false);
 
         assertThat(rule(GuardRule.NO_FENCE, started(1, OLD), started(2, OLD), started(3, OLD), healed))
                 .isEqualTo(new GuardRule.Outdated(List.of(4), List.of(5)));
@@ -112,15 +120,15 @@ class GuardRuleTest {
     }
 
     private static GuardReport started(int node, Place last) {
-        return new GuardReport(node, last.term(), last, SEATING, Landmark.NONE, false, false, false);
+        return new GuardReport(node, last.term(), last, SEATING, Landmark.NONE, Lineage.UNKNOWN, false, false, false);
     }
 
     private static GuardReport follower(int node, long term) {
-        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, false, true, false);
+        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, Lineage.UNKNOWN, false, true, false);
     }
 
     private static GuardReport leader(int node, long term) {
-        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, false, true, true);
+        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, Lineage.UNKNOWN, false, true, true);
     }
 
     private static List<Seat> seats(int... nodes) {

@@ -210,6 +210,15 @@ final class Members implements AutoCloseable {
                 .forEach(Members::join);
     }
 
+    /** A planned stop, where {@link #stop} is a kill. */
+    void shutDown(List<Integer> nodes) {
+        nodes.stream()
+                .map(node -> Thread.ofPlatform().start(log(node)::leave))
+                .toList()
+                .forEach(Members::join);
+        stop(nodes);
+    }
+
     /** Cuts every link between these nodes and the rest, both ways. */
     void cutOff(List<Integer> side) {
         var rest = FIVE.stream().filter(node -> !side.contains(node)).toList();
@@ -243,6 +252,7 @@ final class Members implements AutoCloseable {
     /** Keeps a copy of an idle member's folder as it is now. It may still be renaming a small file. */
     void photograph(int node) throws IOException {
         var copy = root.resolve("old-" + node);
+        FileUtils.deleteFully(copy);
         Files.walkFileTree(folder(node), new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) throws IOException {
