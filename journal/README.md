@@ -144,7 +144,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A cut of under a second hid a hang-up](bug-a-short-cut-hid-a-hang-up.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
 - [A cluster that started under load timed out hundreds of transfers](bug-a-start-under-load-timed-out.md)
-- [A start of all nodes waits for a dead member (open)](bug-a-start-waits-for-a-dead-member.md)
+- [A start of all nodes waits for a dead member (mended for planned stops)](bug-a-start-waits-for-a-dead-member.md)
 - [The chunks of a stopped import landed above the next import](bug-a-stopped-import-undid-the-next.md)
 - [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
 - [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)

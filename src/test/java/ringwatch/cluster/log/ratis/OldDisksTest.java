@@ -154,7 +154,7 @@ class OldDisksTest extends OnMembers {
 
     /** To the four, this is the same as two old disks and a late holder of an entry, where they must wait. */
     @Test
-    @KnownBug("After all members have stopped, the log waits for a dead one until it is declared lost")
+    @KnownBug("After all members were killed, the log waits for a dead one until it is declared lost")
     void fourMembersGoOnByThemselvesAfterAllHaveStopped() {
         members.stop(FIVE);
         var rest = List.of(b, c, d, e);
