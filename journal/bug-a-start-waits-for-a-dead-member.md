@@ -63,7 +63,8 @@ A member that was away while another restarted cannot confirm it, so those four 
 **Cost.** A planned stop takes about 1 s longer, in which Ratis closes. The ping that members exchange each second now returns the incarnation. Four disks that are all put back to one planned stop
 no longer wait for a fifth that knows more. That is beyond the two which are promised.
 
-**Tests.** `PlannedStopsTest`. Its four stories in which the members go on fail without the rule. MUTANTS
+**Tests.** `PlannedStopsTest`. Its four stories in which the members go on fail without the rule. In the others an event is on A alone. They elect a leader without it if a note is believed unconfirmed, if it is not
+compared with the log, or if a start does not delete it. One more fails if a member that has not passed leaves a note.
 On five real nodes under load, four were ready 18 s after `down`, and again after they were stopped one by one with the fifth still dead. With two folders put back they waited, and all 7,790 acknowledged transfers kept their rows.
 
 `OldDisksTest.fourMembersGoOnByThemselvesAfterAllHaveStopped` is the first run after a kill, and stays marked as expected to fail.
