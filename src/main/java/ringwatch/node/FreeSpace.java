@@ -17,7 +17,7 @@ final class FreeSpace {
     /** Further copies leave this part of the most room that the node has had, so that taking them makes it refuse nothing. */
     private static final int MARGIN_DIVISOR = 10;
 
-    /** The log comes first there. */
+    /** The log comes first there, and what it has already taken is part of its half. */
     private static final int LOG_ONLY_MARGIN_DIVISOR = 2;
 
     /** A copy that is called off gives its room back, and must not be begun again at once. */
@@ -42,7 +42,7 @@ final class FreeSpace {
     private final List<Watched> volumes = new ArrayList<>();
     private final Forecast memory;
     private final long[] mostRoomBytes;
-    private final int marginDivisor;
+    private final boolean onlyKeepsLog;
     private volatile long freeDiskBytes;
     private volatile boolean isTight;
     private volatile boolean takesCopies;
@@ -50,12 +50,12 @@ final class FreeSpace {
     private long nextTryNanos;
 
     FreeSpace(Machine machine, EdgeStore edges, boolean onlyKeepsLog, long nowNanos) {
-        marginDivisor = onlyKeepsLog ? LOG_ONLY_MARGIN_DIVISOR : MARGIN_DIVISOR;
+        this.onlyKeepsLog = onlyKeepsLog;
         nextTryNanos = nowNanos;
         this.machine = machine;
         this.edges = edges;
         volumes.add(new Watched(
-                machine.disk()::freeBytes,
+                machine.edgesVolume(),
                 () -> Volume.RESERVE_BYTES + edges.runBytes() / MERGE_RESERVE_DIVISOR,
                 nowNanos));
         machine.otherVolumes().forEach(other -> volumes.add(new Watched(other, () -> Volume.RESERVE_BYTES, nowNanos)));
@@ -76,11 +76,14 @@ final class FreeSpace {
     }
 
     private void lookAtMargins(long nowNanos) {
+        int marginDivisor = onlyKeepsLog ? LOG_ONLY_MARGIN_DIVISOR : MARGIN_DIVISOR;
         boolean tight = memory.freeBytes() < machine.edgeMemoryBytes() / marginDivisor;
         for (int i = 0; i < volumes.size(); i++) {
             long room = volumes.get(i).forecast.freeBytes();
             mostRoomBytes[i] = Math.max(mostRoomBytes[i], room);
-            tight |= room < Math.max(Volume.RESERVE_BYTES, mostRoomBytes[i] / marginDivisor);
+            tight |= room < Math.max(Volume.RESERVE_BYTES, mostRoomBytes[i] / MARGIN_DIVISOR);
+            long missing = mostRoomBytes[i] / marginDivisor - room;
+            tight = tight || (missing > 0 && missing > machine.log().storedBytes());
         }
         if (stoppedAFetch) {
             stoppedAFetch = false;

@@ -27,6 +27,10 @@ public interface Machine {
 
     FactStore facts();
 
+    default Volume edgesVolume() {
+        return disk()::freeBytes;
+    }
+
     /** Where the facts and the log lie, which need not be where the edges do. */
     List<Volume> otherVolumes();
 

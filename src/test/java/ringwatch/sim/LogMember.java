@@ -34,6 +34,9 @@ final class LogMember implements ReplicatedLog {
     /** The log's port is closed to it, so it cannot be given a seat. */
     boolean takesNoSeat;
 
+    /** What its entries are said to take on disk. */
+    long storedBytes;
+
     private boolean isRemembering;
 
     /** The seats that this process last asked for. */
@@ -53,6 +56,11 @@ final class LogMember implements ReplicatedLog {
     @Override
     public void onChange(Runnable listener) {
         this.listener = listener;
+    }
+
+    @Override
+    public long storedBytes() {
+        return storedBytes;
     }
 
     @Override

@@ -89,6 +89,69 @@ class RoomForCopiesTest {
     }
 
     @Test
+    void aLogThatALostNodeHasPinnedDoesNotKeepItsCopiesFromBeingLent() {
+        var hub = SimulatedCluster.withSeed(1, THREE_GRAPH_NODES);
+        for (var host : hub.hosts.subList(0, 5)) {
+            host.drive.freeBytesForLog = Drive.USUAL_FREE_BYTES / 3;
+            host.logMember.storedBytes = Drive.USUAL_FREE_BYTES - host.drive.freeBytesForLog;
+        }
+
+        hub.faults.kill(hub.hosts.get(7));
+
+        awaitLoan(hub);
+    }
+
+    /** It answers and takes checkpoints, so it is not gone. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGraphNodeWithNoRoomForItsOwnShardsDoesNotPinTheLog(boolean anotherDies) {
+        var hub = SimulatedCluster.withSeed(1, new Shape(9, 5, 8, ofMillis(500), ofSeconds(1)));
+        var ring = hub.openRing(6);
+        var small = hub.hosts.get(5);
+        awaitTrim(hub);
+        var start = hub.faults.emptyDisk(small);
+        small.drive.freeBytes = LITTLE_BYTES;
+        small.drive.awaitsRoom = true;
+        start.run();
+        if (anotherDies) {
+            hub.faults.kill(hub.hosts.get(8));
+        }
+        hub.runFor(ofSeconds(3));
+
+        awaitTrim(hub);
+        small.drive.mend();
+        hub.faults.healAll();
+        hub.save(List.of(ring.closingLeg()));
+        hub.healAndCheck();
+        assertThat(hub.alertsFor(ring.closingLeg())).hasSize(1);
+    }
+
+    /** An operator may count on a ready node's disk, and so lose the other two. */
+    @Test
+    void anEmptiedNodeWithLittleRoomIsNotReadyWhileAShardOfItsIsOnTwoDisks() {
+        var cluster = SimulatedCluster.withSeed(1, FIVE);
+        cluster.openRing(6);
+        awaitTrim(cluster);
+        var emptied = cluster.hosts.getFirst();
+        var own = cluster.witness.placement().shardsOf(emptied.id);
+        cluster.hosts.forEach(host -> host.drive.awaitsRoom = true);
+        cluster.faults.kill(cluster.hosts.getLast());
+        cluster.runUntil("shards move", () -> cluster.witness.placement().moving() > 0);
+
+        var start = cluster.faults.emptyDisk(emptied);
+        emptied.drive.freeBytes = LITTLE_BYTES;
+        start.run();
+        cluster.runFor(ofSeconds(8));
+        emptied.drive.awaitsRoom = false;
+        cluster.runUntil("it is ready", emptied::isReady);
+
+        assertThat(emptied.status().orElseThrow().durableShards())
+                .contains(own.stream().toArray());
+        cluster.hosts.forEach(host -> host.drive.mend());
+        cluster.healAndCheck();
+    }
+
+    @Test
     void aGraphNodeHasNotLeftWhileItsCopiesAreOnlyLent() {
         var hub = SimulatedCluster.withSeed(1, THREE_GRAPH_NODES.withLatecomers(1));
         var operator = new Operator(hub);
@@ -182,6 +245,11 @@ class RoomForCopiesTest {
             most = Math.max(most, drive.disk.list().size());
         }
         assertThat(most).isBetween(files + 1, files + 2);
+    }
+
+    private static void awaitTrim(SimulatedCluster cluster) {
+        long lastSeen = cluster.log.lastIndex();
+        cluster.runUntil("the log is trimmed", () -> cluster.witness.trimmedThrough > lastSeen);
     }
 
     private static void awaitLoan(SimulatedCluster hub) {

@@ -6,7 +6,7 @@ import ringwatch.base.model.Member;
 
 /**
  * One node's view of the log. Every node has one, and it is idle on a node without a seat. Entries are opaque. Any
- * thread may call, and only {@link #read} may wait for a disk.
+ * thread may call, and only {@link #read} and {@link #storedBytes} may wait for a disk.
  */
 public interface ReplicatedLog {
     int NOBODY = -1;
@@ -76,6 +76,11 @@ public interface ReplicatedLog {
     /** Rises for as long as this member's own disk takes what is committed. Only its changes mean anything. */
     default OptionalLong progress() {
         return OptionalLong.empty();
+    }
+
+    /** What this member's entries take on disk, and a trim can give back. */
+    default long storedBytes() {
+        return 0;
     }
 
     /** Whether a restart would lose nothing that {@link #remember} was told. */

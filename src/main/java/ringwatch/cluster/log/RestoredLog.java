@@ -78,6 +78,11 @@ public final class RestoredLog implements ReplicatedLog {
     }
 
     @Override
+    public long storedBytes() {
+        return beneath.storedBytes();
+    }
+
+    @Override
     public void shutOut(List<Integer> left) {
         beneath.shutOut(left);
     }

@@ -43,6 +43,7 @@ public final class PlacementController {
     private final long rebuildAfterNanos;
     private final Map<Integer, Long> logBytesWhenHeard = new HashMap<>();
     private final Map<Integer, Long> logStillSinceNanos = new HashMap<>();
+    private final Map<Integer, Moment> lastUp = new HashMap<>();
     private final Set<Integer> declaredLost = ConcurrentHashMap.newKeySet();
     private final Standstills standstills;
     private final SeatOffers offers = new SeatOffers();
@@ -50,6 +51,8 @@ public final class PlacementController {
     private long logBytes;
     private long proposedVersion;
     private int roundsLed;
+
+    private record Moment(long nanos, long logBytes) {}
 
     public PlacementController(
             Loop loop,
@@ -93,6 +96,10 @@ public final class PlacementController {
         presence.statuses().forEach(status -> declaredLost.remove(status.id()));
         presence.statuses().forEach(status -> logBytesWhenHeard.put(status.id(), logBytes));
         presence.statuses().forEach(this::noteItsLog);
+        var now = new Moment(loop.nowNanos(), logBytes);
+        for (var member : ledger.placement().members()) {
+            lastUp.merge(member.id(), now, (last, _) -> nodes.isUp(member.id()) ? now : last);
+        }
         roundsLed = leads.getAsBoolean() ? roundsLed + 1 : 0;
         // A leader that moved its own seat away would leave the log without one until the next election.
         if (roundsLed <= ROUNDS_TO_SETTLE || handOver.isOwed()) {
@@ -167,6 +174,22 @@ public final class PlacementController {
         @Override
         public boolean isUp(int node) {
             return presence.isUp(node) && !standsStill(node);
+        }
+
+        @Override
+        public boolean isOverdue(int node) {
+            var last = lastUp.get(node);
+            return last != null
+                    && (loop.nowNanos() - last.nanos > rebuildAfterNanos
+                            || logBytes - last.logBytes > MAX_PINNED_BYTES);
+        }
+
+        @Override
+        public boolean mayHold(int node, int shard) {
+            return presence.lastStatus(node)
+                    .map(status ->
+                            has(status.durableShards(), shard) && status.checkpointIndex() >= ledger.trimmedThrough())
+                    .orElse(true);
         }
 
         @Override

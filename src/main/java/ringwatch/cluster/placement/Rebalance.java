@@ -27,9 +27,15 @@ final class Rebalance {
 
         boolean isUp(int node);
 
+        /** It has not been up for as long as a node that is away is waited for, though it may answer. */
+        boolean isOverdue(int node);
+
         boolean takesCopies(int node);
 
         boolean hasOnDisk(int node, int shard);
+
+        /** By its last word, if any, its disk and the log give the whole shard. */
+        boolean mayHold(int node, int shard);
 
         /** It has just said so, which is more than not being known to have it. */
         boolean lacks(int node, int shard);
@@ -118,7 +124,7 @@ final class Rebalance {
             long otherGraphNodes = nodes.stream()
                     .filter(other -> other != node && !isLogOnly(other))
                     .count();
-            if (otherGraphNodes >= COPIES && !state.takesCopies(node) && state.lacks(node, shard)) {
+            if (otherGraphNodes >= COPIES && hasNoRoomFor(node, shard) && canDoWithout(node, shard)) {
                 staying(nodes).forEach(other -> count(other, -1));
                 nodes.removeAll(List.of(node));
                 staying(nodes).forEach(other -> count(other, 1));
@@ -126,10 +132,27 @@ final class Rebalance {
         }
     }
 
+    private boolean hasNoRoomFor(int node, int shard) {
+        return !state.takesCopies(node) && state.lacks(node, shard);
+    }
+
+    /** A node that is up lacks only what it was newly given. Any other may have lost a copy that a trim relied on. */
+    private boolean canDoWithout(int node, int shard) {
+        long others = copies.get(shard).stream()
+                .filter(other -> other != node && state.mayHold(other, shard))
+                .count();
+        return isUp.test(node) || others >= COPIES;
+    }
+
+    /** Such a node would pin the log for good, and never get ready. */
+    private boolean hasGivenUp(int node, int shard) {
+        return state.isOverdue(node) && hasNoRoomFor(node, shard);
+    }
+
     private void replaceGoneAndLent(int shard) {
         var nodes = copies.get(shard);
         for (int node : staying(nodes)) {
-            if (isGone.test(node) || isLogOnly(node)) {
+            if (isGone.test(node) || isLogOnly(node) || hasGivenUp(node, shard)) {
                 taker(current.holders(), shard, node)
                         .or(() -> mustLend(shard, node) ? taker(logOnly(), shard, node) : Optional.empty())
                         .ifPresent(other -> move(nodes, node, other));
@@ -151,8 +174,9 @@ final class Rebalance {
     private boolean mustLend(int shard, int from) {
         var nodes = copies.get(shard);
         boolean isOneOnItsWay = current.holders().stream()
-                .anyMatch(other -> !staying(nodes).contains(other) && !isGone.test(other) && !isUp.test(other));
-        return (isLogOnly(from) ? isGone.test(from) : state.isGone(from))
+                .filter(other -> !staying(nodes).contains(other))
+                .anyMatch(other -> !isGone.test(other) && !isUp.test(other) && !state.isOverdue(other));
+        return ((isLogOnly(from) ? isGone.test(from) : state.isGone(from)) || hasGivenUp(from, shard))
                 && !isOneOnItsWay
                 && nodes.stream().anyMatch(source -> isUp.test(source) && state.hasOnDisk(source, shard));
     }

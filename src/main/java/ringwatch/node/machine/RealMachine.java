@@ -52,6 +52,7 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     private final FolderDisk disk;
     private final RocksFactStore facts;
+    private final Volume edgesVolume;
     private final List<Volume> otherVolumes;
     private final Transport transport;
     private final BooleanSupplier awaitsRoom;
@@ -72,7 +73,14 @@ public final class RealMachine implements Machine, AutoCloseable {
         this.log = log;
         disk = new FolderDisk(new GraphFolder(graph).edges(), EDGE_BYTES);
         facts = GraphFiles.openFacts(new GraphFolder(graph), FACT_BYTES);
-        otherVolumes = List.of(Volume.of(new GraphFolder(graph).facts()), logVolume);
+        var ofFacts = Volume.of(new GraphFolder(graph).facts());
+        edgesVolume = lessWhatIsOwed(Volume.of(new GraphFolder(graph).edges()), ofFacts, facts);
+        otherVolumes = List.of(lessWhatIsOwed(ofFacts, ofFacts, facts), lessWhatIsOwed(logVolume, ofFacts, facts));
+    }
+
+    /** The facts take their room long after they were let in, and then more at once than the reserve holds. */
+    static Volume lessWhatIsOwed(Volume volume, Volume ofFacts, RocksFactStore facts) {
+        return volume.equals(ofFacts) ? () -> Math.max(0, volume.freeBytes() - facts.owedBytes()) : volume;
     }
 
     @Override
@@ -104,6 +112,11 @@ public final class RealMachine implements Machine, AutoCloseable {
     @Override
     public FactStore facts() {
         return facts;
+    }
+
+    @Override
+    public Volume edgesVolume() {
+        return edgesVolume;
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -70,6 +71,18 @@ final class Database implements AutoCloseable {
             db.flush(options, families);
         }
         mark.raise(sequence);
+    }
+
+    long unflushedBytes() throws RocksDBException {
+        return db.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables");
+    }
+
+    /** The files of level 0. A compaction writes them all anew before it deletes any. */
+    long unmergedBytes() {
+        return db.getLiveFilesMetaData().stream()
+                .filter(file -> file.level() == 0)
+                .mapToLong(LiveFileMetaData::size)
+                .sum();
     }
 
     void step(Step step) {

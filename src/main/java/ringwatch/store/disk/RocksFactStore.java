@@ -35,11 +35,15 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     private final ExecutorService sorter = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("sort").daemon().factory());
 
+    /** As of the last flush, since it takes a look at every file. */
+    private volatile long unmergedBytes;
+
     private RocksFactStore(Database database, long memoryBytes) {
         this.database = database;
         Executor background = task -> sorter.execute(() -> database.ifOpen(task));
         deletions = new Deletions(database);
         tables = new StoredTables(database, deletions, memoryBytes, background);
+        unmergedBytes = database.call(database::unmergedBytes);
     }
 
     /**
@@ -88,7 +92,13 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
             for (int shard : dropped) {
                 deletions.reclaim(shard);
             }
+            unmergedBytes = database.unmergedBytes();
         });
+    }
+
+    /** About how much more room the facts that it has already taken will need, for their flush and their first compaction. */
+    public long owedBytes() {
+        return database.call(database::unflushedBytes) + unmergedBytes;
     }
 
     @Override

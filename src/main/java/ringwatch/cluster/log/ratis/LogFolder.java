@@ -1,5 +1,6 @@
 package ringwatch.cluster.log.ratis;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
 import ringwatch.base.files.Volume;
@@ -86,6 +88,14 @@ final class LogFolder implements AutoCloseable {
 
     boolean holdsLog() throws IOException {
         return !list(group).isEmpty();
+    }
+
+    /** A file that is trimmed meanwhile counts as empty. */
+    long segmentBytes() {
+        return Stream.ofNullable(segments().toFile().listFiles())
+                .flatMap(Stream::of)
+                .mapToLong(File::length)
+                .sum();
     }
 
     /** After a crash Ratis takes all that it can read for durable, though the last of it may only be in memory. */

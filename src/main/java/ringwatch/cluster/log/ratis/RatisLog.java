@@ -213,6 +213,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
+    public long storedBytes() {
+        return context.folder().segmentBytes();
+    }
+
+    @Override
     public void shutOut(List<Integer> left) {
         context.tls().ifPresent(tls -> tls.shutOut(left));
     }
