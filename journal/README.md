@@ -144,6 +144,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A cut of under a second hid a hang-up](bug-a-short-cut-hid-a-hang-up.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
 - [A cluster that started under load timed out hundreds of transfers](bug-a-start-under-load-timed-out.md)
+- [Six ways in which a node's room was misjudged](bug-room-was-misjudged.md)
 - [A start of all nodes waits for a dead member (mended for planned stops)](bug-a-start-waits-for-a-dead-member.md)
 - [The chunks of a stopped import landed above the next import](bug-a-stopped-import-undid-the-next.md)
 - [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)

@@ -44,6 +44,28 @@ A connection that has had 16 MiB of files gets 503 for more.
 **Tests.** `StrangersTest`: `aStrangerIsNotServedFilesWithoutEnd`, and the three after it.
 The first queue took its clock from the finish of the last reply. On real nodes a health check then waited a whole round, 0.34 s behind 30 connections.
 
-**Cost.** One HTTP thread answers about 2,000 health checks a second, and serves the whole console about ten times a second. A bank that went on sending with a revoked token, on 600 connections, slowed `/metrics` from 0.05 s to 2 s and `/readyz` to 0.19 s, in one run. Handshakes and the parsing of requests are not paced, and what a flood of those costs was not measured.
+**Cost.** One HTTP thread answers about 2,000 health checks a second, and serves the whole console about ten times a second. A bank that went on sending with a revoked token, on 600 connections, slowed `/metrics` from 0.05 s to 2 s and `/readyz` to 0.19 s, in one run.
 
-**Not covered.** TLS handshakes and the reading of requests come before any token can be seen, so a caller that keeps dialling, or cancels what it asks, still takes time. One that holds a good token can fill the limit on connections.
+## Nor were their handshakes
+
+**Found by** an independent tester (a model) of the fix above, in the code. A developer (a model) measured it on five real nodes, with 500 connections that each sent a TLS hello, hung up and dialled again.
+
+**Cause.** Every accepted connection went at once to the thread that serves the banks.
+
+**Fix.** `Doorway` lets in 2,000 strangers a second on each port. The others wait unread in a `Lobby`, where their addresses take turns. A caller that shows who it is does not count.
+
+| One run each, on a busy machine | Before | After |
+| --- | --- | --- |
+| Handshakes a second, and the cores that they took | 6,900, 0.9 | 2,000, 0.5 |
+| A bank's median without the flood | 37 and 42 ms | 60 and 43 ms |
+| With it | 89 and 93 ms | 72 and 58 ms |
+| A new connection from another address | 127 ms | 21 ms |
+| One from the flood's address | 187 ms | 259 ms |
+
+A flood of the two ports between nodes took up to 0.9 cores too, and hardly slowed the bank. Pacing in the kernel's backlog would be simpler, but one script could then keep every new connection out.
+
+**Tests.** `DoorwayTest.aFloodOfStrangersIsLetInAtAPace`, and the two after it.
+
+**Cost.** Behind a proxy that passes TLS through, a flood above the pace delays or drops the banks' new connections sooner than before.
+
+**Not covered.** Accepting and closing a connection, and reading a request that is then cancelled, still take unpaced time. A caller that holds a good token can fill the limit on connections.

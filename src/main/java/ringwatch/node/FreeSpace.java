@@ -17,7 +17,7 @@ final class FreeSpace {
     /** Further copies leave this part of the most room that the node has had, so that taking them makes it refuse nothing. */
     private static final int MARGIN_DIVISOR = 10;
 
-    /** The log comes first there, and what it has already taken is part of its half. */
+    /** The log comes first there. */
     private static final int LOG_ONLY_MARGIN_DIVISOR = 2;
 
     /** A copy that is called off gives its room back, and must not be begun again at once. */
@@ -81,9 +81,10 @@ final class FreeSpace {
         for (int i = 0; i < volumes.size(); i++) {
             long room = volumes.get(i).forecast.freeBytes();
             mostRoomBytes[i] = Math.max(mostRoomBytes[i], room);
-            tight |= room < Math.max(Volume.RESERVE_BYTES, mostRoomBytes[i] / MARGIN_DIVISOR);
-            long missing = mostRoomBytes[i] / marginDivisor - room;
-            tight = tight || (missing > 0 && missing > machine.log().storedBytes());
+            long margin = Math.max(Volume.RESERVE_BYTES, mostRoomBytes[i] / marginDivisor);
+            tight = tight
+                    || room <= mostRoomBytes[i] / MARGIN_DIVISOR
+                    || (room < margin && !isWorthATrim(room, margin));
         }
         if (stoppedAFetch) {
             stoppedAFetch = false;
@@ -92,6 +93,11 @@ final class FreeSpace {
         }
         isTight = tight;
         takesCopies = !tight && nowNanos - nextTryNanos >= 0;
+    }
+
+    /** A lost copy pins the log. The trim that follows its rebuild would give the margin back, or at least double the room. */
+    private boolean isWorthATrim(long room, long margin) {
+        return machine.log().storedBytes() >= Math.min(margin - room, room);
     }
 
     boolean takesCopies() {

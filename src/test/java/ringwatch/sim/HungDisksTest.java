@@ -81,6 +81,31 @@ class HungDisksTest {
         assertThat(cluster.witness.trimmedThrough).isGreaterThan(pinned);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatHasBeenDeadForAMinuteOrWhoseLogHangsToo(boolean isDead) {
+        var cluster = SimulatedCluster.withSeed(1, new Shape(5, 0, 8, ofSeconds(30), ofMinutes(10)));
+        var lost = cluster.followers().getFirst();
+        cluster.runFor(ofSeconds(30));
+
+        if (isDead) {
+            cluster.faults.kill(lost);
+        } else {
+            cluster.faults.hangUpkeep(lost);
+            cluster.faults.hangLog(lost);
+        }
+        cluster.runFor(ofSeconds(2));
+        cluster.flood(200, ofSeconds(10));
+        cluster.runFor(ofSeconds(11));
+        cluster.leader().drive.freeBytes = 1 << 18;
+        cluster.runFor(ofSeconds(40));
+        assertThat(cluster.witness.placement().moving()).isZero();
+        assertThat(cluster.witness.placement().shardsOf(lost.id).isEmpty()).isFalse();
+
+        cluster.runFor(ofSeconds(15));
+        assertThat(cluster.witness.placement().shardsOf(lost.id).cardinality()).isLessThan(4);
+    }
+
     @Test
     void anOutageOfTheLogSinglesOutNobody() {
         var cluster = SimulatedCluster.withSeed(1, new Shape(9, 3, 8, ofSeconds(30), ofMinutes(10)));

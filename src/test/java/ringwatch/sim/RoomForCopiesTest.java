@@ -108,7 +108,7 @@ class RoomForCopiesTest {
         var hub = SimulatedCluster.withSeed(1, new Shape(9, 5, 8, ofMillis(500), ofSeconds(1)));
         var ring = hub.openRing(6);
         var small = hub.hosts.get(5);
-        awaitTrim(hub);
+        hub.awaitTrim();
         var start = hub.faults.emptyDisk(small);
         small.drive.freeBytes = LITTLE_BYTES;
         small.drive.awaitsRoom = true;
@@ -118,7 +118,7 @@ class RoomForCopiesTest {
         }
         hub.runFor(ofSeconds(3));
 
-        awaitTrim(hub);
+        hub.awaitTrim();
         small.drive.mend();
         hub.faults.healAll();
         hub.save(List.of(ring.closingLeg()));
@@ -131,7 +131,7 @@ class RoomForCopiesTest {
     void anEmptiedNodeWithLittleRoomIsNotReadyWhileAShardOfItsIsOnTwoDisks() {
         var cluster = SimulatedCluster.withSeed(1, FIVE);
         cluster.openRing(6);
-        awaitTrim(cluster);
+        cluster.awaitTrim();
         var emptied = cluster.hosts.getFirst();
         var own = cluster.witness.placement().shardsOf(emptied.id);
         cluster.hosts.forEach(host -> host.drive.awaitsRoom = true);
@@ -186,6 +186,27 @@ class RoomForCopiesTest {
                 "they are rebuilt",
                 () -> cluster.witness.placement().shardsOf(4).isEmpty());
         cluster.healAndCheck();
+    }
+
+    /** Waiting would use up more of the room than the copies can. */
+    @Test
+    void smallDisksTakeCopiesOnceThePinnedLogIsLargerThanWhatIsLeft() {
+        var cluster = SimulatedCluster.withSeed(1, FIVE);
+        for (var host : cluster.hosts) {
+            var start = cluster.faults.kill(host);
+            host.drive.freeBytes = LITTLE_BYTES;
+            start.run();
+            cluster.runUntil("it is ready", host::isReady);
+        }
+        cluster.faults.kill(cluster.hosts.getLast());
+        cluster.runFor(ofSeconds(8));
+        assertThat(cluster.witness.placement().shardsOf(4).isEmpty()).isFalse();
+
+        cluster.hosts.forEach(host -> host.logMember.storedBytes = LITTLE_BYTES - Volume.RESERVE_BYTES);
+
+        cluster.runUntil(
+                "they are rebuilt",
+                () -> cluster.witness.placement().shardsOf(4).isEmpty());
     }
 
     @Test
@@ -245,11 +266,6 @@ class RoomForCopiesTest {
             most = Math.max(most, drive.disk.list().size());
         }
         assertThat(most).isBetween(files + 1, files + 2);
-    }
-
-    private static void awaitTrim(SimulatedCluster cluster) {
-        long lastSeen = cluster.log.lastIndex();
-        cluster.runUntil("the log is trimmed", () -> cluster.witness.trimmedThrough > lastSeen);
     }
 
     private static void awaitLoan(SimulatedCluster hub) {

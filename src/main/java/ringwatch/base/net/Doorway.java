@@ -26,7 +26,7 @@ public final class Doorway extends ChannelInboundHandlerAdapter {
     /** Those that were told to go hold a file until their own thread closes them. With so many, callers wait in the kernel. */
     private static final int MOST_LEAVING = 16;
 
-    /** Their handshakes take about a quarter of a core. A caller that shows who it is does not count. */
+    /** Their handshakes take up to half a core. A caller that shows who it is does not count. */
     private static final int STRANGERS_PER_SECOND = 2000;
 
     private static final int STRANGERS_AT_ONCE = 64;

@@ -34,6 +34,9 @@ public final class PlacementController {
     /** A node that is away pins the log. When this much has piled up behind it, it is not waited for any longer. */
     private static final long MAX_PINNED_BYTES = 2L << 30;
 
+    /** However little room the others have, a node gets this long to come back. */
+    private static final long RESTART_NANOS = Nanos.seconds(60);
+
     private final Loop loop;
     private final Ledger ledger;
     private final Presence presence;
@@ -164,11 +167,20 @@ public final class PlacementController {
     private final class Heard implements Rebalance.Nodes {
         @Override
         public boolean isGone(int node) {
+            var logStillSince = logStillSinceNanos.get(node);
             return declaredLost.contains(node)
                     || standstills.isOverdue(node)
-                    || loop.nowNanos() - logStillSinceNanos.getOrDefault(node, loop.nowNanos()) > rebuildAfterNanos
-                    || presence.awayNanos(node) > rebuildAfterNanos
-                    || logBytes - logBytesWhenHeard.computeIfAbsent(node, _ -> logBytes) > MAX_PINNED_BYTES;
+                    || (logStillSince != null
+                            && (loop.nowNanos() - logStillSince > rebuildAfterNanos || standstills.presses(node)))
+                    || isTooLong(
+                            presence.awayNanos(node),
+                            logBytes - logBytesWhenHeard.computeIfAbsent(node, _ -> logBytes));
+        }
+
+        private boolean isTooLong(long nanos, long pinnedBytes) {
+            return nanos > rebuildAfterNanos
+                    || pinnedBytes > MAX_PINNED_BYTES
+                    || (nanos > RESTART_NANOS && Standstills.presses(pinnedBytes, presence.statuses()));
         }
 
         @Override
@@ -179,9 +191,7 @@ public final class PlacementController {
         @Override
         public boolean isOverdue(int node) {
             var last = lastUp.get(node);
-            return last != null
-                    && (loop.nowNanos() - last.nanos > rebuildAfterNanos
-                            || logBytes - last.logBytes > MAX_PINNED_BYTES);
+            return last != null && isTooLong(loop.nowNanos() - last.nanos, logBytes - last.logBytes);
         }
 
         @Override

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import ringwatch.cluster.mesh.NodeStatus;
 
 /**
@@ -32,6 +33,7 @@ final class Standstills {
         /** For each other node, the checkpoints that it took while this one answered. */
         final Map<Integer, Integer> missed = new HashMap<>();
 
+        boolean presses;
         boolean standsStill;
         boolean isOverdue;
 
@@ -65,17 +67,27 @@ final class Standstills {
             var wait = waits.computeIfAbsent(status.id(), _ -> new Wait(nowNanos, logBytes));
             var others =
                     heard.stream().filter(other -> other.id() != status.id()).toList();
-            long room =
-                    others.stream().mapToLong(NodeStatus::freeDiskBytes).min().orElse(Long.MAX_VALUE);
             long pinnedBytes = logBytes - wait.logBytes;
-            boolean isPressed = pinnedBytes > room / ROOM_DIVISOR;
+            boolean isPressed = presses(pinnedBytes, others.stream());
             long waitedNanos = nowNanos - wait.sinceNanos;
             int missed = missedOfMost(wait, others, holdsShards);
             wait.standsStill |=
                     isPressed ? missed >= MISSED_IF_PRESSED : missed >= MISSED && waitedNanos >= PATIENCE_NANOS;
+            wait.presses = isPressed;
             wait.isOverdue |=
                     wait.standsStill && (isPressed || pinnedBytes > maxPinnedBytes || waitedNanos > rebuildAfterNanos);
         }
+    }
+
+    /** Whether so much log behind a node threatens to fill another's disk. */
+    static boolean presses(long pinnedBytes, Stream<NodeStatus> others) {
+        return others.anyMatch(other -> pinnedBytes > other.freeDiskBytes() / ROOM_DIVISOR);
+    }
+
+    /** Whether the log since the last checkpoint of a node that answers does. */
+    boolean presses(int node) {
+        var wait = waits.get(node);
+        return wait != null && wait.presses;
     }
 
     /** Holds until the node's next checkpoint. */

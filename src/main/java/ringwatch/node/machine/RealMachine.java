@@ -30,6 +30,8 @@ public final class RealMachine implements Machine, AutoCloseable {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
     private static final long FACT_BYTES = HEAP_BYTES / 4;
 
+    private static final long RESERVED_FOR_FACTS_BYTES = Volume.RESERVE_BYTES / 4;
+
     /** However small its share of the machine, a node takes so many edges before it refuses. */
     private static final long LEAST_EDGE_BYTES = 256 << 20;
 
@@ -80,7 +82,10 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     /** The facts take their room long after they were let in, and then more at once than the reserve holds. */
     static Volume lessWhatIsOwed(Volume volume, Volume ofFacts, RocksFactStore facts) {
-        return volume.equals(ofFacts) ? () -> Math.max(0, volume.freeBytes() - facts.owedBytes()) : volume;
+        if (!volume.equals(ofFacts)) {
+            return volume;
+        }
+        return () -> Math.max(0, volume.freeBytes() - Math.max(0, facts.owedBytes() - RESERVED_FOR_FACTS_BYTES));
     }
 
     @Override

@@ -27,7 +27,7 @@ class FactsVolumeTest {
         var random = new SplittableRandom(1);
         try (var facts = RocksFactStore.open(folder, 1L << 30)) {
             var watched = RealMachine.lessWhatIsOwed(volume, volume, facts);
-            for (int number = 0; number < 40_000; number++) {
+            for (int number = 0; number < 150_000; number++) {
                 var value = new byte[1000];
                 random.nextBytes(value);
                 facts.write(List.of(new Fact(3, Table.ROWS, FactKey.of(number), value)));
@@ -36,9 +36,9 @@ class FactsVolumeTest {
 
             facts.flush();
 
-            assertThat(usedBytes()).isGreaterThan(40_000_000);
-            assertThat(seenBefore).isLessThan(volume.freeBytes() + Volume.RESERVE_BYTES / 64);
-            assertThat(watched.freeBytes()).as("with room to merge").isLessThan(volume.freeBytes() - 40_000_000);
+            assertThat(usedBytes()).isGreaterThan(150_000_000);
+            assertThat(seenBefore).isLessThan(volume.freeBytes() + Volume.RESERVE_BYTES / 3);
+            assertThat(watched.freeBytes()).as("with room to merge").isLessThan(volume.freeBytes() - 80_000_000);
         }
     }
 
