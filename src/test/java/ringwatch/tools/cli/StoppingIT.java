@@ -26,11 +26,13 @@ class StoppingIT {
             var log = new LocalNodes(cluster.folder(), new PrintWriter(Writer.nullWriter())).logFile(leader);
             assertThat(log).content().contains("passes the lead", "has stopped");
 
-            // A member that starts must hear from all the others, or from three that are running already.
+            // A member that was killed must hear from all the others, or from three that are running already.
             assertThat(cluster.run("nodes lost", (leader + 1) % 5).err()).contains("still running");
-            cluster.run("down").succeeded();
             var left =
                     IntStream.range(0, 5).filter(node -> node != leader).boxed().toList();
+            for (int node : left) {
+                cluster.kill(node);
+            }
             for (int node : left) {
                 cluster.start(node);
             }
@@ -42,6 +44,15 @@ class StoppingIT {
                                     .endsWith("[" + leader + "]")));
             cluster.run("nodes lost", leader).succeeded();
 
+            for (int node : left) {
+                cluster.awaitReady(node);
+            }
+
+            // The operator's word has ended with those processes, and after a planned stop it is not needed.
+            cluster.run("down").succeeded();
+            for (int node : left) {
+                cluster.start(node);
+            }
             for (int node : left) {
                 cluster.awaitReady(node);
             }
