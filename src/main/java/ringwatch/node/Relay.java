@@ -126,9 +126,7 @@ final class Relay implements Follower.Listener {
             parts.dispatcher.tick();
             parts.recorder.tick();
             parts.takeover.tick(parts.front.nowNanos());
-            if (!parts.upgrade.isSearching()) {
-                parts.checkpointer.tick(ledger);
-            }
+            parts.checkpointer.tick(ledger);
         }
     }
 }

@@ -52,14 +52,8 @@ public final class Upgrade {
         var loop = loops.apply("upgrade");
         work = new Work(loop, new NameSearch(loop, mesh, node.ledger, stores, disk));
         searching = work.search.findings().stage() != Stage.DONE;
-    }
-
-    /**
-     * From any thread. No checkpoint may be taken meanwhile: after a crash, a shard that was fetched from an upgraded copy
-     * would pass for one that never had old names.
-     */
-    public boolean isSearching() {
-        return searching;
+        // After a crash, a shard that was fetched from an upgraded copy would pass for one that never had old names.
+        node.checkpointer.leaveOutFetchedShardsWhile(() -> searching);
     }
 
     /** On the front loop, once the ledger has caught up with the log. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
@@ -70,6 +71,7 @@ public final class Checkpointer {
     private long liveNanos;
     private long startedNanos;
     private Runnable alsoSave = () -> {};
+    private BooleanSupplier leavesOutFetched = () -> false;
 
     public Checkpointer(
             Checkpoint last,
@@ -100,6 +102,11 @@ public final class Checkpointer {
     /** Before the start. It runs on the upkeep loop, when the writer has passed a checkpoint that is not yet on disk. */
     public void alsoSave(Runnable save) {
         alsoSave = save;
+    }
+
+    /** Before the start. A shard that is left out is fetched again after a crash. */
+    public void leaveOutFetchedShardsWhile(BooleanSupplier condition) {
+        leavesOutFetched = condition;
     }
 
     /** From any thread. */
@@ -181,7 +188,7 @@ public final class Checkpointer {
 
     private void freeze(LedgerState state) {
         var sealing = stores.edges().freeze();
-        int[] whole = holdings.onFreeze();
+        int[] whole = holdings.onFreeze(leavesOutFetched.getAsBoolean());
         queue.waitWhile(() -> stores.edges().recentBytes() >= MAX_RECENT_BYTES);
         loops.upkeep().execute(() -> unhurried(() -> store(new Checkpoint(cluster, state, sealing.get(), whole))));
     }

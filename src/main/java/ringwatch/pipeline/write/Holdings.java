@@ -64,10 +64,10 @@ final class Holdings {
         anyFetched = true;
     }
 
-    int[] onFreeze() {
+    int[] onFreeze(boolean leavesOutFetched) {
         sealing.clear();
-        sealing.or(whole);
-        return whole.stream().toArray();
+        sealing.or(leavesOutFetched ? wholeAndNotFetched() : whole);
+        return sealing.stream().toArray();
     }
 
     void onCheckpointed() {
