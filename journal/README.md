@@ -125,6 +125,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [An election on a full disk cost a member its whole log](bug-a-full-disk-emptied-the-log.md)
 - [`init` took host names that no node could call](bug-a-host-that-no-node-could-call.md)
 - [A change that got 504 was saved however late, and undid newer ones](bug-a-late-copy-undid-newer-changes.md)
+- [A node that was behind at an upgrade ran out of heap at every start](bug-a-late-node-ran-out-of-heap.md)
 - [Under a retention, a leg of confirmed fraud outlived its alert and could be released](bug-a-leg-outlived-its-confirmed-alert.md)
 - [A log that could not be read was deleted, and so was the copy of a damaged one](bug-a-log-that-was-out-of-reach-was-deleted.md)
 - [Under `ring_skips_exempt`, a search started again for each exempt account](bug-a-new-start-for-each-exempt-account.md)
@@ -133,6 +134,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A payroll run whose payments share one time stalled everybody's checks](bug-a-payroll-run-at-one-instant.md)
 - [A position from before a restore guarded nothing](bug-a-position-from-before-a-restore.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)
+- [A release that met a retention's cutoff paid a leg of confirmed fraud](bug-a-release-slipped-past-a-cutoff.md)
 - [A closing that was sent again without `alerts_through` counted twice, or got 409](bug-a-resent-closing-counted-twice.md)
 - [The resend of a saved `unflag_mule` got 404](bug-a-resent-unflag-got-404.md)
 - [A restore brought back revoked tokens, and did not say so](bug-a-restore-revived-tokens-unsaid.md)

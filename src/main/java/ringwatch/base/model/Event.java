@@ -55,6 +55,9 @@ public sealed interface Event {
 
         /** Likewise, but only a confirmation of fraud changes it. */
         public static final Name ANY_CONFIRMATION = Name.of("any confirmation");
+
+        /** Among the names, it asks that no transfer which the events act on is forgotten by then. */
+        public static final Name KEPT_TRANSFER = Name.of("kept transfer");
     }
 
     /** Never saved. Only the ledger's state holds it, for what a recent batch set. The state's format has no other room for that. */

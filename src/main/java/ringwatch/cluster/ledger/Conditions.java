@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
@@ -25,12 +26,14 @@ final class Conditions {
     }
 
     /** Takes a batch's events before they are saved, and overwrites those whose condition fails with copies of it. */
-    void rule(long firstPosition, List<Event> events) {
+    void rule(long firstPosition, List<Event> events, Cutoff cutoff) {
         for (int i = 0; i < events.size(); i++) {
-            if (events.get(i) instanceof Event.Condition condition && !holds(condition)) {
-                int end = Math.min(events.size(), i + 1 + condition.events());
-                Collections.fill(events.subList(i, end), condition);
-                i = end - 1;
+            if (events.get(i) instanceof Event.Condition condition) {
+                var covered = events.subList(i, Math.min(events.size(), i + 1 + condition.events()));
+                if (!holds(condition) || actsOnForgotten(condition, covered, cutoff)) {
+                    Collections.fill(covered, condition);
+                    i += covered.size() - 1;
+                }
             } else {
                 note(firstPosition + i, events.get(i));
             }
@@ -54,6 +57,14 @@ final class Conditions {
             }
         }
         return changes.size() < KEPT;
+    }
+
+    /** What spoke against such a transfer may have been forgotten while it was being read. */
+    private static boolean actsOnForgotten(Event.Condition condition, List<Event> covered, Cutoff cutoff) {
+        return condition.unchanged().contains(Event.Condition.KEPT_TRANSFER)
+                && covered.stream()
+                        .anyMatch(event -> event instanceof Event.Acted(var action)
+                                && action.transferPosition() <= cutoff.records());
     }
 
     private static boolean isAmongAnyCases(Event change, List<Name> names) {

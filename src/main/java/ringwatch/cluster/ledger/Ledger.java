@@ -315,7 +315,7 @@ public final class Ledger {
         }
         var stamped = new ArrayList<Event>(plain.size());
         plain.forEach(event -> stamped.add(stamp(event, wallMicros)));
-        conditions.rule(lastPosition + 1, stamped);
+        conditions.rule(lastPosition + 1, stamped, policy.cutoff());
         return new Events.Plain(stamped);
     }
 

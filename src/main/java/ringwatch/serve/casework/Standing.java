@@ -30,7 +30,7 @@ public record Standing(TransferFile file, List<History> cases, List<Objection> o
      * transfer, and while its check runs, any may yet become its own.
      */
     public Event.Condition condition(Action.Verb verb) {
-        var names = new ArrayList<Name>();
+        var names = new ArrayList<>(List.of(Event.Condition.KEPT_TRANSFER));
         file.findings().forEach(finding -> names.add(Name.of(finding.caseId())));
         if (has(Ground.STILL_CHECKING)) {
             names.add(Event.Condition.ANY_CASE);

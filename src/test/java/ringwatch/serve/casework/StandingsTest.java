@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Action.Target;
 import ringwatch.base.model.Action.Verb;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
@@ -123,14 +124,27 @@ class StandingsTest {
         assertThat(isSavedAfter(onCase(Verb.CONFIRM), clean, Verb.REJECT)).isTrue();
     }
 
+    @Test
+    void noReleaseIsSavedOnceARetentionHasForgottenItsTransfer() {
+        var older = office.standing(office.timeout("older"), office.position);
+        var newer = office.standing(office.timeout("newer"), office.position);
+        long last = older.file().position();
+        var forgot = new Event.Forgot(new Cutoff(2, last, last, 0, 0, 0, 0));
+
+        assertThat(isSavedAfter(forgot, older, Verb.RELEASE)).isFalse();
+        assertThat(isSavedAfter(forgot, newer, Verb.RELEASE)).isTrue();
+    }
+
     private static boolean isSavedAfter(Event change, Standing standing, Verb verb) {
         var id = standing.file().transfer().id();
-        var resolution = new Event.Acted(new Action(Target.TRANSFER, id, verb, "ana", 1, "why", 0, 0));
+        var resolution = new Event.Acted(new Action(Target.TRANSFER, id, verb, "ana", 1, "why", 0, 0)
+                .forTransferAt(standing.file().position()));
         var beforeTheRead = new Event.HighRisk("KP", false);
-        var batch = new Proposal.Batch(
-                new BatchId(7, 1), null, List.of(beforeTheRead, change, standing.condition(verb), resolution));
+        var batches = List.<Proposal>of(
+                new Proposal.Batch(new BatchId(7, 1), null, List.of(beforeTheRead, change)),
+                new Proposal.Batch(new BatchId(7, 2), null, List.of(standing.condition(verb), resolution)));
         return new Ledger(LedgerState.first(Clusters.of(5)))
-                .apply(new Envelope.Opened(1, 1, 1, List.of(batch), 0)).stream()
+                .apply(new Envelope.Opened(1, 1, 1, batches, 0)).stream()
                         .flatMap(accepted -> ((Change.Accepted) accepted).events().stream())
                         .anyMatch(saved -> saved.event().equals(resolution));
     }
