@@ -125,7 +125,6 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [An election on a full disk cost a member its whole log](bug-a-full-disk-emptied-the-log.md)
 - [`init` took host names that no node could call](bug-a-host-that-no-node-could-call.md)
 - [A change that got 504 was saved however late, and undid newer ones](bug-a-late-copy-undid-newer-changes.md)
-- [A node that was behind at an upgrade ran out of heap at every start](bug-a-late-node-ran-out-of-heap.md)
 - [Under a retention, a leg of confirmed fraud outlived its alert and could be released](bug-a-leg-outlived-its-confirmed-alert.md)
 - [A log that could not be read was deleted, and so was the copy of a damaged one](bug-a-log-that-was-out-of-reach-was-deleted.md)
 - [Under `ring_skips_exempt`, a search started again for each exempt account](bug-a-new-start-for-each-exempt-account.md)
@@ -161,6 +160,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Search needs the prefix for a bank whose last token an older release revoked](bug-banks-that-an-older-release-revoked.md)
 - [A caller with no token could end a node, or keep everybody out](bug-callers-with-no-token.md)
 - [While a shard stalled, casework denied a decision that the bank had been told](bug-casework-denied-a-timeout.md)
+- [A node that had much to catch up with ran out of heap at every start](bug-catching-up-ran-out-of-heap.md)
 - [The console paid from stale pages, and paid a case that was not on screen](bug-console-paid-from-stale-pages.md)
 - [The console said untrue things](bug-console-said-untrue-things.md)
 - [Disks that filled one after another ended three nodes](bug-dead-full-disks-did-not-count.md)

@@ -52,6 +52,11 @@ public interface Machine {
         return 32 << 20;
     }
 
+    /** How much heap the newest edges may take before a checkpoint is due. */
+    default long recentBytesToSeal() {
+        return 96 << 20;
+    }
+
     default ShardPages.Size pageSize() {
         return ShardPages.Size.USUAL;
     }

@@ -213,7 +213,7 @@ final class Parts {
                 writeLoops,
                 storage.queue,
                 writer,
-                machine.checkpointEvery());
+                new Checkpointer.Pace(machine.checkpointEvery(), machine.recentBytesToSeal()));
         checkpointer.alsoSave(mules::save);
 
         upgrade = new Upgrade(

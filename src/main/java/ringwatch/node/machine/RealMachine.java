@@ -153,7 +153,12 @@ public final class RealMachine implements Machine, AutoCloseable {
     /** During an import, it carries the cluster through one writer's stall. */
     @Override
     public long maxBacklogBytes() {
-        return Math.max(Machine.super.maxBacklogBytes(), HEAP_BYTES / 32);
+        return HEAP_BYTES / 32;
+    }
+
+    @Override
+    public long recentBytesToSeal() {
+        return Math.min(Machine.super.recentBytesToSeal(), 3 * maxBacklogBytes());
     }
 
     @Override

@@ -20,13 +20,6 @@ import ringwatch.store.Disk;
  * <p>Beside live traffic, the copies of a shard do that {@linkplain UpkeepTurns in turns}, each on a part of a core.
  */
 public final class Checkpointer {
-    private static final long RECENT_BYTES_TO_SEAL = 96 << 20;
-
-    /** If sealing cannot keep up, the writer waits for it rather than run out of memory. */
-    private static final long MAX_RECENT_BYTES = 3 * RECENT_BYTES_TO_SEAL;
-
-    private static final long RECENT_BYTES_TO_HURRY = 3 * RECENT_BYTES_TO_SEAL / 2;
-
     /** Merges wait for a checkpoint to delete what they have replaced, before that fills the disk. */
     private static final long MAX_REPLACED_BYTES = 512 << 20;
 
@@ -36,6 +29,18 @@ public final class Checkpointer {
 
     /** With no live transfer for this long, there is no check to spare. */
     private static final long QUIET_NANOS = Nanos.seconds(2);
+
+    /** A checkpoint is due after this time, or when the edges that are only on the heap take this much. */
+    public record Pace(Duration every, long recentBytes) {
+        long recentBytesToHurry() {
+            return 3 * recentBytes / 2;
+        }
+
+        /** If sealing cannot keep up, the writer waits for it rather than run out of memory. */
+        long maxRecentBytes() {
+            return 3 * recentBytes;
+        }
+    }
 
     /** What the last checkpoint holds. */
     public record Durable(long index, int[] shards) {}
@@ -47,6 +52,7 @@ public final class Checkpointer {
     private final Rebuilder.Loops loops;
     private final WriteQueue queue;
     private final Holdings holdings;
+    private final Pace pace;
     private final long everyNanos;
     private final Coalescer merging;
     private final Eraser eraser;
@@ -80,7 +86,7 @@ public final class Checkpointer {
             Rebuilder.Loops loops,
             WriteQueue queue,
             GraphWriter writer,
-            Duration every) {
+            Pace pace) {
         this.self = writer.self();
         this.cluster = last.cluster();
         this.stores = stores;
@@ -88,7 +94,8 @@ public final class Checkpointer {
         this.loops = loops;
         this.queue = queue;
         this.holdings = writer.holdings();
-        this.everyNanos = every.toNanos();
+        this.pace = pace;
+        this.everyNanos = pace.every.toNanos();
         this.merging = new Coalescer(loops.upkeep(), 0, () -> unhurried(this::merge));
         this.eraser =
                 new Eraser(loops.upkeep(), stores.keys().shards(), stores.edges(), stores.facts(), stores.cutoffs());
@@ -154,7 +161,7 @@ public final class Checkpointer {
         boolean isDue = wantedNow
                 || since >= (hasTurn ? everyNanos / 2 : everyNanos * 3 / 2)
                 || (wantedSoon && since >= SOON_NANOS)
-                || stores.edges().recentBytes() >= RECENT_BYTES_TO_SEAL;
+                || stores.edges().recentBytes() >= pace.recentBytes;
         if (isDue && !busy) {
             busy = true;
             awaited = wantedNow || wantedSoon;
@@ -189,7 +196,7 @@ public final class Checkpointer {
     private void freeze(LedgerState state) {
         var sealing = stores.edges().freeze();
         int[] whole = holdings.onFreeze(leavesOutFetched.getAsBoolean());
-        queue.waitWhile(() -> stores.edges().recentBytes() >= MAX_RECENT_BYTES);
+        queue.waitWhile(() -> stores.edges().recentBytes() >= pace.maxRecentBytes());
         loops.upkeep().execute(() -> unhurried(() -> store(new Checkpoint(cluster, state, sealing.get(), whole))));
     }
 
@@ -209,7 +216,7 @@ public final class Checkpointer {
 
     private boolean hasTime() {
         return !(quiet || wantedNow || wantedSoon || awaited || fetching)
-                && stores.edges().recentBytes() < RECENT_BYTES_TO_HURRY;
+                && stores.edges().recentBytes() < pace.recentBytesToHurry();
     }
 
     private void onDurable(long index) {

@@ -96,7 +96,8 @@ public final class ImportBenchmark implements GraphWriter.Listener {
         ledger = new Ledger(first.ledger());
         mules = new MuleCheck(keys, stores.edges(), facts, () -> this);
         writer = new GraphWriter(NODE, stores, new Copies(), loops, this);
-        checkpointer = new Checkpointer(first, stores, disk, loops, queue, writer, Duration.ofSeconds(20));
+        checkpointer = new Checkpointer(
+                first, stores, disk, loops, queue, writer, new Checkpointer.Pace(Duration.ofSeconds(20), 96 << 20));
         queue.add(() -> writer.begin(first.ledger(), first.whole()));
         queue.add(writer::open);
     }

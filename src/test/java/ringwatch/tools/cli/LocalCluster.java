@@ -202,6 +202,16 @@ public final class LocalCluster implements AutoCloseable {
     public Running start(int node, Object... options) throws IOException, InterruptedException {
         var line = NodeJvm.command(folder, node);
         Arrays.stream(options).map(String::valueOf).forEach(line::add);
+        return start(node, line);
+    }
+
+    Running startWithHeap(int node, long mib) throws IOException, InterruptedException {
+        var line = NodeJvm.command(folder, node);
+        line.add(line.indexOf("-cp"), "-Xmx" + mib + "m");
+        return start(node, line);
+    }
+
+    private Running start(int node, List<String> line) throws IOException, InterruptedException {
         var running = spawn(line);
         await(
                 "the start of node " + node,
