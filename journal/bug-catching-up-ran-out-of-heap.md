@@ -10,6 +10,7 @@ A node that catches up always has a full backlog, and a checkpoint queues behind
 
 **A wrong guess that was a bug too.** The first run was across an upgrade, and the tester and we both blamed that. Then the control, with no upgrade, failed as well.
 But the cause that had been read from the code was there. A node took no checkpoint until its search for old names had ended, and that begins only when it has caught up. So all that it replayed stayed in the heap, whatever its size.
+The tester then showed that too: with 768 MiB and 12 million transfers, the node ended across an upgrade and caught up without one.
 
 That ban had one purpose. A shard that was fetched from an upgraded copy has no old names left. After a crash it must not pass for the node's own, or the node would tell others that it never had any.
 Now checkpoints go on during the search, and leave out the shards that were fetched.
