@@ -3,6 +3,17 @@ import { token } from "./token.js";
 
 const PATIENCE_MILLIS = 20_000;
 
+/** @type {string | undefined} */
+let cluster;
+
+/**
+ * Names the cluster that the pages are read from, so that none acts on the one that a restore puts in its place.
+ * @param {string} id
+ */
+export function setCluster(id) {
+  cluster = id;
+}
+
 export class Problem extends Error {
   /**
    * @param {number} status
@@ -26,7 +37,7 @@ export async function call(path, body, patienceMillis = PATIENCE_MILLIS) {
   const response = await fetch(`v1/${path}`, {
     method: body ? "POST" : "GET",
     headers: { authorization: `Bearer ${token()}`, "content-type": "application/json" },
-    body: body ? JSON.stringify(body) : null,
+    body: body ? JSON.stringify({ ...body, cluster }) : null,
     cache: "no-store",
     signal: AbortSignal.timeout(patienceMillis),
   }).catch(() => {

@@ -8,11 +8,15 @@ const ALERTS_PER_CALL = 500;
 const MAX_TIMEOUTS_LISTED = 200;
 const RESOLUTIONS_PER_CALL = 2000;
 
-/** Why a release of all passes a transfer over, by the field that counts such. */
+/**
+ * Why a release of all passes a transfer over, by the field that counts such.
+ * @type {Record<Ground | "in_other_cases", string>}
+ */
 const SPARED = {
   confirmed_fraud: "as confirmed fraud",
   payee_flagged: "as their payee has been flagged since",
   payer_flagged: "as their payer is flagged",
+  still_checking: "as their checks have not ended",
   in_other_cases: "in other cases",
 };
 
@@ -63,13 +67,15 @@ export function releaseCleanButton(visit) {
     const clean = await json(`timeouts?late_check=clean&limit=${MAX_TIMEOUTS_LISTED}`);
     const amounts = clean.items.map((transfer) => transfer.amount);
     const isAll = clean.complete && amounts.length < MAX_TIMEOUTS_LISTED;
+    // No transfer is at 0, which keeps an empty list from passing for none.
+    const only = isAll ? [0, ...clean.items.map((transfer) => transfer.position)].join() : undefined;
     return {
       subject: `${isAll ? "" : "At least "}${stake(amounts, "clean timeout", visit, isAll ? "" : "at least ")}`,
       readAt: clean.read_at,
       async run(why, report) {
         for (;;) {
           /** @type {{ released: number, more: boolean }} */
-          const batch = await json("timeouts/release", { why, checked_through: clean.checked_through });
+          const batch = await json("timeouts/release", { why, checked_through: clean.checked_through, only });
           report(batch.released);
           if (!batch.more) return "";
           if (!batch.released) return " The search stopped at its limit, so clean ones may be left.";

@@ -2,7 +2,8 @@
 type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow";
 type Thing = { kind: "transfer" | "case" | "account" | "customer" | "identifier"; id: string };
 type Listing<T> = { items: T[]; complete: boolean };
-type Me = { name: string; role: string; currency: string };
+type Ground = "confirmed_fraud" | "payee_flagged" | "payer_flagged" | "still_checking";
+type Me = { name: string; role: string; currency: string; cluster: string };
 type Action = { position: number; action: string; at: string; by: string; why: string; counts: boolean };
 
 interface Transfer {
@@ -27,7 +28,7 @@ interface Transfer {
 /** A transfer with all that bears on releasing it. */
 interface Standing extends Transfer {
   read_at: number;
-  objections: { ground: string; text: string }[];
+  objections: { ground: Ground; text: string }[];
   case_actions: (Action & { case: string })[];
 }
 

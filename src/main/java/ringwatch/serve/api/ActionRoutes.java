@@ -24,22 +24,23 @@ final class ActionRoutes {
     private final Service service;
     private final FormerNames names;
     private final Actions actions;
+    private final SameHistory sameHistory;
 
-    ActionRoutes(Service service, FormerNames names) {
+    ActionRoutes(Service service, FormerNames names, SameHistory history) {
+        this.sameHistory = history;
         this.service = service;
         this.names = names;
         this.actions = new Actions(service);
     }
 
     void addTo(Routes routes) {
-        routes.add("POST", "/v1/cases/{id}/actions", Access.ANALYST, this::onCase);
-        routes.add("POST", "/v1/accounts/{id}/actions", Access.ANALYST, this::onAccount);
-        new ResolutionRoutes(service, actions).addTo(routes);
+        routes.add("POST", "/v1/cases/{id}/actions", Access.ANALYST, sameHistory.guard(this::onCase));
+        routes.add("POST", "/v1/accounts/{id}/actions", Access.ANALYST, sameHistory.guard(this::onAccount));
+        new ResolutionRoutes(service, actions).addTo(routes, sameHistory);
     }
 
-    private CompletionStage<Reply> onCase(Call call) {
+    private CompletionStage<Reply> onCase(Call call, JsonRow row) {
         var id = call.parameter("id");
-        var row = call.json();
         var action = actions.parse(call, row, Action.Target.CASE, id);
         long readAt = CaseRoutes.number("read_at", row.get("read_at"), Long.MAX_VALUE);
         long seen = seenBy(action, row);
@@ -104,13 +105,12 @@ final class ActionRoutes {
         });
     }
 
-    private CompletionStage<Reply> onAccount(Call call) {
+    private CompletionStage<Reply> onAccount(Call call, JsonRow row) {
         var given = Name.of(Names.anyAccount("id", call.parameter("id")));
-        return names.ofAccount(call, given, stored -> onAccount(call, stored.toString()));
+        return names.ofAccount(call, given, stored -> onAccount(call, row, stored.toString()));
     }
 
-    private CompletionStage<Reply> onAccount(Call call, String id) {
-        var row = call.json();
+    private CompletionStage<Reply> onAccount(Call call, JsonRow row, String id) {
         var action = actions.parse(call, row, Action.Target.ACCOUNT, id);
         if (action.verb() == Action.Verb.FLAG_MULE) {
             var _ = Names.account("id", call.parameter("id"));

@@ -109,9 +109,9 @@ public final class ApiServer implements AutoCloseable {
         new TokenRoutes(service).addTo(routes);
         new ImportRoutes(service, names).addTo(routes);
         new CaseRoutes(service, config.currency()).addTo(routes);
-        new ActionRoutes(service, names).addTo(routes);
+        new ActionRoutes(service, names, new SameHistory(service, config.id())).addTo(routes);
         new LookRoutes(service, names, config.currency()).addTo(routes);
-        new ConsoleRoutes(service, config.currency()).addTo(routes);
+        new ConsoleRoutes(service, config).addTo(routes);
         new BackupRoutes(service).addTo(routes);
         new MemberRoutes(service).addTo(routes);
         new NodeRoutes(service, config, metrics).addTo(routes);

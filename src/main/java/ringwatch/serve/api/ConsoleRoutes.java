@@ -2,7 +2,6 @@ package ringwatch.serve.api;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.mesh.NodeStatus;
@@ -44,12 +44,12 @@ final class ConsoleRoutes {
             "no-cache");
 
     private final Service service;
-    private final Currency currency;
+    private final ClusterConfig config;
     private final Map<String, Reply> files = new ConcurrentHashMap<>();
 
-    ConsoleRoutes(Service service, Currency currency) {
+    ConsoleRoutes(Service service, ClusterConfig config) {
         this.service = service;
-        this.currency = currency;
+        this.config = config;
     }
 
     void addTo(Routes routes) {
@@ -84,7 +84,8 @@ final class ConsoleRoutes {
         return Reply.ok(json -> {
                     json.writeStringProperty("name", call.caller().name());
                     json.writeStringProperty("role", Choices.label(call.caller().role()));
-                    json.writeStringProperty("currency", currency.getCurrencyCode());
+                    json.writeStringProperty("currency", config.currency().getCurrencyCode());
+                    json.writeStringProperty("cluster", config.id().toString());
                 })
                 .now();
     }

@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,10 +41,10 @@ final class ResolutionRoutes {
         this.actions = actions;
     }
 
-    void addTo(Routes routes) {
-        routes.add("POST", "/v1/transfers/{id}/actions", Access.ANALYST, this::onTransfer);
-        routes.add("POST", "/v1/cases/{id}/transfers", Access.ANALYST, this::resolveCase);
-        routes.add("POST", "/v1/timeouts/release", Access.ANALYST, this::releaseClean);
+    void addTo(Routes routes, SameHistory sameHistory) {
+        routes.add("POST", "/v1/transfers/{id}/actions", Access.ANALYST, sameHistory.guard(this::onTransfer));
+        routes.add("POST", "/v1/cases/{id}/transfers", Access.ANALYST, sameHistory.guard(this::resolveCase));
+        routes.add("POST", "/v1/timeouts/release", Access.ANALYST, sameHistory.guard(this::releaseClean));
         routes.add("GET", "/v1/resolutions", Access.ANY_TOKEN, this::resolutions);
     }
 
@@ -59,8 +60,7 @@ final class ResolutionRoutes {
         }
     }
 
-    private CompletionStage<Reply> onTransfer(Call call) {
-        var row = call.json();
+    private CompletionStage<Reply> onTransfer(Call call, JsonRow row) {
         var request = new Request(
                 actions.parse(call, row, Action.Target.TRANSFER, call.parameter("id")),
                 CaseRoutes.number("position", row.get("position"), 0),
@@ -147,8 +147,8 @@ final class ResolutionRoutes {
                 .reply();
     }
 
-    private CompletionStage<Reply> releaseClean(Call call) {
-        var row = call.json();
+    private CompletionStage<Reply> releaseClean(Call call, JsonRow row) {
+        var isMeant = among(row.get("only"));
         var bulk = new Bulk(
                 call,
                 Action.Verb.RELEASE,
@@ -159,7 +159,8 @@ final class ResolutionRoutes {
         return call.read(clean, TimeoutQueue.Page::rows).thenCompose(listing -> {
             var files =
                     listing.items().stream().map(timeout -> timeout.standing().file());
-            return bulk.resolve(files.toList())
+            return bulk.resolve(
+                            files.filter(file -> isMeant.test(file.position())).toList())
                     .thenApply(_ -> Reply.ok(json -> {
                         json.writeNumberProperty("released", bulk.resolved);
                         json.writeBooleanProperty("more", listing.items().size() == MAX_BULK || !listing.complete());
@@ -167,10 +168,18 @@ final class ResolutionRoutes {
         });
     }
 
+    /** @param positions with commas between, or null for all */
+    private static Predicate<Long> among(@Nullable String positions) {
+        return positions == null
+                ? _ -> true
+                : Arrays.stream(positions.split(","))
+                        .map(text -> CaseRoutes.number("only", text, 0))
+                        .collect(Collectors.toSet())::contains;
+    }
+
     /** Goes through one page of a case's alerts. It releases no transfer that another case has a claim on. */
-    private CompletionStage<Reply> resolveCase(Call call) {
+    private CompletionStage<Reply> resolveCase(Call call, JsonRow row) {
         var id = call.parameter("id");
-        var row = call.json();
         var verb = Choices.one("action", row.get("action"), List.of(Action.Verb.RELEASE, Action.Verb.REJECT));
         long through = Actions.alertsThrough(row);
         long seen = Actions.seenIfGiven(row);

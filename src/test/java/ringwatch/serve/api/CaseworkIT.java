@@ -310,6 +310,8 @@ class CaseworkIT extends CaseworkStory {
 
         assertThat(ben.get("/v1/overview").ok().get("nodes")).hasSize(5);
         assertThat(ben.get("/v1/timeouts").ok().get("complete").asBoolean()).isTrue();
-        assertThat(ben.get("/v1/me").ok()).isEqualTo(tree("{'name':'ben','role':'analyst','currency':'EUR'}"));
+        assertThat(ben.get("/v1/me").ok())
+                .isEqualTo(tree("{'name':'ben','role':'analyst','currency':'EUR','cluster':'%s'}"
+                        .formatted(cluster.folder().config().id())));
     }
 }

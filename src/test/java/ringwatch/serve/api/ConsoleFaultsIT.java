@@ -87,7 +87,12 @@ class ConsoleFaultsIT extends ConsoleStory {
         browser.press("Refresh");
         browser.sees("Payer flagged");
         assertThat(timeouts("flagged")).isEqualTo(toTheNewMule);
+        browser.press("Release all clean");
+        browser.sees("0 clean timeouts");
         admin.post("/v1/flags", "{'subject':'TA','flag':'mule','remove':true}").ok();
+        browser.answer("Release all clean", "cleared since the question");
+        browser.until("an end", () -> !browser.text().contains("This cannot be undone"));
+        assertThat(timeouts("clean")).isEqualTo(toTheNewMule);
 
         browser.press("Timeouts");
         browser.act("Release all clean", "a stall");

@@ -203,6 +203,34 @@ class ConsoleIT extends ConsoleStory {
     }
 
     @Test
+    void releasingAllCountsThoseThatAreStillBeingChecked() throws Exception {
+        var id = muleCase("SCM", "sc1", "10");
+        openCase(id);
+        browser.pretend(
+                "v1/cases/-/transfers?id=" + id + "&after=0",
+                Caller.quoted("{'resolved':0,'in_other_cases':0,'still_checking':1,'next':null}"));
+
+        browser.act("Release all", "looks fine");
+
+        browser.sees("Released: 0. Still waiting as their checks have not ended: 1.");
+    }
+
+    @Test
+    void aPageFromBeforeARestoreDoesNothing() throws Exception {
+        var id = muleCase("RSM", "rs1", "10");
+        browser.press("Sign out");
+        browser.pretend("v1/me", Caller.quoted("{'name':'ana','role':'analyst','currency':'EUR','cluster':'former'}"));
+        browser.enter("[type=password]", ana.token());
+        browser.sees("5 of 5");
+        openCase(id);
+
+        browser.act("Release", "from the old page");
+
+        browser.sees("Not done: it was made on a view of another cluster");
+        assertThat(resolved()).doesNotContain("rs1");
+    }
+
+    @Test
     void aBulkActionWhoseAnswerIsLostCountsWhatItDid() throws Exception {
         muleCase("LM", "l1", "1");
         openCase(muleCase("LM", "l2", "2"));

@@ -55,6 +55,22 @@ class StaleViewsIT extends CaseworkStory {
         assertThat(ana.get(path + "/file").ok().get("actions")).hasSize(3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"seen,1000000000", "read_at,1000000000", "despite,1000000000", "cluster,former"})
+    void aViewFromBeforeARestoreVouchesForNothing(String field, String value) throws Exception {
+        var id = "restored-" + field;
+        var path = "/v1/cases/" + muleCase("R" + field, id, "10");
+        confirm(ben, path);
+        Function<String, String> body = verb -> "{'action':'%s','why':'old','%s':'%s'}".formatted(verb, field, value);
+
+        ana.post(path + "/actions", body.apply("reopen")).isProblem(409, "before a restore");
+        ana.post(path + "/transfers", body.apply("reject")).isProblem(409, "before a restore");
+        ana.post("/v1/transfers/" + id + "/actions", body.apply("release")).isProblem(409, "before a restore");
+        ana.post("/v1/accounts/R" + field + "/actions", body.apply("unflag_mule"))
+                .isProblem(409, "before a restore");
+        ana.post("/v1/timeouts/release", body.apply("release")).isProblem(409, "before a restore");
+    }
+
     @Test
     void aCaseCanBeTakenAndClosedFromOneView() throws Exception {
         var path = "/v1/cases/" + muleCase("ONEVIEW", "one-view", "10") + "/actions";
