@@ -42,7 +42,9 @@ final class Archive {
     record TransferAt(long position) implements Question.Query<TransferFile> {}
 
     @WireId(711)
-    record MuleFlagOf(Name account, long position) implements Question.Query<FlagState> {}
+    record MuleFlagOf(Name account, long position) implements Question.Query<MuleFlag> {}
+
+    record MuleFlag(FlagState state, long lastClearing) {}
 
     /** The later of an account's two flags. */
     @WireId(717)
@@ -62,9 +64,10 @@ final class Archive {
         answers.serve(HistoryOf.class, History.class, (_, ask) -> history(ask.target, ask.subject));
         answers.serve(
                 MuleFlagOf.class,
-                FlagState.class,
-                (_, ask) ->
-                        reference.account(ask.account, Span.at(ask.position)).mule());
+                MuleFlag.class,
+                (_, ask) -> new MuleFlag(
+                        reference.account(ask.account, Span.at(ask.position)).mule(),
+                        reference.lastClearing(ask.account, ask.position)));
         answers.serve(LastFlagOf.class, FlagState.class, (_, ask) -> {
             var account = reference.account(ask.account, Span.at(ask.position));
             return account.mule().orNewer(account.exempt());

@@ -15,7 +15,6 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.serve.casework.Standing.Ground;
 import ringwatch.serve.casework.Standing.Objection;
-import ringwatch.store.reference.FlagState;
 
 /** Gathers the {@link Standing} of transfers. This alone knows what speaks against paying one. Owned by the query loop. */
 final class Standings {
@@ -63,7 +62,7 @@ final class Standings {
 
     private record Findings(
             Map<Name, History> histories,
-            Map<Name, FlagState> muleFlags,
+            Map<Name, Archive.MuleFlag> muleFlags,
             Map<Long, ConfirmedLegs.Citation> citations,
             Checked checked,
             long readAt) {
@@ -109,10 +108,10 @@ final class Standings {
             if (file.isOutdatedBy(payee)) {
                 objections.add(new Objection(
                         Ground.PAYEE_FLAGGED,
-                        payee.since(),
+                        payee.state().since(),
                         "the payee " + transfer.payee() + " has been flagged as a mule since it was checked"));
             }
-            var payer = Objects.requireNonNull(muleFlags.get(transfer.payer()));
+            var payer = Objects.requireNonNull(muleFlags.get(transfer.payer())).state();
             if (payer.set()) {
                 objections.add(new Objection(
                         Ground.PAYER_FLAGGED,

@@ -7,7 +7,6 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.StoredTransfer;
-import ringwatch.store.reference.FlagState;
 
 /** A transfer with its row, the alerts that it raised, and what analysts did about it. */
 public record TransferFile(StoredTransfer stored, List<Indexes.Finding> findings, History history) {
@@ -19,11 +18,11 @@ public record TransferFile(StoredTransfer stored, List<Indexes.Finding> findings
         return stored.position();
     }
 
-    /** Whether its payee's mule flag came after its check, which therefore did not know of it. */
-    boolean isOutdatedBy(FlagState payee) {
-        return payee.set()
-                && payee.since() > stored.position()
-                && findings.stream().noneMatch(finding -> finding.kind() == Reason.MULE);
+    /** Whether its payee's mule flag came after its check, which therefore did not know of it. A flag that is only repeated is no news. */
+    boolean isOutdatedBy(Archive.MuleFlag payee) {
+        boolean knewOfIt = payee.lastClearing() < stored.position()
+                && findings.stream().anyMatch(finding -> finding.kind() == Reason.MULE);
+        return payee.state().set() && payee.state().since() > stored.position() && !knewOfIt;
     }
 
     /** The checks of all transfers through the position have ended, and their alerts are stored. */

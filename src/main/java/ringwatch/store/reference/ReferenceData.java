@@ -89,6 +89,18 @@ public final class ReferenceData {
         return new AccountState(rows, flags[0], flags[1]);
     }
 
+    /** Where its mule flag was last removed, through a position. It is 0 if it never was. */
+    public long lastClearing(Name account, long position) {
+        long key = keys.key(account);
+        var wanted = new Topic(Kind.MULE, account);
+        long[] found = {0};
+        versions.scan(keys.shard(key), new Owner.Account(key), wanted, new Span(0, position), (topic, at, value) -> {
+            found[0] = topic.equals(wanted) && !isSet(value) ? at : 0;
+            return topic.equals(wanted) && found[0] == 0;
+        });
+        return found[0];
+    }
+
     public Event.@Nullable Account row(Name account, long position) {
         var rows = account(account, Span.at(position)).rows();
         return rows.isEmpty() ? null : rows.getFirst();

@@ -55,6 +55,27 @@ class StaleViewsIT extends CaseworkStory {
         assertThat(ana.get(path + "/file").ok().get("actions")).hasSize(3);
     }
 
+    @Test
+    void aMuleThatWasClearedAndFlaggedAnewIsNotPaid() throws Exception {
+        var path = "/v1/cases/" + muleCase("ANEW", "anew1", "10");
+        muleCase("ANEW", "anew2", "10");
+        var release = "{'action':'release','why':'the payee is cleared'}";
+        admin.post("/v1/flags", "{'subject':'ANEW','flag':'mule'}").ok();
+        assertThat(ana.get("/v1/transfers/anew1/file").ok().get("objections")).isEmpty();
+
+        ana.post("/v1/accounts/ANEW/actions", "{'action':'unflag_mule','why':'a mix-up'}")
+                .ok();
+        ben.post("/v1/accounts/ANEW/actions", "{'action':'flag_mule','why':'new evidence'}")
+                .ok();
+
+        ana.post("/v1/transfers/anew1/actions", release).isProblem(409, "ANEW has been flagged as a mule since");
+        assertThat(ana.post(path + "/transfers", release)
+                        .ok()
+                        .get("payee_flagged")
+                        .asInt())
+                .isEqualTo(2);
+    }
+
     @ParameterizedTest
     @CsvSource({"seen,1000000000", "read_at,1000000000", "despite,1000000000", "cluster,former"})
     void aViewFromBeforeARestoreVouchesForNothing(String field, String value) throws Exception {
