@@ -127,9 +127,11 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A change that got 504 was saved however late, and undid newer ones](bug-a-late-copy-undid-newer-changes.md)
 - [Under a retention, a leg of confirmed fraud outlived its alert and could be released](bug-a-leg-outlived-its-confirmed-alert.md)
 - [A log that could not be read was deleted, and so was the copy of a damaged one](bug-a-log-that-was-out-of-reach-was-deleted.md)
+- [A mule that was cleared and flagged anew was paid, with no objection](bug-a-mule-flagged-anew-was-paid.md)
 - [Under `ring_skips_exempt`, a search started again for each exempt account](bug-a-new-start-for-each-exempt-account.md)
 - [A node that the log had outrun gave up its data without looking for another copy](bug-a-node-gave-up-its-last-copy.md)
 - [A note's position vouched for changes that its author had not seen](bug-a-note-vouched-for-unseen-changes.md)
+- [A page from before a restore undid a colleague's confirmation](bug-a-page-from-before-a-restore.md)
 - [A payroll run whose payments share one time stalled everybody's checks](bug-a-payroll-run-at-one-instant.md)
 - [A position from before a restore guarded nothing](bug-a-position-from-before-a-restore.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)
@@ -158,6 +160,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [One line with the payee `N/A` timed out the good lines of its request](bug-bad-line-timed-out-its-neighbours.md)
 - [One bank's malformed lines stalled a node's other banks](bug-bad-lines-stall-other-banks.md)
 - [Search needs the prefix for a bank whose last token an older release revoked](bug-banks-that-an-older-release-revoked.md)
+- [Two bulk releases strayed from the question that they had asked](bug-bulk-releases-strayed-from-their-question.md)
 - [A caller with no token could end a node, or keep everybody out](bug-callers-with-no-token.md)
 - [While a shard stalled, casework denied a decision that the bank had been told](bug-casework-denied-a-timeout.md)
 - [A node that had much to catch up with ran out of heap at every start](bug-catching-up-ran-out-of-heap.md)
@@ -171,6 +174,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The exporter went on with a restored cluster that was behind its target](bug-export-followed-a-cluster-that-was-behind.md)
 - [`export --once` never ended beside another exporter, and lost commits stayed lost](bug-export-waited-for-nothing.md)
 - [Former members started a second log](bug-former-members-started-a-second-log.md)
+- [Four leads in casework and the client](bug-four-leads-in-casework-and-the-client.md)
 - [A node whose disk hung stayed ready, and pinned the log](bug-hung-disk-pinned-the-log.md)
 - [A member whose log volume hung stayed ready, and kept its seat](bug-hung-log-volume-kept-its-seat.md)
 - [After an upgrade, `import` called unsaved rows saved, and known files new](bug-import-counts-across-an-upgrade.md)
@@ -193,7 +197,6 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [In a stall, the resend of a transfer that 0.1.0 saved got 400](bug-old-resend-called-invalid.md)
 - [One clock that was ahead for a moment moved all later stamps](bug-one-clock-moved-all-stamps.md)
 - [One payment to a cleared mule stopped other banks for over a minute](bug-one-far-end-was-judged-for-each-edge.md)
-- [Four leads in casework and the client](bug-four-leads-in-casework-and-the-client.md)
 - [One `reopen` that reached two nodes at once counted twice](bug-one-reopen-counted-twice.md)
 - [Equal payments under one `TxId` all got `ACCP`, and a lone resend got `RJCT`](bug-one-txid-in-a-message.md)
 - [Only the edges' volume was watched, so a damaged node never healed](bug-only-the-edges-volume-was-watched.md)

@@ -204,15 +204,16 @@ class ConsoleIT extends ConsoleStory {
 
     @Test
     void releasingAllCountsThoseThatAreStillBeingChecked() throws Exception {
-        var id = muleCase("SCM", "sc1", "10");
+        muleCase("SCM", "sc1", "10");
+        var id = muleCase("SCM", "sc2", "10");
         openCase(id);
         browser.pretend(
                 "v1/cases/-/transfers?id=" + id + "&after=0",
-                Caller.quoted("{'resolved':0,'in_other_cases':0,'still_checking':1,'next':null}"));
+                Caller.quoted("{'resolved':0,'in_other_cases':0,'still_checking':2,'next':null}"));
 
         browser.act("Release all", "looks fine");
 
-        browser.sees("Released: 0. Still waiting as their checks have not ended: 1.");
+        browser.sees("Released: 0. Still waiting as their checks have not ended: 2.");
     }
 
     @Test
