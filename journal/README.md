@@ -159,7 +159,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [After the upgrade, `audit` called a sound cluster broken](bug-audit-after-an-upgrade.md)
 - [One line with the payee `N/A` timed out the good lines of its request](bug-bad-line-timed-out-its-neighbours.md)
 - [One bank's malformed lines stalled a node's other banks](bug-bad-lines-stall-other-banks.md)
-- [Search needs the prefix for a bank whose last token an older release revoked](bug-banks-that-an-older-release-revoked.md)
+- [Search needed the prefix for a bank whose last token an older release revoked](bug-banks-that-an-older-release-revoked.md)
 - [Two bulk releases strayed from the question that they had asked](bug-bulk-releases-strayed-from-their-question.md)
 - [A caller with no token could end a node, or keep everybody out](bug-callers-with-no-token.md)
 - [While a shard stalled, casework denied a decision that the bank had been told](bug-casework-denied-a-timeout.md)

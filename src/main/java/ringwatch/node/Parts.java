@@ -244,7 +244,7 @@ final class Parts {
                 lookup);
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         queries = new Queries(keys, inquiries, lookup, accounts);
-        casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
+        casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse), upgrade::idPrefixes);
         backtester = new Backtester(keys, stores.edges(), kept, storage.copies, inquiries, shards.background());
         backtester.serve(questions);
         traffic = new Traffic(metrics, front, stages);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.serve.casework.FormerBanks;
@@ -20,12 +19,6 @@ class FormerBanksTest {
     void aBankIsTriedBeforeAndAfterItsLastTokenIsRevoked() {
         assertThat(banksAfter(GRANTED)).containsExactly("north");
         assertThat(banksAfter(REVOKED, FormerBanks.note("north", "admin", 1))).containsExactly("north");
-    }
-
-    @Test
-    @KnownBug("Search finds the transfers of a bank whose last token an older release revoked only with their prefix")
-    void soIsOneWhoseRevocationLeftNoNote() {
-        assertThat(banksAfter(GRANTED, REVOKED)).containsExactly("north");
     }
 
     private List<String> banksAfter(Event... events) {

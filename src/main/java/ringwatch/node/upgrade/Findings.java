@@ -25,12 +25,16 @@ final class Findings {
     static final String FILE = "old-names";
 
     private static final int PAGE_EVENTS = 4096;
+
+    /** A bank's ids lie on all shards, and all shards' listings share one message. */
+    private static final int PREFIXES_OF_A_SHARD = 96;
+
     private static final Codec<Action> ACTION = Codec.of(Action.class);
 
     /** The format rises with each release that spells names anew, so that a node searches again. */
     private static final Sealed<Index> INDEX = new Sealed<>(Index.class, 2);
 
-    private static final Sealed<Index> EARLIER_INDEX = new Sealed<>(Index.class, 1);
+    private static final Sealed<EarlierIndex> EARLIER_INDEX = new Sealed<>(EarlierIndex.class, 1);
     private static final Sealed<Page> PAGE = new Sealed<>(Page.class, 1);
 
     /** How far this node's upgrade has come. The order is part of the stored format. */
@@ -42,9 +46,13 @@ final class Findings {
     }
 
     /** One shard's list is whole. When it was made, the log was announced through this position. */
-    record Listing(int shard, int pages, long announcedThrough) {}
+    record Listing(int shard, int pages, long announcedThrough, List<IdPrefixes.Prefix> prefixes) {}
 
     private record Index(Stage stage, List<Listing> listings) {}
+
+    private record EarlierListing(int shard, int pages, long announcedThrough) {}
+
+    private record EarlierIndex(Stage stage, List<EarlierListing> listings) {}
 
     private record Page(List<Saved> events) {}
 
@@ -104,6 +112,15 @@ final class Findings {
                 .orElse(0);
     }
 
+    /** Those of the stored ids that are likeliest to be the names of banks. */
+    List<String> prefixes() {
+        var all = new IdPrefixes();
+        listings.values().forEach(listing -> listing.prefixes.forEach(all::add));
+        return all.weightiest(IdPrefixes.KEPT).stream()
+                .map(IdPrefixes.Prefix::text)
+                .toList();
+    }
+
     /** Its pages must be stored already. */
     void add(Listing listing) {
         listings.put(listing.shard, listing);
@@ -112,6 +129,7 @@ final class Findings {
     /** Lists one of this node's own shards. It counts once it is {@linkplain #add added}. From any thread. */
     Listing search(Facts facts, int shard, long announcedThrough) {
         var page = new ArrayList<Saved>();
+        var prefixes = new IdPrefixes();
         int[] pages = {0};
         Runnable turn = () -> {
             store(shard, pages[0]++, PAGE.seal(new Page(page)));
@@ -119,8 +137,11 @@ final class Findings {
         };
         for (var table : List.of(Table.TRANSFERS, Table.REFERENCE, Table.ACTIONS)) {
             facts.scan(shard, table, FactKey.NONE, FactKey.NONE, (key, value) -> {
-                eventOf(table, key, value)
-                        .filter(saved -> !OldNames.respell(saved.event()).equals(saved.event()))
+                var found = eventOf(table, key, value);
+                if (found.isPresent() && found.get().event() instanceof Event.Payment payment) {
+                    prefixes.add(payment.transfer().id());
+                }
+                found.filter(saved -> !OldNames.respell(saved.event()).equals(saved.event()))
                         .ifPresent(page::add);
                 if (page.size() == PAGE_EVENTS) {
                     turn.run();
@@ -131,7 +152,7 @@ final class Findings {
         if (!page.isEmpty()) {
             turn.run();
         }
-        return new Listing(shard, pages[0], announcedThrough);
+        return new Listing(shard, pages[0], announcedThrough, prefixes.weightiest(PREFIXES_OF_A_SHARD));
     }
 
     void store(int shard, int page, byte[] sealed) {
@@ -156,7 +177,7 @@ final class Findings {
 
     /** From now on this node tells others that there is nothing to respell. */
     void deletePages() {
-        listings.replaceAll((shard, listing) -> new Listing(shard, 0, listing.announcedThrough));
+        listings.replaceAll((shard, listing) -> new Listing(shard, 0, listing.announcedThrough, listing.prefixes));
         reach(Stage.DONE);
         disk.list().stream().filter(name -> name.startsWith(FILE + "-")).forEach(disk::delete);
     }

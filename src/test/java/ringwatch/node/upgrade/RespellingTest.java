@@ -188,9 +188,10 @@ class RespellingTest {
 
     @Test
     void aNodeThatAnEarlierReleaseRespeltSearchesAgainUnlessThatWasCutShort() {
-        record Index(Findings.Stage stage, List<Findings.Listing> listings) {}
+        record Listing(int shard, int pages, long announcedThrough) {}
+        record Index(Findings.Stage stage, List<Listing> listings) {}
         var earlier = new Sealed<>(Index.class, 1);
-        var listings = List.of(new Findings.Listing(0, 0, 5));
+        var listings = List.of(new Listing(0, 0, 5));
         var disk = new MemoryDisk();
 
         disk.replace(Findings.FILE, earlier.seal(new Index(Findings.Stage.LISTED, listings)));

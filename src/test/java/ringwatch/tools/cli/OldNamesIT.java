@@ -78,6 +78,17 @@ class OldNamesIT {
         }
     }
 
+    /** In that release's backup the bank {@code north} has sent {@code T1}, and has lost its only token. */
+    @Test
+    void searchFindsTheTransferOfABankThatTheSecondReleaseRevoked(@TempDir Path second) throws Exception {
+        var archive = ARCHIVE.resolveSibling("fd837d6-revoked-bank.tar.gz");
+        StoredCluster.tar(
+                second, "--no-same-owner", "-xzf", archive.toAbsolutePath().toString());
+        try (var cluster = LocalCluster.up(second.resolve("restored"), 5, "--restore", second.resolve("backup"))) {
+            assertThat(get(cluster, "/v1/search?q=T1").findValuesAsString("id")).containsExactly("north:T1");
+        }
+    }
+
     private void assertIsRespelt(LocalCluster cluster) throws Exception {
         var shown = JsonMapper.shared().readTree(folder.resolve("answers.json"));
         for (var feed : List.of("decisions", "alerts")) {
