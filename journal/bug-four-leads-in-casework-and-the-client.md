@@ -1,6 +1,6 @@
 # Four leads in casework and the client
 
-**Found by** independent testers (models), by reading. Each was then shown by its test before it was fixed.
+**Found by** independent testers (models), by reading. Another showed the first two on real nodes, and the scripts of that one now pass. Each was shown by its test before it was fixed.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |

@@ -31,7 +31,7 @@ late by no more than a wrong one would have done harm. Noise and small steps pas
 | Refuse transfers without `time` while in doubt | An outage of up to an hour, after right steps too |
 | Let stamps fall back | They are promised to rise, and legs saved before the fall would follow those saved after it |
 
-REAL
+**Measured** with the tester's script, changed to put all five clocks an hour ahead for 2.5 s. One run each. Before, 0 of 10 real rings alerted and 20 of 20 that were none did. Now 10 of 10 do, and 0 of 20.
 
 **What cannot be closed.** Take two runs in which most seats' clocks step a day forward and stay. In the first they were a day behind, and in the second they were right. The nodes read the same clocks in both, so they stamp alike.
 Until they follow, the first run's stamps are behind. Once they do, the second run's are ahead, and since stamps rise strictly they stay so until the true time has passed them. The wait only chooses where one error ends and the other begins.
