@@ -134,6 +134,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A page from before a restore undid a colleague's confirmation](bug-a-page-from-before-a-restore.md)
 - [A payroll run whose payments share one time stalled everybody's checks](bug-a-payroll-run-at-one-instant.md)
 - [A position from before a restore guarded nothing](bug-a-position-from-before-a-restore.md)
+- [A proposal that met its leader stepping down could end the node](bug-a-proposal-met-a-leader-stepping-down.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)
 - [A release that met a retention's cutoff paid a leg of confirmed fraud](bug-a-release-slipped-past-a-cutoff.md)
 - [A closing that was sent again without `alerts_through` counted twice, or got 409](bug-a-resent-closing-counted-twice.md)
@@ -147,15 +148,16 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A cut of under a second hid a hang-up](bug-a-short-cut-hid-a-hang-up.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
 - [A cluster that started under load timed out hundreds of transfers](bug-a-start-under-load-timed-out.md)
-- [Six ways in which a node's room was misjudged](bug-room-was-misjudged.md)
 - [A start of all nodes waits for a dead member (mended for planned stops)](bug-a-start-waits-for-a-dead-member.md)
 - [The chunks of a stopped import landed above the next import](bug-a-stopped-import-undid-the-next.md)
+- [A very large search waited for two other banks' to end](bug-a-very-large-search-waited-for-two-others.md)
 - [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
 - [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
 - [A short stall early in a load passed for a surge](bug-an-early-stall-passed-for-a-surge.md)
 - [During an import of flags, an analyst was told that a colleague had acted](bug-an-import-passed-for-a-colleague.md)
 - [A peer's old disk could vouch for files that were then deleted](bug-an-old-disk-vouched-for-a-copy.md)
 - [An outage in which the log kept its leader counted as age](bug-an-outage-counted-as-age.md)
+- [An upgrade forgot that a node had been declared lost](bug-an-upgrade-forgot-a-lost-node.md)
 - [After the upgrade, `audit` called a sound cluster broken](bug-audit-after-an-upgrade.md)
 - [One line with the payee `N/A` timed out the good lines of its request](bug-bad-line-timed-out-its-neighbours.md)
 - [One bank's malformed lines stalled a node's other banks](bug-bad-lines-stall-other-banks.md)
@@ -208,12 +210,12 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The first payments to a large hub got other banks refused](bug-reading-a-hub-fills-the-check-loops.md)
 - [*Release anyway* counted above a later confirmation of fraud](bug-release-counted-above-a-confirmation.md)
 - [Removing all five members of the log never ended](bug-removing-all-members-never-ended.md)
-- [A very large search waited for two other banks' to end](bug-a-very-large-search-waited-for-two-others.md)
 - [Two banks' floods kept a third bank's search from starting](bug-resting-searches-kept-their-leases.md)
 - [A restore held every node's edges in its own memory](bug-restore-held-all-edges.md)
 - [A graph node that returned after a loan was ready with no shards](bug-returned-node-held-nothing.md)
 - [Under a retention, a reused id took resolutions out of their feed](bug-reused-id-hid-resolutions.md)
 - [`token revoke` reported 404 for the token that it had revoked](bug-revoke-reported-404.md)
+- [Six ways in which a node's room was misjudged](bug-room-was-misjudged.md)
 - [An old cluster's `nodes.json` locked a restored node out](bug-roster-of-another-cluster.md)
 - [`token rotate` as root left the old token working, and the nodes unable to start](bug-rotate-as-root-locked-nodes-out.md)
 - [A node that could not be seated held up every replacement](bug-seat-offered-to-a-node-out-of-reach.md)

@@ -2,6 +2,7 @@ package ringwatch.node;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import ringwatch.base.config.ClusterConfig;
@@ -40,6 +41,16 @@ public final class Node implements Service {
     public void introduce(List<Member> added) {
         parts.machine.transport().meet(added);
         parts.presence.introduce(added);
+    }
+
+    /** From any thread: the nodes that an operator has declared lost, and that have been silent since. */
+    public Set<Integer> declaredLost() {
+        return parts.placementController.declaredLost();
+    }
+
+    /** Takes up what an earlier start in this process was told. */
+    public void recallLost(Set<Integer> nodes) {
+        nodes.forEach(parts.placementController::declareLost);
     }
 
     /** From any thread. Replaces the admin token that the cluster's settings named. */

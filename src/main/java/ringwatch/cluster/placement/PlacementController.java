@@ -88,6 +88,11 @@ public final class PlacementController {
         declaredLost.add(node);
     }
 
+    /** From any thread. */
+    public Set<Integer> declaredLost() {
+        return Set.copyOf(declaredLost);
+    }
+
     /** Whether the node answers but has taken no checkpoint, while most others took several. */
     public boolean standsStill(int node) {
         return standstills.standsStill(node);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -58,6 +59,7 @@ public final class NodeProcess {
     private final Optional<Credentials> tls;
     private volatile Runnable windDown = () -> {};
     private int unreadableLooks;
+    private Set<Integer> declaredLost = Set.of();
 
     public NodeProcess(ClusterFolder folder, int id, Path data) {
         this.folder = folder;
@@ -138,11 +140,13 @@ public final class NodeProcess {
             node.metrics().register(new KernelCounts());
             try (var api = ApiServer.start(config, self, tls, node, node.metrics())) {
                 node.introduce(added);
+                node.recallLost(declaredLost);
                 node.start();
                 settings.execute(TimeSlices::shorten);
                 settings.every(TimeSlices.REPEAT_NANOS, TimeSlices::shorten);
                 windDown = () -> stop(node, api);
                 watch(node, aside, end);
+                declaredLost = node.declaredLost();
                 return end.join();
             }
         } catch (Damaged damaged) {

@@ -52,6 +52,31 @@ class OldNamesIT {
     }
 
     @Test
+    void aMemberThatIsDeclaredLostBeforeTheRespellingIsReplacedWithoutAWait() throws Exception {
+        try (var _ = StoredCluster.takeTurn();
+                var cluster = new LocalCluster(folder, 5)) {
+            for (int node = 0; node < 4; node++) {
+                cluster.start(node);
+            }
+            cluster.await(
+                    "the wait for node 4",
+                    () -> cluster.status().stream()
+                                    .filter(node -> node.toString().contains("waits to hear from nodes [4]"))
+                                    .count()
+                            == 4);
+
+            cluster.run("nodes lost", 4).succeeded();
+
+            for (int node = 0; node < 4; node++) {
+                cluster.awaitReady(node);
+            }
+            cluster.await(
+                    "three copies of every shard",
+                    () -> LocalCluster.metric(cluster.clientOf(0), "ringwatch_fewest_copies") == 3);
+        }
+    }
+
+    @Test
     void itsBackupRestoresRespelt() throws Exception {
         try (var cluster = LocalCluster.up(folder.resolve("restored"), 5, "--restore", folder.resolve("backup"))) {
             assertIsRespelt(cluster);

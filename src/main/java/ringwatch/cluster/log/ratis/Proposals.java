@@ -34,7 +34,8 @@ final class Proposals {
         } catch (IOException e) {
             context.logger().debug("A proposal was refused", e);
         } catch (RuntimeException e) {
-            if (replica.info().isAlive()) {
+            // Ratis fails its own count of requests if one comes just as the leader steps down.
+            if (replica.info().isAlive() && replica.leads()) {
                 throw e;
             }
         }
