@@ -26,6 +26,7 @@ import ringwatch.cluster.placement.PlacementController;
 import ringwatch.cluster.placement.Resizer;
 import ringwatch.cluster.reads.Questions;
 import ringwatch.cluster.reads.Shards;
+import ringwatch.cluster.uplink.Detours;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.cluster.uplink.Uplink;
 import ringwatch.node.upgrade.Upgrade;
@@ -174,7 +175,7 @@ final class Parts {
                 storage.upkeepLoop, machine.disk(), config.id().toString(), rings);
 
         var pace = machine.pace();
-        var uplink = new Uplink(front, mesh, leadership, pace.uplinkGapNanos());
+        var uplink = new Uplink(front, new Detours(front, mesh, ledger, leadership), pace.uplinkGapNanos());
         outbox = new Outbox(front, uplink, machine.incarnation());
         keyring = new Keyring(ledger, outbox, config.adminTokenHash());
         reporter = new Reporter(front, ledger, uplink);

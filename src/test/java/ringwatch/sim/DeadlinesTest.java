@@ -41,7 +41,7 @@ class DeadlinesTest {
         var cluster = SimulatedCluster.withSeed(seed, NINE_NODES);
         var owner = cluster.hosts.get(OWNER);
 
-        var cure = cluster.faults.cutOff(List.of(owner), List.of(cluster.leader()), Faults.Way.OUTGOING);
+        var cure = cluster.faults.cutOff(List.of(owner), cluster.hosts, Faults.Way.OUTGOING);
         cluster.scheduler.after(Nanos.millis(seed % 2 == 0 ? 400 : 1000), cure);
 
         assertThat(cluster.decide(owner, cluster.world.harmless()).reasons()).containsExactly(Reason.TIMEOUT);

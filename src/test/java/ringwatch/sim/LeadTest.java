@@ -162,6 +162,24 @@ class LeadTest {
         assertServes(graph.getFirst());
     }
 
+    /** One node's trouble moves no lead, so only a detour helps it. */
+    @ParameterizedTest
+    @EnumSource
+    void aNodeThatIsCutOffFromTheLeaderAloneGoesOnDecidingInTime(Faults.Way way) {
+        start(way.ordinal(), Shape.FIVE_NODES);
+        var banks = new Banks(cluster);
+        banks.nodes = cluster.followers().subList(0, 1);
+
+        cluster.faults.cutOff(banks.nodes, List.of(first), way);
+        banks.send(100, ofSeconds(3));
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(banks.underWay).isZero();
+        assertThat(banks.between(0.2, 3).inTime())
+                .isEqualTo(banks.between(0.2, 3).tries());
+        cluster.healAndCheck();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aLeaderThatAnswersEveryoneAndCommitsNothingLosesTheLead(long seed) {

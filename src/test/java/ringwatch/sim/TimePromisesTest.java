@@ -121,7 +121,6 @@ class TimePromisesTest {
 
     /** The leader keeps its majority through two members, and loses the five other nodes. */
     @Test
-    @KnownBug("A bridged partition times transfers out")
     void aBridgedPartitionKeepsWithinTheShareOfTimeouts() {
         var cluster = SimulatedCluster.withSeed(1, new Shape(8, 0, 12, ofMillis(500), ofMinutes(10)));
         var banks = new Banks(cluster);

@@ -130,12 +130,14 @@ public final class LeaderPoll {
         pingedNanos = now;
         var rivals = rivals(now);
         long leaderNanos = Math.max(member(leader.node()).costNanos(now), now - movedNanos - USELESS_NANOS / 2);
+        // A detour only bridges the time until the lead has moved. A leader gives up the nodes that it does not hear.
+        long tripNanos = Math.max(outbox.tripNanos(), outbox.takesDetour() ? leaderNanos : 0);
         for (int seat : ledger.placement().seats()) {
             var member = member(seat);
             int rank = rivals.indexOf(seat);
             var opinion = rank < 0 || !keepsUp
                     ? null
-                    : new Opinion(leader.term(), outbox.tripNanos(), leaderNanos, member.costNanos(now), rank);
+                    : new Opinion(leader.term(), tripNanos, leaderNanos, member.costNanos(now), rank);
             mesh.send(seat, new Ping(now, opinion), Transport.Way.AT_ONCE);
             member.askedNanos = member.owesAnswer ? member.askedNanos : now;
             member.owesAnswer = true;

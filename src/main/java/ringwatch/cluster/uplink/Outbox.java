@@ -24,7 +24,7 @@ import ringwatch.cluster.ledger.Wishes;
 /**
  * Gets this node's batches into the log exactly once and in order.
  *
- * <p>It sends them all again only when they are known to be lost: the leader has changed, or the log shows a later one out
+ * <p>It sends them all again only when they are known to be lost: the route has changed, or the log shows a later one out
  * of turn. Silence may only mean a stall, so then it repeats just the newest batch, as TCP's tail loss probe does.
  *
  * <p>An empty batch is a barrier: when it comes back, this node has seen all that was committed before it left. That
@@ -73,6 +73,7 @@ public final class Outbox {
 
     private long unsavedBytes;
     private long tripNanos;
+    private long shownNanos;
     private volatile long confirmedNanos;
     private volatile boolean confirmed;
 
@@ -80,7 +81,8 @@ public final class Outbox {
         this.loop = loop;
         this.uplink = uplink;
         this.sender = sender;
-        this.resend = new Resend(loop.nowNanos(), uplink.leader());
+        this.shownNanos = loop.nowNanos();
+        this.resend = new Resend(loop.nowNanos(), uplink.route());
         uplink.addSource(this::offer);
     }
 
@@ -131,7 +133,7 @@ public final class Outbox {
         boolean isChunk = batch instanceof Proposal.Provided(var events, var _) && events.chunk() != null;
         var sent = new Sent(id, bytes, isChunk, loop.nowNanos(), then, onLapsed);
         if (unsaved.isEmpty()) {
-            resend.restart(sent.sentNanos, uplink.leader());
+            resend.restart(sent.sentNanos, uplink.route());
         }
         unsaved.add(sent);
         unsent.add(sent);
@@ -168,6 +170,7 @@ public final class Outbox {
         unsavedBytes -= sent.bytes.length;
         confirmedNanos = sent.sentNanos;
         confirmed = true;
+        shownNanos = now;
         resend.onProgress(now);
         if (!sent.isChunk) {
             tripNanos += (Math.min(now - sent.sentNanos, LONGEST_TRIP_NANOS) - tripNanos) / 4;
@@ -183,14 +186,17 @@ public final class Outbox {
 
     public void tick() {
         long now = loop.nowNanos();
+        if (!unsaved.isEmpty()) {
+            uplink.onSilence(Math.min(now - unsaved.element().sentNanos, now - shownNanos));
+        }
         if (unsaved.isEmpty()) {
             if (!confirmed || now - confirmedNanos >= PROBE_NANOS) {
                 barrier(() -> {});
             }
-        } else if (resend.isNew(uplink.leader())) {
+        } else if (resend.isNew(uplink.route())) {
             sendAllAgain();
-        } else if (resend.isDue(now - (unsaved.getLast().isChunk ? CHUNK_GRACE_NANOS : 0), uplink.leader())) {
-            resend.onResent(now, uplink.leader());
+        } else if (resend.isDue(now - (unsaved.getLast().isChunk ? CHUNK_GRACE_NANOS : 0), uplink.route())) {
+            resend.onResent(now, uplink.route());
             resentThrough = Math.min(resentThrough, sequence - 1);
             if (unsent.isEmpty()) {
                 unsent.add(unsaved.getLast());
@@ -210,12 +216,17 @@ public final class Outbox {
         return oldest == null || oldest.isChunk ? tripNanos : Math.max(tripNanos, loop.nowNanos() - oldest.sentNanos);
     }
 
+    /** Whether batches reach the leader only through another member. */
+    public boolean takesDetour() {
+        return uplink.route().isDetour();
+    }
+
     public long unsavedBytes() {
         return unsavedBytes;
     }
 
     private void sendAllAgain() {
-        resend.restart(loop.nowNanos(), uplink.leader());
+        resend.restart(loop.nowNanos(), uplink.route());
         resentThrough = sequence;
         unsent.clear();
         unsent.addAll(unsaved);

@@ -6,10 +6,6 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.wire.WireId;
-import ringwatch.cluster.log.ReplicatedLog;
-import ringwatch.cluster.mesh.Leadership;
-import ringwatch.cluster.mesh.Mesh;
-import ringwatch.cluster.mesh.Transport;
 
 /**
  * Carries all that a node has for the leader, as one message a tick. Any message may be lost, so whoever offers
@@ -21,10 +17,13 @@ public final class Uplink {
 
     /** The proposals are packed, and in order. */
     @WireId(200)
-    public record Message(List<byte[]> proposals, @Nullable Held held) {}
+    public record Message(List<byte[]> proposals, @Nullable Held held) {
+        long bytes() {
+            return proposals.stream().mapToLong(proposal -> proposal.length).sum();
+        }
+    }
 
-    private final Mesh mesh;
-    private final Leadership leadership;
+    private final Detours detours;
     private final Coalescer sending;
     private final List<Runnable> sources = new ArrayList<>();
     private List<byte[]> proposals = new ArrayList<>();
@@ -32,9 +31,8 @@ public final class Uplink {
     private boolean isGathering;
 
     /** The gap is the one wait on the way to the leader. A node that has been quiet for that long sends at once. */
-    public Uplink(Loop loop, Mesh mesh, Leadership leadership, long gapNanos) {
-        this.mesh = mesh;
-        this.leadership = leadership;
+    public Uplink(Loop loop, Detours detours, long gapNanos) {
+        this.detours = detours;
         this.sending = new Coalescer(loop, gapNanos, this::send);
     }
 
@@ -56,8 +54,13 @@ public final class Uplink {
     }
 
     /** Where offers go now. */
-    public Leadership.Leader leader() {
-        return leadership.current();
+    public Route route() {
+        return detours.route();
+    }
+
+    /** The log has for so long shown nothing of what was offered, so the route may be cut. */
+    public void onSilence(long silenceNanos) {
+        detours.onSilence(silenceNanos);
     }
 
     /** Only from a source, as are the other offers. */
@@ -73,9 +76,8 @@ public final class Uplink {
         isGathering = true;
         sources.forEach(Runnable::run);
         isGathering = false;
-        int leader = leader().node();
-        if (leader != ReplicatedLog.NOBODY && (!proposals.isEmpty() || held != null)) {
-            mesh.send(leader, new Message(proposals, held), Transport.Way.AT_ONCE);
+        if (!proposals.isEmpty() || held != null) {
+            detours.send(new Message(proposals, held));
         }
         proposals = new ArrayList<>();
         held = null;

@@ -15,12 +15,17 @@ public final class Reporter {
     private final Resend resend;
     private final AtomicBoolean isDue = new AtomicBoolean();
     private volatile Uplink.@Nullable Held newest;
+    private long announcedThrough;
+
+    /** When the last notice was seen, or none was awaited. */
+    private long noticeNanos;
 
     public Reporter(Loop loop, Ledger ledger, Uplink uplink) {
         this.loop = loop;
         this.ledger = ledger;
         this.uplink = uplink;
-        this.resend = new Resend(loop.nowNanos(), uplink.leader());
+        this.resend = new Resend(loop.nowNanos(), uplink.route());
+        this.noticeNanos = loop.nowNanos();
         uplink.addSource(this::offer);
     }
 
@@ -31,7 +36,12 @@ public final class Reporter {
     }
 
     public void tick() {
-        if (unannounced() != null && resend.isDue(loop.nowNanos(), uplink.leader())) {
+        if (unannounced() == null || ledger.announcedThrough() != announcedThrough) {
+            announcedThrough = ledger.announcedThrough();
+            noticeNanos = loop.nowNanos();
+        }
+        uplink.onSilence(loop.nowNanos() - noticeNanos);
+        if (unannounced() != null && resend.isDue(loop.nowNanos(), uplink.route())) {
             wake();
         }
     }
@@ -47,7 +57,7 @@ public final class Reporter {
             if (report != null) {
                 uplink.offer(report);
             }
-            resend.restart(loop.nowNanos(), uplink.leader());
+            resend.restart(loop.nowNanos(), uplink.route());
         }
     }
 

@@ -10,12 +10,12 @@ import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Outcomes;
 import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.ledger.Verdict;
-import ringwatch.cluster.mesh.Leadership;
 import ringwatch.cluster.uplink.Outbox;
+import ringwatch.cluster.uplink.Route;
 import ringwatch.cluster.uplink.Uplink;
 
 /**
- * Gets verdicts and timeouts into the log. It offers one again only when it is known to be lost: the leader has changed, or
+ * Gets verdicts and timeouts into the log. It offers one again only when it is known to be lost: the route has changed, or
  * a barrier that left after it has come back without it. So a stall adds nothing to the leader's work. Owned by the front loop.
  */
 public final class Recorder {
@@ -33,7 +33,7 @@ public final class Recorder {
     private final Outcomes.Writer outcomes;
     private final ArrayDeque<Proposal.Judged> unsent = new ArrayDeque<>();
     private final ArrayDeque<Offered> offered = new ArrayDeque<>();
-    private Leadership.Leader leader;
+    private Route route;
     private boolean awaitsBarrier;
 
     public Recorder(Loop loop, Ledger ledger, Uplink uplink, Outbox outbox, ToIntFunction<Evidence> caseShard) {
@@ -42,7 +42,7 @@ public final class Recorder {
         this.ledger = ledger;
         this.uplink = uplink;
         this.outbox = outbox;
-        this.leader = uplink.leader();
+        this.route = uplink.route();
         uplink.addSource(this::offer);
     }
 
@@ -67,8 +67,8 @@ public final class Recorder {
         while (!offered.isEmpty() && isRecorded(offered.element().judged)) {
             offered.remove();
         }
-        if (!uplink.leader().equals(leader)) {
-            leader = uplink.leader();
+        if (!uplink.route().equals(route)) {
+            route = uplink.route();
             offerAgain(now);
         } else if (!awaitsBarrier && !offered.isEmpty() && now - offered.element().atNanos >= SUSPECT_NANOS) {
             awaitsBarrier = true;
