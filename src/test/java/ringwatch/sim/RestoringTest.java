@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
@@ -43,10 +42,32 @@ class RestoringTest {
         assertThat(Seeds.failuresAmong(Long.getLong("firstSeed", 0), Long.getLong("seeds", 12), seed -> {
                     var old = new SimulatedCluster(seed, Shape::draw);
                     old.scheduler.after(Nanos.seconds(4), old.faults.letChecksLinger());
-                    // It inherits a backlog of checks, beside which it need not be calm.
-                    run(seed, old, restored -> restored.flood(1, Duration.ofSeconds(3)));
+                    run(seed, old);
                 }))
                 .isEmpty();
+    }
+
+    /** The banks are refused while it starts, which with a backlog passed for an overload. */
+    @Test
+    void aClusterThatIsRestoredWithManyUnfinishedChecksRefusesNobodyOnceItIsReady() {
+        var old = SimulatedCluster.withSeed(1);
+        old.faults.letChecksLinger();
+        old.flood(2000, Duration.ofSeconds(2));
+        old.runFor(Duration.ofSeconds(2));
+        var backup = new SimulatedBackup(old);
+        backup.start();
+        old.runUntil("the backup is done", backup::isDone);
+        var restored = SimulatedCluster.restoredFrom(backup, 2);
+        restored.hosts.forEach(host -> host.checkNanos = Nanos.micros(700));
+        new Banks(restored).begin(Banks.ALL, 600, Duration.ofMillis(300));
+        restored.runUntil("every node is ready", () -> restored.hosts.stream().allMatch(Host::isReady));
+
+        var banks = new Banks(restored);
+        banks.send(800, Duration.ofSeconds(3));
+
+        restored.healAndCheck();
+        assertThat(banks.all().refused()).isZero();
+        assertThat(banks.all().timeoutShare()).isLessThan(0.001);
     }
 
     private static void run(long seed) {
@@ -54,10 +75,6 @@ class RestoringTest {
     }
 
     private static void run(long seed, SimulatedCluster old) {
-        run(seed, old, _ -> {});
-    }
-
-    private static void run(long seed, SimulatedCluster old, Consumer<SimulatedCluster> onRestored) {
         var backup = new SimulatedBackup(old);
         old.scheduler.after(old.scheduler.between(Nanos.millis(500), Nanos.seconds(3)), backup::start);
         Seeds.play(seed, old, mischief -> {
@@ -69,7 +86,6 @@ class RestoringTest {
 
         var restored = SimulatedCluster.restoredFrom(backup, ~seed);
         Seeds.play(seed, restored, mischief -> {
-            onRestored.accept(restored);
             sendAgain(old, restored);
             storm(seed, mischief);
         });

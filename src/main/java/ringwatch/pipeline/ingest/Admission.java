@@ -52,6 +52,7 @@ public final class Admission {
 
     private static final double SEVERE_HARM = 0.25;
     private static final int OPEN = Integer.MAX_VALUE;
+    private static final long NOT_YET = Long.MAX_VALUE;
 
     private final int self;
     private final Broadcast broadcast;
@@ -75,6 +76,9 @@ public final class Admission {
 
     /** This node has heard of no transfer that was decided in time. */
     private volatile boolean isUntried = true;
+
+    /** Checks from before this node first opened give way to new ones, so they say nothing of the load. {@link Backlogs} guards their alerts. */
+    private long inheritedThrough = NOT_YET;
 
     private long periodStartNanos;
     private long rationsUntilNanos;
@@ -159,6 +163,7 @@ public final class Admission {
      * refused at its door is rationed from the first moment.
      */
     void onOpened(long nowNanos) {
+        inheritedThrough = inheritedThrough == NOT_YET ? ledger.lastPosition() : inheritedThrough;
         if (isUntried && refused && lastOffered > TRUSTED) {
             beginRationing(nowNanos);
             window.resize(FIRST_WINDOW);
@@ -263,7 +268,8 @@ public final class Admission {
         if (elapsedNanos >= PERIOD_NANOS) {
             shares.findDear(hardChecks, isRationing(), nowNanos);
             int hard = hardChecks.values().stream().mapToInt(Integer::intValue).sum();
-            endPeriod(nowNanos, elapsedNanos, ledger.owed().size() - hard);
+            int inherited = (int) ledger.owed().through(inheritedThrough).count();
+            endPeriod(nowNanos, elapsedNanos, Math.max(0, ledger.owed().size() - hard - inherited));
         }
     }
 
