@@ -241,7 +241,15 @@ final class Parts {
                         mesh,
                         broadcast,
                         ledger,
-                        new QueueDelay(front, quickLoops, storage.queue::lagNanos, ledger, leadership)),
+                        new QueueDelay(
+                                front,
+                                () -> quickLoops.stream()
+                                                .mapToLong(worker::delayNanos)
+                                                .sum()
+                                        / quickLoops.size(),
+                                storage.queue::lagNanos,
+                                ledger,
+                                leadership)),
                 lookup);
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         queries = new Queries(keys, inquiries, lookup, accounts);

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -103,10 +104,27 @@ class TimePromisesTest {
         assertThat(banks.all().timeouts()).as("%s", banks.all()).isZero();
     }
 
+    /** The pause alone costs three quarters of the share, so on one seed chance would decide. */
     @Test
     @KnownBug("A planned restart of the leader times transfers out if the lead takes a deadline to pass")
     void aSlowHandOverOfTheLeadKeepsWithinTheShareOfTimeouts() {
-        var cluster = Bottleneck.CHECKS.cluster(17);
+        for (long seed = 17; seed < 37; seed++) {
+            assertThat((double) throughASlowHandOver(seed).all().timeouts())
+                    .isLessThanOrEqualTo(MOST_TIMEOUTS_PER_RATE * Bottleneck.CHECKS.percent(50));
+        }
+    }
+
+    /** These come late in the pause or after it, and so have time for all but waiting behind the whole burst. */
+    @Test
+    void theBurstAfterASlowHandOverTimesOutFewThatCouldBeInTime() {
+        var timeouts = LongStream.range(17, 21)
+                .map(seed -> throughASlowHandOver(seed).between(1.12, 3).timeouts());
+
+        assertThat(timeouts.sum()).isLessThan(50);
+    }
+
+    private static Banks throughASlowHandOver(long seed) {
+        var cluster = Bottleneck.CHECKS.cluster(seed);
         var banks = new Banks(cluster);
         int rate = Bottleneck.CHECKS.percent(50);
         cluster.log.handOverNanos = Nanos.millis(150);
@@ -115,8 +133,7 @@ class TimePromisesTest {
 
         cluster.faults.restartGently(cluster.leader());
         banks.send(rate, ofSeconds(2));
-
-        assertThat((double) banks.all().timeouts()).isLessThanOrEqualTo(MOST_TIMEOUTS_PER_RATE * rate);
+        return banks;
     }
 
     /** The leader keeps its majority through two members, and loses the five other nodes. */

@@ -3,17 +3,21 @@ package ringwatch.pipeline.check;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.reads.Router;
 
 /**
- * Begins checks on one loop. Those that can still be in time begin at once. Those that have timed out owe only their alerts,
- * so they begin a few at a time, when nothing else waits for the loop. Begun all at
- * once, the backlog of a stall would make the transfers behind it time out too.
+ * Begins checks on one loop. Those that can still be in time begin by their deadlines, a turn's work at a time, so that the
+ * questions and answers of the first do not wait for the last of a burst. Those that have timed out owe only their alerts, so they
+ * begin a few at a time, when nothing else waits for the loop. Begun all at once, the backlog of a stall would make the transfers
+ * behind it time out too.
  */
 final class CheckLoop {
     /** So much work is worth waking a loop for, and keeps nothing else waiting for long. */
@@ -35,12 +39,22 @@ final class CheckLoop {
     /** Late checks give way for this long at most, since their alerts are due. Then they take turns with the rest. */
     private static final long GIVE_WAY_NANOS = Nanos.millis(1500);
 
+    private record Waiting(CheckRun run, long addedNanos) implements Comparable<Waiting> {
+        @Override
+        public int compareTo(Waiting other) {
+            return Long.signum(run.deadlineNanos - other.run.deadlineNanos);
+        }
+    }
+
     private final Router router;
     private final Loop loop;
     private final List<Check> checks;
     private final Consumer<CheckRun> onEnded;
+    private final Coalescer beginning;
 
-    /** The ledger's owed checks bound it. */
+    /** The ledger's owed checks bound it, and the next. */
+    private final Queue<Waiting> inTime = new PriorityBlockingQueue<>();
+
     private final ArrayDeque<CheckRun> late = new ArrayDeque<>();
 
     private final List<CheckRun> lateUnderWay = new ArrayList<>();
@@ -55,6 +69,7 @@ final class CheckLoop {
         this.loop = router.loop();
         this.checks = checks;
         this.onEnded = onEnded;
+        this.beginning = new Coalescer(loop, 0, this::beginInTime);
     }
 
     /** What one check adds to the queue. From any thread, as are all these. */
@@ -66,9 +81,19 @@ final class CheckLoop {
         return (int) Math.max(1, TURN_NANOS / checkNanos());
     }
 
+    /** How long work has been waiting for the loop, but for late checks. */
+    long delayNanos() {
+        var waiting = inTime.peek();
+        return Math.max(loop.queueDelayNanos(), waiting == null ? 0 : loop.nowNanos() - waiting.addedNanos);
+    }
+
     /** The queue delay, or what it will be once a burst has waited. */
     long queueNanos() {
-        return Math.max(loop.queueDelayNanos(), waitingInTime.get() * checkNanos());
+        return Math.max(delayNanos(), waitingInTime.get() * checkNanos());
+    }
+
+    boolean isOn(Loop other) {
+        return loop.equals(other);
     }
 
     boolean hasLate() {
@@ -101,20 +126,40 @@ final class CheckLoop {
     }
 
     void addInTime(List<CheckRun> runs) {
+        waitingInTime.addAndGet(runs.size());
+        enqueue(runs, loop.nowNanos());
+    }
+
+    /** For checks that go on from head starts. They must not overtake what this loop has yet to do for those. */
+    void resume(List<CheckRun> runs) {
         long addedNanos = loop.nowNanos();
         waitingInTime.addAndGet(runs.size());
-        loop.execute(() -> {
-            if (loop.nowNanos() - addedNanos < Timeline.BUDGET_NANOS) {
-                runs.forEach(this::begin);
-            } else {
-                putOff(runs);
-            }
-            waitingInTime.addAndGet(-runs.size());
-        });
+        loop.execute(() -> enqueue(runs, addedNanos));
+    }
+
+    private void enqueue(List<CheckRun> runs, long addedNanos) {
+        runs.forEach(run -> inTime.add(new Waiting(run, addedNanos)));
+        beginning.request();
     }
 
     void addLate(List<CheckRun> runs) {
         loop.execute(() -> putOff(runs));
+    }
+
+    private void beginInTime() {
+        long untilNanos = loop.nowNanos() + TURN_NANOS;
+        for (long now = loop.nowNanos(); !inTime.isEmpty() && now - untilNanos < 0; now = loop.nowNanos()) {
+            var run = inTime.remove().run;
+            if (now - run.deadlineNanos < 0) {
+                begin(run);
+            } else {
+                putOff(List.of(run));
+            }
+            waitingInTime.decrementAndGet();
+        }
+        if (!inTime.isEmpty()) {
+            beginning.request();
+        }
     }
 
     private void putOff(List<CheckRun> runs) {
@@ -129,7 +174,7 @@ final class CheckLoop {
 
     private void beginLate() {
         long now = loop.nowNanos();
-        if (loop.queueDelayNanos() > 0 && now - lateSinceNanos < GIVE_WAY_NANOS) {
+        if (delayNanos() > 0 && now - lateSinceNanos < GIVE_WAY_NANOS) {
             loop.execute(this::beginLate);
             return;
         }

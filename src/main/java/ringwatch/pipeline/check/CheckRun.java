@@ -18,6 +18,9 @@ final class CheckRun {
     /** The node that gets the verdict. Only the front loop uses it. */
     int asker;
 
+    /** On this node's clock. It is set before the run is given to a loop as in time. */
+    long deadlineNanos;
+
     /** Until it begins. */
     @Nullable
     EarlyRun early;

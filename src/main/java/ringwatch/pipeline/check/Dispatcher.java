@@ -118,7 +118,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
         headStarts.dropThrough(notice.through());
         double earned = HEDGE_SHARE * (begun.size() + inTime.size());
         hedgesLeft = Math.min(hedgesLeft + earned, Math.max(SAVED_HEDGES, own.size()));
-        worker.resume(begun);
+        worker.resume(begun, position -> own.get(position).deadlineNanos);
         give(inTime, false, now);
         give(late, true, now);
     }
@@ -221,13 +221,15 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
 
     private void giveTo(int node, List<Timeline> lot, boolean isLate) {
         var positions = new LongArrayList(lot.size());
+        long leftNanos = Worker.LATE;
         for (var timeline : lot) {
             timeline.checker = node;
+            leftNanos = Math.max(leftNanos, timeline.deadlineNanos - loop.nowNanos());
             positions.add(timeline.position);
         }
         if (node != self && !isLate) {
             helpers.onGiven(node, lot.size(), loop.nowNanos());
         }
-        worker.assign(node, positions.toLongArray(), isLate);
+        worker.assign(node, positions.toLongArray(), isLate ? Worker.LATE : leftNanos);
     }
 }

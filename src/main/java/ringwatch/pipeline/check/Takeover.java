@@ -87,7 +87,7 @@ public final class Takeover {
             }
         });
         if (!mine.isEmpty()) {
-            worker.assign(self, mine.toLongArray(), true);
+            worker.assign(self, mine.toLongArray(), Worker.LATE);
         }
     }
 

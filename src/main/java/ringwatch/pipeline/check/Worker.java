@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,9 @@ import ringwatch.cluster.uplink.Uplink;
  * for again does not run twice. Owned by the front loop.
  */
 public final class Worker {
+    /** The time that is left for checks whose deadline has passed. */
+    static final long LATE = 0;
+
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final long RETRY_NANOS = Nanos.seconds(10);
 
@@ -61,9 +65,9 @@ public final class Worker {
         void onHelperHeard(int node, Helpers.Load load);
     }
 
-    /** Announced positions, rising. They are late if their deadline has passed. */
+    /** Announced positions, rising. The last of their deadlines is so far off, or they are {@link #LATE}. */
     @WireId(220)
-    record Assigned(long[] positions, boolean isLate) {}
+    record Assigned(long[] positions, long leftNanos) {}
 
     record Result(Verdict verdict, long workedNanos) {}
 
@@ -129,11 +133,11 @@ public final class Worker {
     }
 
     /** Has a node, which may be this one, check these positions for this one. */
-    void assign(int node, long[] positions, boolean isLate) {
+    void assign(int node, long[] positions, long leftNanos) {
         if (node == mesh.self()) {
-            onAssigned(node, new Assigned(positions, isLate));
+            onAssigned(node, new Assigned(positions, leftNanos));
         } else {
-            mesh.send(node, new Assigned(positions, isLate));
+            mesh.send(node, new Assigned(positions, leftNanos));
         }
     }
 
@@ -153,22 +157,23 @@ public final class Worker {
     }
 
     /** Goes on with this node's own checks from their head starts, by their positions, which are now announced. */
-    void resume(Long2ObjectMap<EarlyRun> announced) {
+    void resume(Long2ObjectMap<EarlyRun> announced, LongUnaryOperator deadlineNanos) {
         var byLoop = new LinkedHashMap<CheckLoop, List<CheckRun>>();
         for (var entry : announced.long2ObjectEntrySet()) {
             long position = entry.getLongKey();
             var early = entry.getValue();
             if (runs.containsKey(position) || !ledger.owed().contains(position)) {
                 early.job.callOff();
-                assign(mesh.self(), new long[] {position}, false);
+                assign(mesh.self(), new long[] {position}, Timeline.BUDGET_NANOS);
             } else {
                 var run = new CheckRun(ledger.owed().subject(position), ledger.index(), mesh.self(), early);
                 runs.put(position, run);
+                run.deadlineNanos = deadlineNanos.applyAsLong(position);
                 early.onFailure = () -> onFailed(run);
                 byLoop.computeIfAbsent(early.loop, _ -> new ArrayList<>()).add(run);
             }
         }
-        byLoop.forEach(CheckLoop::addInTime);
+        byLoop.forEach(CheckLoop::resume);
     }
 
     /** How long a check would wait here. */
@@ -183,6 +188,16 @@ public final class Worker {
         // However far behind the writer is, a question soon goes to another copy.
         long writerNanos = Math.clamp(writerLagNanos.getAsLong() - USUAL_WRITER_LAG_NANOS, 0, Dispatcher.HEDGE_NANOS);
         return least + writerNanos;
+    }
+
+    /** From any thread: how long work has been waiting for one of the quick loops. */
+    public long delayNanos(Loop quick) {
+        for (var checkLoop : loops) {
+            if (checkLoop.isOn(quick)) {
+                return checkLoop.delayNanos();
+            }
+        }
+        return quick.queueDelayNanos();
     }
 
     /** So many checks are a turn's work for a loop. */
@@ -255,6 +270,7 @@ public final class Worker {
             if (run == null && ledger.owed().contains(position)) {
                 run = new CheckRun(ledger.owed().subject(position), ledger.index(), asker, this::onFailed);
                 runs.put(position, run);
+                run.deadlineNanos = loop.nowNanos() + assigned.leftNanos;
                 fresh.add(run);
             } else if (run != null && asker == mesh.self() && run.asker != asker) {
                 run.asker = asker; // Its owner did not get the verdict recorded, so this node will.
@@ -265,7 +281,7 @@ public final class Worker {
         }
         for (int from = 0, size = lotSize(); from < fresh.size(); from += size) {
             var lot = fresh.subList(from, Math.min(fresh.size(), from + size));
-            if (assigned.isLate) {
+            if (assigned.leftNanos == LATE) {
                 nextLoop().addLate(lot);
             } else {
                 firstFreeLoop().addInTime(lot);

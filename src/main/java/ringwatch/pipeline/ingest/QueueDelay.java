@@ -49,7 +49,7 @@ public final class QueueDelay {
     private record Heard(Waits waits, AnswerTimes.Summary answers, long atNanos) {}
 
     private final Loop front;
-    private final List<Loop> checkLoops;
+    private final LongSupplier checkDelayNanos;
     private final LongSupplier writerLagNanos;
     private final Ledger ledger;
     private final Leadership leadership;
@@ -61,9 +61,13 @@ public final class QueueDelay {
     private long longestNanos;
 
     public QueueDelay(
-            Loop front, List<Loop> checkLoops, LongSupplier writerLagNanos, Ledger ledger, Leadership leadership) {
+            Loop front,
+            LongSupplier checkDelayNanos,
+            LongSupplier writerLagNanos,
+            Ledger ledger,
+            Leadership leadership) {
         this.front = front;
-        this.checkLoops = checkLoops;
+        this.checkDelayNanos = checkDelayNanos;
         this.writerLagNanos = writerLagNanos;
         this.ledger = ledger;
         this.leadership = leadership;
@@ -93,9 +97,7 @@ public final class QueueDelay {
 
     /** On every tick. */
     void sample() {
-        long ownCheckNanos =
-                checkLoops.stream().mapToLong(Loop::queueDelayNanos).sum() / checkLoops.size();
-        own = own.towards(new Waits(front.queueDelayNanos(), ownCheckNanos, writerLagNanos.getAsLong()));
+        own = own.towards(new Waits(front.queueDelayNanos(), checkDelayNanos.getAsLong(), writerLagNanos.getAsLong()));
     }
 
     /** Once a period. */

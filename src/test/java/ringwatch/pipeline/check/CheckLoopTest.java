@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.ManualLoop;
@@ -41,18 +42,39 @@ final class CheckLoopTest {
         var transfer = new Transfer(Name.of("T1"), Name.of("A"), Name.of("B"), 100, 1, false, null);
         var early = new EarlyRun(new Subject(1, transfer, Policy.DEFAULT), checkLoop, 1, loop);
         var run = new CheckRun(new Subject(2, transfer, Policy.DEFAULT), 2, 0, early);
+        run.deadlineNanos = loop.nowNanos() + Timeline.BUDGET_NANOS;
 
         checkLoop.addEarly(List.of(early));
         if (isLate) {
             checkLoop.addLate(List.of(run));
         } else {
-            checkLoop.addInTime(List.of(run));
+            checkLoop.resume(List.of(run));
         }
         loop.runFor(Nanos.millis(10));
         System.gc();
 
         assertThat(run.hasBegun).isTrue();
         assertThat(check.starts).singleElement().matches(start -> start.refersTo(null), "is collected");
+    }
+
+    @Test
+    void aCheckDoesNotOvertakeItsOwnHeadStartInTheTurnOfAnEarlierOne() {
+        var check = new Endless();
+        var checkLoop = new CheckLoop(router(), List.of(check), _ -> {});
+        var transfer = new Transfer(Name.of("T1"), Name.of("A"), Name.of("B"), 100, 1, false, null);
+        var early = new EarlyRun(new Subject(1, transfer, Policy.DEFAULT), checkLoop, 1, loop);
+        var earlier = new CheckRun(new Subject(2, transfer, Policy.DEFAULT), 2, 0, _ -> {});
+        var run = new CheckRun(new Subject(3, transfer, Policy.DEFAULT), 2, 0, early);
+        earlier.deadlineNanos = loop.nowNanos() + Timeline.BUDGET_NANOS;
+        run.deadlineNanos = earlier.deadlineNanos;
+
+        checkLoop.addInTime(List.of(earlier));
+        checkLoop.addEarly(List.of(early));
+        checkLoop.resume(List.of(run));
+        loop.runFor(Nanos.millis(10));
+
+        assertThat(run.hasBegun).isTrue();
+        assertThat(early.starts).as("head starts that were never used").isEmpty();
     }
 
     private Router router() {
