@@ -111,6 +111,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 Each says who found it, how it showed, its cause, its fix, its test and its cost. The README lists those that are [still open](../README.md#known-issues).
 
 - [A bank's token read other banks' hard searches](bug-a-bank-saw-other-banks-searches.md)
+- [A bridged partition timed transfers out](bug-a-bridged-partition-timed-out.md)
+- [The burst after a pause timed itself out (open in part)](bug-a-burst-timed-itself-out.md)
 - [A caller in a port's first moment could end its node](bug-a-caller-in-a-ports-first-moment.md)
 - [A change that the network held up undid a newer one, though its sender did as the manual said](bug-a-change-held-up-in-the-network.md)
 - [A changed file undid later changes](bug-a-changed-file-undid-later-changes.md)
@@ -141,6 +143,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The resend of a saved `unflag_mule` got 404](bug-a-resent-unflag-got-404.md)
 - [A restore brought back revoked tokens, and did not say so](bug-a-restore-revived-tokens-unsaid.md)
 - [A resumed import set things back](bug-a-resumed-import-set-things-back.md)
+- [A restored cluster refused banks for the checks that it had inherited](bug-a-restored-cluster-refused.md)
 - [A shorter retention needed room before it gave any](bug-a-retention-needed-room-first.md)
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
 - [A search that is itself too large (open)](bug-a-search-that-is-too-large.md)
@@ -207,6 +210,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A backup that no restore could load, and a rebuild that ended healthy nodes](bug-pages-from-unlike-copies.md)
 - [One ping for each change ended HTTP/2 sessions](bug-pings-ended-http2-sessions.md)
 - [Promises of time that still miss (open)](bug-promises-of-time-that-still-miss.md)
+- [Refusals outlast a stall of all writers (open)](bug-refusals-outlast-a-stall.md)
 - [The first payments to a large hub got other banks refused](bug-reading-a-hub-fills-the-check-loops.md)
 - [*Release anyway* counted above a later confirmation of fraud](bug-release-counted-above-a-confirmation.md)
 - [Removing all five members of the log never ended](bug-removing-all-members-never-ended.md)

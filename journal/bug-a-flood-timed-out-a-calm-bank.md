@@ -33,4 +33,20 @@ Each is one run, and only the first and the fifth ran in turns. With less load o
 **Cost.** A bank that floods gets less, where its answers are slow. A request of up to 100 lines can be refused in part, so a program that sends all of it again may not get its last lines in until the overload ends.
 
 **Still open: the first second.** A surge of full requests can be told from chance only after about 17 of them, and a small cluster needs most of a second for those.
-`aFloodOfFullRequestsTimesOutNoCalmBank` has 12 to 94 timeouts, all then. Letting the first requests in line by line would cure it, but would delay every full request to an idle cluster. We did not try that.
+`aFloodOfFullRequestsTimesOutNoCalmBank` had 12 to 94 timeouts, all then. Letting the first requests in line by line would cure it, but would delay every full request to an idle cluster.
+
+**Tried for the first second, and taken out.** A sender that had more than doubled, and had more than all the others, waited at the door. Each node let in its part of a first allowance, plus what it had decided in time in two quiet trips.
+So the lines doubled with each trip for as long as the cluster followed. A request that had waited 100 ms in a surge began the rationing.
+The harmless burst is 300 to 1,000 lines within 60 ms, beside one calm bank, to a cluster that can carry it but takes 4 ms more for each hop. Six seeds for the flood, and two for the burst:
+
+| Variant | The calm bank's timeouts, slow checks | With slow writers | The harmless burst's timeouts |
+| --- | ---: | ---: | ---: |
+| None of it, with [checks begun by deadline](bug-a-burst-timed-itself-out.md) | 0 to 9 | 73 to 93 | 0 |
+| Waiting only while a queue of this node is over 15 ms | 0 to 5 | 16 to 68 | not run |
+| An allowance of 100, and a whole request if the cluster is idle | 0 to 1 | 1 to 16 | not run |
+| That, and waiting while a queue is over 15 ms | 0 | 0 to 7 | 70 and 128 |
+| That, with an allowance of 50 | 0 | 0 to 1 | 92 and 233 |
+| An allowance of 50, and never a whole request | 0 | 0 | not run |
+
+The variants also cut to the window what was admitted just before the rationing, which alone changes nothing. What spares the calm bank times out plain use. The slow network leaves time for two trips, so most of the burst must go in before any answer. The same lines take the small cluster 350 ms, and before an answer
+the two clusters look alike to a node. A quicker clock than answers, such as the node's own writer, might do better, and was not tried. Nor was a capacity that the cluster remembers or is told.

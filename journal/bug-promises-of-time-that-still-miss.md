@@ -3,6 +3,7 @@
 **Found by** independent testers (models) and by earlier runs on many machines. A developer (a model) gave each a seeded test at the promise's own limit, marked as expected to fail.
 Every figure here is from the simulator or from counted work. Nothing was timed on real processes.
 Since then, [a start under load](bug-a-start-under-load-timed-out.md) and [costly mule checks](bug-mule-checks-counted-against-nobody.md) are mended, and so is [a flood](bug-a-flood-timed-out-a-calm-bank.md) but for its first second.
+So are [a bridged partition](bug-a-bridged-partition-timed-out.md) and most of [a slow hand-over](bug-a-burst-timed-itself-out.md). [Refusals after a stall](bug-refusals-outlast-a-stall.md) were tried.
 
 | Miss | Test | Figure | Cause |
 | --- | --- | --- | --- |

@@ -22,7 +22,12 @@ class TimePromisesTest {
     @EnumSource
     @KnownBug("In the first second of one bank's flood, some transfers of a bank within its share time out")
     void aFloodOfFullRequestsTimesOutNoCalmBank(Bottleneck bottleneck) {
-        var cluster = bottleneck.cluster(13);
+        // With slow checks only a few time out, and on some seeds none.
+        LongStream.range(13, 19).forEach(seed -> assertThatAFloodTimesOutNoCalmBank(bottleneck, seed));
+    }
+
+    private static void assertThatAFloodTimesOutNoCalmBank(Bottleneck bottleneck, long seed) {
+        var cluster = bottleneck.cluster(seed);
         var calm = new Banks(cluster);
         var flood = new Banks(cluster);
         flood.linesPerRequest = 100;

@@ -1,0 +1,28 @@
+# A bridged partition timed transfers out
+
+**Found by** the promise check on eight machines. A developer (a model) gave it a seeded story, and another traced it.
+
+**Cause.** A node had one route to the leader. Those that were cut off from it still got the log through other members, but their batches, reports and verdicts were lost until the lead had moved, which takes about 450 ms.
+If a node without much company was cut off, the lead need not move at all, and that node saved nothing until the cut ended.
+
+**Fix.** `Detours`. A node whose batch or report has not shown in the log for 20 ms knocks at the leader directly and through each other member. If only a member's route is answered, it sends through that member, and
+knocks again every 250 ms. A change of route counts as a change of leader, so all that may be lost is sent again at once. A node on a detour still tells the members that the leader is of no use to it,
+since a leader gives up the nodes that it does not hear.
+
+| Option | Against it |
+| --- | --- |
+| Moving the lead sooner | The story allows 60 ms of traffic, and a leader that pauses that long would lose the lead too |
+| Sending by all routes during a silence | A stall would multiply the traffic by five |
+| Asking the members whom they hear | A status is up to 250 ms old |
+
+A node does not knock for 300 ms after a message of 128 KiB. The knock would wait behind an import's chunks and lose to the idle routes, and each change of route would send all chunks again. That was reasoned, not seen.
+
+**Tests.** `TimePromisesTest.aBridgedPartition…` had 128 timeouts, where 18 are allowed. It has 0 to 2 on six seeds. In `LeadTest.aNodeThatIsCutOffFromTheLeaderAlone…` over 30 transfers never got an answer.
+`DeadlinesTest.aTransferThatCouldNotReachTheLeaderTimesOut` now cuts its node off from all others, since a cut from the leader alone no longer keeps it away.
+
+**On five real nodes**, at 100 a second on six cores of a machine whose load was about 90 on 32. Before, the first second of each of four cuts had 27 to 33 timeouts, and in quiet spells one answer in a hundred took over 600 ms.
+With the fix, the one cut that fell in a quiet spell had none, and 109 ms. The other three had 19 to 34, when seconds with no fault had up to 28.
+
+**Cost.** Three more kinds of message. While the log is silent, each node sends up to five small ones every 40 ms. A detour adds one hop.
+
+**Not explained.** On eight machines the bridge's two nodes went on timing out about 20 transfers a second after the lead had moved. No story shows that, and it was not run again there.
