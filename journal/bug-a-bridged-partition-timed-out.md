@@ -20,8 +20,14 @@ A node does not knock for 300 ms after a message of 128 KiB. The knock would wai
 **Tests.** `TimePromisesTest.aBridgedPartition…` had 128 timeouts, where 18 are allowed. It has 0 to 2 on six seeds. In `LeadTest.aNodeThatIsCutOffFromTheLeaderAlone…` over 30 transfers never got an answer.
 `DeadlinesTest.aTransferThatCouldNotReachTheLeaderTimesOut` now cuts its node off from all others, since a cut from the leader alone no longer keeps it away.
 
-**On five real nodes**, at 100 a second on six cores of a machine whose load was about 90 on 32. Before, the first second of each of four cuts had 27 to 33 timeouts, and in quiet spells one answer in a hundred took over 600 ms.
-With the fix, the one cut that fell in a quiet spell had none, and 109 ms. The other three had 19 to 34, when seconds with no fault had up to 28.
+**On five real nodes**, at 100 a second on six cores of a machine whose load was about 60 on 32. The runs were minutes apart, on different cores.
+
+| Cut | Before | With detours |
+| --- | --- | --- |
+| The leader from two followers | 24 timeouts in each of two cuts, and a p99 of 600 ms | None in three cuts, and 88 to 110 ms |
+| A follower from the leader and one more | 70 refusals and 30 unknown outcomes, for as long as it lasted | None |
+
+An earlier pair of runs on the same cores, at a load of 90, was too noisy to judge: seconds with no fault had up to 28 timeouts.
 
 **Cost.** Three more kinds of message. While the log is silent, each node sends up to five small ones every 40 ms. A detour adds one hop.
 

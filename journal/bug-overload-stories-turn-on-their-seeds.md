@@ -17,4 +17,16 @@
 **Not mended.** The first needs the index to hold many timeouts in one fact, which changes the stored format. It also lengthens the refusals after a long stall, we suppose.
 Copies must store the same facts, so one could hold only the timeouts of one entry of the log on one shard, which are seldom more than one. We reasoned that and did not run it.
 
+**Twelve more shifts**, before and after [detours](bug-a-bridged-partition-timed-out.md), [checks by deadline](bug-a-burst-timed-itself-out.md) and [inherited checks](bug-a-restored-cluster-refused.md). 17 and 21 of 768 runs failed.
+
+| Story | Before | After |
+| --- | ---: | ---: |
+| `aStallOfASecondOnAllNodes`, with slow writers | 10 | 12 |
+| `aLoadThatStaysAFifthAboveTheCapacity…`, with slow writers | 2 | 4 |
+| `slowAnswersAndStalls…`, requests of 100 | 3 | 3 |
+| `aLoadThatCreepsPastTheCapacity…`, with slow checks. Not traced | 1 | 2 |
+| `slowMachinesThatOftenStall`. Not traced | 1 | 0 |
+
+The first fails on about half of all seeds, so any change of timing may well fail it on the committed one.
+
 **Test.** The first three have none of their own.
