@@ -28,7 +28,7 @@ The counts are of the other bank's 3,600 transfers in the 12 s from the request.
 | One of 100,000 holders | 1,606 | 246 | 1,090 | 0 | 7.6 s |
 | The hub | 366 | 132 | 0 | 0 | 1.0 s |
 
-The slowest alert went from 5.8 s to 0.4 s. No answer was wrong.
+The slowest alert went from 5.8 s to 0.4 s. No answer was wrong. At a load of about 50, with no run of the old code beside it, the holder cost 31 timeouts, and the hub 6 and then 48 in the next 12 s.
 
 **What is left.** Those timeouts are spread over the seconds in which the nodes read holders, and the nodes then used 5 of their 6 shared cores. We take it for a want of cores, and had no quiet machine to show that.
 The bank that paid the holders, 17 times a second, was refused for its quota for about 30 s once the hub was flagged, before and after. Each such payee has all 100,000 holders tested, and the former mule had left them all in the filter.

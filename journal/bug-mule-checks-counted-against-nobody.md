@@ -45,4 +45,4 @@ A sender with eight costly mule searches on a node now gets 12 there, which is w
 
 **Still open.** The flood's first second (`aFloodOfCostlyMuleChecksTimesOutNobodyElseAsItBegins`, expected to fail). And real nodes gained little. On six cores of a machine whose load was about 140 on 32,
 the flood above timed out 1,719 of another bank's 2,467 transfers before, and 1,354 of 2,443 after, all through the flood. That is one run each, and up to 18 percent timed out there with no flood.
-So the story lacks some cost, which we did not trace.
+At a load of about 70 it was 77 of 2,420, with no run of the old code beside it. So the story may lack some cost, which we did not trace.
