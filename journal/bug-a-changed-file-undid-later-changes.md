@@ -5,7 +5,7 @@ So it went with an account's row, an identifier and a country. A stale `remove` 
 
 **Cause.** The cluster knows a file by its digest, so a changed file was all new.
 
-**Fix.** The shards keep every version of reference data. Before it saves a new file, `import` asks which rows were saved before and replaced since (`StaleRows`, `ReferenceData.wasReplaced`).
+**Fix.** The shards keep every version of reference data. Before it saves a new file, `import` asks which rows were saved before and replaced since (`StaleRows`, `RowHistory.wasReplaced`).
 Where that is a thing's last row in the file, its rows are named and left out, and `--overwrite` saves them. Such a row may be left over or a new report, with the same bytes, so neither is assumed.
 
 | Option | Why not |
@@ -19,4 +19,4 @@ Where that is a thing's last row in the file, its rows are named and left out, a
 The first replaces an expected failure which demanded that a row in force be not saved twice. That harms nothing, and still happens.
 
 **Cost.** One more pass over each new file of reference data, with a read for each row. On five nodes that shared six busy cores, 500,000 accounts took 9.9 and 8.6 s, against 7.5 and 6.5 s with `--overwrite`, which skips it.
-History pays nothing. An account that truly returns to an earlier row needs the option. [Some later changes](bug-a-resumed-import-set-things-back.md) can still be overwritten.
+History pays nothing. An account that truly returns to an earlier row needs the option. Changes made after the import began needed [a cure of their own](bug-an-import-undid-changes-made-meanwhile.md).

@@ -19,11 +19,9 @@ Any other resumed run compares the rows that are still missing. It excepts a thi
 
 **Cost.** A repeated run reads each file of reference data once more. With left-over rows there are up to two more passes, 32 MB, and a line number for each thing that has several rows.
 
-**Still open.** A change made while the import runs can be overwritten by a row that was yet to be saved. So can one made before it is resumed, if the row is new to the cluster or the thing has several.
-The first is a race of two writers, and either order is valid. The second breaks the promise that a repeated run undoes no later change. It needs the position in the first option, and a condition on each row as it is saved.
-`ImporterTest.aResumedRunUndoesNoChangeThatWasMadeMeanwhile` is expected to fail.
+**What it left open.** A change made while the import ran, or before it was resumed, could be overwritten. [The cure for that](bug-an-import-undid-changes-made-meanwhile.md) replaced all of this fix.
 
 **What this fix broke.** Another independent tester (a model) ran the same import a third time, and 2,000 cleared mules were flagged again, with exit 0. The resumed run had left out superseded rows too, under
 the file's own digest. A chunk that held nothing else was never sent, so the third run found it missing and saved it last. Rows are now left out only under the name for a new file's fresh rows.
 `ImporterTest.aRunAfterTheResumedOneSavesNoEarlierRowOverALastOne` shows it. The cure is that tester's, which also ran it on real nodes.
-That third run still counts the row that the second named as saved earlier, since its chunk is saved. This is open, and `aRowThatAResumedRunLeftOutIsNamedAgain` shows it.
+That third run still counted the row that the second named as saved earlier, since its chunk is saved. `aRowThatAResumedRunLeftOutIsNamedAgain` shows it, and passes since that cure.

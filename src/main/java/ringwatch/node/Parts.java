@@ -77,8 +77,10 @@ import ringwatch.serve.metrics.ReadMetrics;
 import ringwatch.serve.metrics.Stages;
 import ringwatch.serve.metrics.Traffic;
 import ringwatch.serve.query.AccountLookup;
+import ringwatch.serve.query.ImportQueries;
 import ringwatch.serve.query.Inquiries;
 import ringwatch.serve.query.Queries;
+import ringwatch.store.reference.RowHistory;
 
 /** The parts of one node, wired together. */
 final class Parts {
@@ -252,8 +254,9 @@ final class Parts {
                                 leadership)),
                 lookup);
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
-        queries = new Queries(keys, inquiries, lookup, accounts);
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse), upgrade::idPrefixes);
+        queries = new Queries(
+                keys, inquiries, lookup, accounts, new ImportQueries(new RowHistory(keys, kept), inquiries));
         backtester = new Backtester(keys, stores.edges(), kept, storage.copies, inquiries, shards.background());
         backtester.serve(questions);
         traffic = new Traffic(metrics, front, stages);
@@ -312,6 +315,7 @@ final class Parts {
         }
         checks.forEach(check -> check.serve(questions));
         accounts.serve(questions);
+        ImportQueries.serve(new RowHistory(stores.keys(), kept), questions);
         new RowSink(kept).serve(questions);
         new AlertSink(kept).serve(questions);
         readers.serve(questions);

@@ -62,4 +62,17 @@ public sealed interface Event {
 
     /** Never saved. Only the ledger's state holds it, for what a recent batch set. The state's format has no other room for that. */
     record Traced(int lane, long source, long through, long[] traces) implements Event {}
+
+    /** A file's rows are to undo no change above this position. Of a file's several, the lowest counts. */
+    record ImportBegan(String fileDigest, long position) implements Event {}
+
+    /** All of a file's chunks are saved, so its own changes need no longer be told from others. */
+    record ImportEnded(String fileDigest) implements Event {}
+
+    default boolean isReferenceData() {
+        return this instanceof Account
+                || this instanceof Identifier
+                || this instanceof Flagged
+                || this instanceof HighRisk;
+    }
 }

@@ -16,6 +16,7 @@ import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Saved;
@@ -208,6 +209,10 @@ public final class Ledger {
         return repeats.chunksOf(fileDigest);
     }
 
+    public Optional<ImportTrail> trailOf(String fileDigest) {
+        return repeats.trails().of(fileDigest);
+    }
+
     /** One that ends this long after the last entry was made, and so no later than this long from now. */
     public Proviso proviso(long lifeMicros, @Nullable String tokenHash, @Nullable Premise premise) {
         return new Proviso(term, aging.leaderMicros() + lifeMicros, lastPosition, tokenHash, premise);
@@ -302,6 +307,7 @@ public final class Ledger {
         boolean isNew = batch.chunk() == null || repeats.take(batch.chunk());
         var stamped = isNew ? stamp(batch.events(), wallMicros) : new Events.Plain(List.of());
         var events = SavedEvents.of(lastPosition + 1, stamped);
+        repeats.trails().note(stamped, batch.chunk(), lastPosition);
         lastPosition += events.size();
         recent.note(stamped, batch.chunk(), lastPosition);
         events.forEachPlain(saved -> takeEffect(saved, batch.id()));
@@ -340,6 +346,9 @@ public final class Ledger {
                 grants = byHash(
                         grants().stream().filter(grant -> !grant.tokenHash().equals(hash)));
             case Event.RetentionChanged(var retention) -> aging.set(retention);
+            case Event.ImportBegan(var digest, long position) ->
+                repeats.begin(digest, Math.min(position, saved.position()));
+            case Event.ImportEnded(var digest) -> repeats.trails().end(digest);
             default -> policy = policy.after(saved);
         }
     }

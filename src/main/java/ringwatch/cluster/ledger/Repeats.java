@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import ringwatch.base.model.Chunk;
 
 /** Tells a new batch from one that is sent again. It grows by 16 bytes for each start of a node, and a bit a chunk. */
@@ -13,15 +14,19 @@ final class Repeats {
     /** Each checkpoint holds the files' digests and chunks. This is room for over 100,000 files. */
     private static final long MAX_FILE_BYTES = 16 << 20;
 
-    private static final int DIGEST_BYTES = 128;
+    static final int DIGEST_BYTES = 128;
 
     private final Long2LongOpenHashMap lastSequence = new Long2LongOpenHashMap();
     private final Map<String, BitSet> chunks = new TreeMap<>();
+    private final ImportTrails trails;
     private long fileBytes;
 
     Repeats(LedgerState.Seen seen) {
         seen.batches().forEach(last -> lastSequence.put(last.sender(), last.sequence()));
-        seen.files().forEach(file -> chunks.put(file.digest(), BitSet.valueOf(file.chunks())));
+        trails = new ImportTrails(seen.files());
+        seen.files().stream()
+                .filter(file -> !ImportTrails.isTrail(file))
+                .forEach(file -> chunks.put(file.digest(), BitSet.valueOf(file.chunks())));
         fileBytes = chunks.values().stream()
                 .mapToLong(saved -> bytesOfFile(saved.length()))
                 .sum();
@@ -43,7 +48,7 @@ final class Repeats {
     /** Asked before a chunk is sent, so those that are under way can still pass the bound a little. */
     boolean hasRoomFor(Chunk chunk) {
         long growth = growth(chunk);
-        return growth == 0 || fileBytes + growth <= MAX_FILE_BYTES;
+        return growth == 0 || fileBytes + trails.bytes() + growth <= MAX_FILE_BYTES;
     }
 
     boolean take(Chunk chunk) {
@@ -52,6 +57,19 @@ final class Repeats {
         boolean isNew = !saved.get(chunk.number());
         saved.set(chunk.number());
         return isNew;
+    }
+
+    ImportTrails trails() {
+        return trails;
+    }
+
+    /** Where an earlier release began a file is not known, so its remaining rows may replace nothing. With no room, it begins none. */
+    void begin(String fileDigest, long position) {
+        if (hasRoomFor(new Chunk(fileDigest, 0))) {
+            trails.begin(
+                    fileDigest,
+                    chunks.containsKey(fileDigest) && trails.of(fileDigest).isEmpty() ? 0 : position);
+        }
     }
 
     List<Integer> chunksOf(String fileDigest) {
@@ -73,9 +91,11 @@ final class Repeats {
                         .map(last -> new BatchId(last.getLongKey(), last.getLongValue()))
                         .sorted(Comparator.comparingLong(BatchId::sender))
                         .toList(),
-                chunks.entrySet().stream()
-                        .map(file -> new LedgerState.SeenFile(
-                                file.getKey(), file.getValue().toLongArray()))
+                Stream.concat(
+                                chunks.entrySet().stream()
+                                        .map(file -> new LedgerState.SeenFile(
+                                                file.getKey(), file.getValue().toLongArray())),
+                                trails.state())
                         .toList());
     }
 }

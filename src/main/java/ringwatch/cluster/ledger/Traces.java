@@ -129,6 +129,8 @@ final class Traces {
                     Event.TokenRevoked _,
                     Event.Forgot _,
                     Event.Condition _,
+                    Event.ImportBegan _,
+                    Event.ImportEnded _,
                     Event.Traced _ -> {}
         }
     }

@@ -96,6 +96,8 @@ public final class LogTail {
                     Event.Acted _,
                     Event.RetentionChanged _,
                     Event.Condition _,
+                    Event.ImportBegan _,
+                    Event.ImportEnded _,
                     Event.Traced _ -> false;
         };
     }

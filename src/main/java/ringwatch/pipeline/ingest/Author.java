@@ -63,6 +63,11 @@ public record Author(String tokenHash, long arrivedNanos, BooleanSupplier isWait
                 new Watch(Long.MAX_VALUE, () -> CompletableFuture.completedFuture(false)));
     }
 
+    /** For what was worked out from the state at this position. */
+    public Author boundAt(long position) {
+        return new Author(tokenHash, arrivedNanos, isWaiting, new Bound(position));
+    }
+
     /** For the next part of a request, once one is saved through this position. */
     public Author afterPart(long through) {
         var parts = new HashSet<>(ownParts);

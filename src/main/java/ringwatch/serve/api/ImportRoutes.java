@@ -1,7 +1,9 @@
 package ringwatch.serve.api;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Predicate;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Chunk;
@@ -10,8 +12,11 @@ import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
+import ringwatch.serve.query.Imports;
+import ringwatch.serve.query.Read;
+import tools.jackson.core.JsonGenerator;
 
-/** What the {@code import} command speaks: files in numbered chunks, each of which is saved only once. */
+/** What the {@code import} command speaks: files in numbered chunks, each of which is saved only once. See {@link Imports}. */
 final class ImportRoutes {
     private final Service service;
     private final FormerNames names;
@@ -22,27 +27,109 @@ final class ImportRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.add("POST", "/v1/imports", Access.ADMIN, this::compare);
+        routes.add("GET", "/v1/imports", Access.ADMIN, this::position);
+        routes.add("POST", "/v1/imports", Access.ADMIN, this::notInForce);
         routes.add("GET", "/v1/imports/{digest}", Access.ADMIN, this::savedChunks);
+        routes.add("POST", "/v1/imports/{digest}/begin", Access.ADMIN, this::begin);
+        routes.add("POST", "/v1/imports/{digest}/compare", Access.ADMIN, this::compare);
         routes.add("PUT", "/v1/imports/{digest}/{chunk}", Access.ADMIN, this::load);
+        routes.add("POST", "/v1/imports/{digest}/end", Access.ADMIN, this::end);
+    }
+
+    private Imports imports() {
+        return service.results().imports();
+    }
+
+    private CompletionStage<Reply> position(Call call) {
+        return call.read(
+                imports().file(""), file -> Reply.ok(json -> json.writeNumberProperty("position", file.position())));
+    }
+
+    private CompletionStage<Reply> savedChunks(Call call) {
+        return call.read(imports().file(digest(call)), file -> numbers("chunks", file.chunks()));
+    }
+
+    private CompletionStage<Reply> begin(Call call) {
+        long position = CaseRoutes.number("position", call.query("position"), Long.MAX_VALUE);
+        return saveIf(
+                        call,
+                        file -> file.trail()
+                                .filter(trail -> trail.began() <= position)
+                                .isEmpty(),
+                        new Event.ImportBegan(digest(call), position))
+                .thenCompose(_ -> call.read(imports().file(digest(call)), file -> {
+                    long began = file.trail().orElseThrow(ImportRoutes::noRoom).began();
+                    return Reply.ok(json -> json.writeNumberProperty("began", began));
+                }));
+    }
+
+    private CompletionStage<Reply> end(Call call) {
+        return saveIf(
+                        call,
+                        file -> file.trail()
+                                .filter(trail -> trail.edges().length > 0)
+                                .isPresent(),
+                        new Event.ImportEnded(digest(call)))
+                .thenApply(_ -> Reply.ok(_ -> {}));
+    }
+
+    /** So a run that has nothing to do saves nothing. */
+    private CompletionStage<?> saveIf(Call call, Predicate<Imports.File> isNeeded, Event event) {
+        return call.read(imports().file(digest(call)), isNeeded::test)
+                .thenCompose(needed -> needed
+                        ? call.after(service.intake().save(new Amendment(List.of(event), call.author())), receipt -> {
+                            if (receipt instanceof Receipt.Stored) {
+                                return true;
+                            }
+                            throw OutcomeViews.failure(receipt);
+                        })
+                        : CompletableFuture.completedFuture(false));
+    }
+
+    private CompletionStage<Reply> notInForce(Call call) {
+        return names.ofEvents(
+                call,
+                eventsOf(call),
+                stored -> call.read(imports().notInForceAmong(stored), rows -> numbers("rows", rows)));
     }
 
     private CompletionStage<Reply> compare(Call call) {
         return names.ofEvents(
                 call,
                 eventsOf(call),
-                stored -> call.read(service.results().replacedAmong(stored), rows -> numbers("replaced", rows)));
-    }
-
-    private CompletionStage<Reply> savedChunks(Call call) {
-        return call.read(service.results().loadedChunks(digest(call)), chunks -> numbers("chunks", chunks));
+                stored -> call.read(
+                        imports().staleAmong(digest(call), stored),
+                        () -> new Problem(404, "digest: no import of this file was begun"),
+                        rows -> numbers("rows", rows)));
     }
 
     private CompletionStage<Reply> load(Call call) {
         // Every node's ledger keeps a bit for each number up to a file's highest, for ever.
         var chunk = new Chunk(
                 digest(call), Integer.parseInt(matching(call, "chunk", "[0-9]{1,6}", "a number of 1 to 6 digits")));
-        return names.ofEvents(call, eventsOf(call), stored -> save(call, chunk, stored));
+        return names.ofEvents(call, eventsOf(call), stored -> sift(call, chunk, stored));
+    }
+
+    /** The ledger saves what is left only if nothing has contradicted it since the shards were read. */
+    private CompletionStage<Reply> sift(Call call, Chunk chunk, List<Event> events) {
+        var whole = new Amendment(events, call.author());
+        if (!events.stream().allMatch(Event::isReferenceData)) {
+            return save(call, chunk, whole, List.of());
+        }
+        return imports()
+                .sift(chunk.fileDigest(), events)
+                .thenComposeAsync(
+                        read -> switch (read) {
+                            case Read.Found(Imports.Sifted(long position, var rows, var overtaken)) ->
+                                save(
+                                        call,
+                                        chunk,
+                                        new Amendment(rows, whole.author().boundAt(position)),
+                                        overtaken);
+                            case Read.Missing<?> _ -> save(call, chunk, whole, List.of());
+                            case Read.Unavailable<?>(String cause) -> throw Problem.unavailable(cause);
+                        },
+                        call.executor());
     }
 
     private List<Event> eventsOf(Call call) {
@@ -57,12 +144,15 @@ final class ImportRoutes {
         return events;
     }
 
-    private CompletionStage<Reply> save(Call call, Chunk chunk, List<Event> events) {
-        return call.after(service.intake().load(chunk, new Amendment(events, call.author())), receipt -> {
+    private CompletionStage<Reply> save(Call call, Chunk chunk, Amendment rows, List<Integer> overtaken) {
+        return call.after(service.intake().load(chunk, rows), receipt -> {
             if (receipt instanceof Receipt.Loaded(List<Integer> conflicts)) {
-                return numbers("conflicts", conflicts);
+                return Reply.ok(json -> {
+                    write(json, "conflicts", conflicts);
+                    write(json, "overtaken", overtaken);
+                });
             } else if (receipt instanceof Receipt.NoRoom) {
-                throw new Problem(413, "digest: the cluster remembers as many imported files as it can");
+                throw noRoom();
             } else if (receipt instanceof Receipt.Refused) {
                 requireReady();
             }
@@ -90,8 +180,15 @@ final class ImportRoutes {
         return text;
     }
 
+    private static Problem noRoom() {
+        return new Problem(413, "digest: the cluster remembers as many imported files as it can");
+    }
+
     private static Reply numbers(String name, List<Integer> numbers) {
-        return Reply.ok(json -> Json.numbers(
-                json, name, numbers.stream().mapToInt(Integer::intValue).toArray()));
+        return Reply.ok(json -> write(json, name, numbers));
+    }
+
+    private static void write(JsonGenerator json, String name, List<Integer> numbers) {
+        Json.numbers(json, name, numbers.stream().mapToInt(Integer::intValue).toArray());
     }
 }

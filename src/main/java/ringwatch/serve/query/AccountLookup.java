@@ -3,11 +3,8 @@ package ringwatch.serve.query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
@@ -25,7 +22,7 @@ import ringwatch.store.reference.Names;
 import ringwatch.store.reference.ReferenceData;
 import ringwatch.store.reference.Span;
 
-/** Shows an account to people, from its own shard and its customer's, and tells an import what it would undo. */
+/** Shows an account to people, from its own shard and its customer's. */
 public final class AccountLookup {
     @WireId(520)
     record StateOf(Name account, long position) implements Question.Query<AccountState> {}
@@ -35,9 +32,6 @@ public final class AccountLookup {
 
     @WireId(522)
     record HasTransfers(Name account, long position) implements Question.Query<Boolean> {}
-
-    @WireId(523)
-    record ReplacedAmong(List<Event> events, long position) implements Question.Query<int[]> {}
 
     private final Keys keys;
     private final Edges edges;
@@ -52,12 +46,6 @@ public final class AccountLookup {
     }
 
     public void serve(Answers answers) {
-        answers.serve(
-                ReplacedAmong.class,
-                int[].class,
-                (_, q) -> IntStream.range(0, q.events().size())
-                        .filter(i -> reference.wasReplaced(q.events().get(i), q.position()))
-                        .toArray());
         answers.serve(HasTransfers.class, Boolean.class, (_, q) -> hasTransfers(q.account(), q.position()));
         answers.serve(
                 StateOf.class, AccountState.class, (_, q) -> reference.account(q.account(), Span.at(q.position())));
@@ -88,27 +76,6 @@ public final class AccountLookup {
                 collect(new IdentifiersOf(row.customer(), null, position), reads, identifiers, done);
             }
         });
-    }
-
-    /** Gives the indexes of the events that {@linkplain ReferenceData#wasReplaced were replaced}, in order. */
-    public void findReplaced(List<Event> events, long position, Reads reads, Consumer<List<Integer>> then) {
-        if (events.isEmpty()) {
-            then.accept(List.of());
-            return;
-        }
-        var replaced = new TreeSet<Integer>();
-        int[] missing = {events.size()};
-        reads.<int[]>askGroups(
-                events.stream().mapToInt(reference::shardOf).toArray(),
-                items -> new ReplacedAmong(
-                        Arrays.stream(items).mapToObj(events::get).toList(), position),
-                (items, found) -> {
-                    Arrays.stream(found).forEach(i -> replaced.add(items[i]));
-                    missing[0] -= items.length;
-                    if (missing[0] == 0) {
-                        then.accept(List.copyOf(replaced));
-                    }
-                });
     }
 
     private boolean hasTransfers(Name account, long position) {

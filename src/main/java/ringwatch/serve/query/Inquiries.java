@@ -61,7 +61,13 @@ public final class Inquiries {
     }
 
     public <T> CompletableFuture<Read<T>> ofShards(OfShards<T> query) {
+        return ofShards(Ledger::index, _ -> query);
+    }
+
+    /** With something more that the ledger has at that moment. */
+    <L, T> CompletableFuture<Read<T>> ofShards(Function<Ledger, L> look, Function<L, OfShards<T>> queryOf) {
         return start((job, done) -> afterBarrier(done, () -> {
+            var query = queryOf.apply(look.apply(ledger));
             var moment = new Moment(
                     ledger.lastPosition(),
                     ledger.announcedThrough(),

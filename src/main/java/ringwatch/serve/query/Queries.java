@@ -25,8 +25,10 @@ public final class Queries implements Results {
     private final Feeds feeds;
     private final TransferLookup transfers;
     private final AccountLookup accounts;
+    private final Imports imports;
 
-    public Queries(Keys keys, Inquiries inquiries, TransferLookup transfers, AccountLookup accounts) {
+    public Queries(Keys keys, Inquiries inquiries, TransferLookup transfers, AccountLookup accounts, Imports imports) {
+        this.imports = imports;
         this.keys = keys;
         this.inquiries = inquiries;
         this.feeds = new Feeds(keys, inquiries);
@@ -110,13 +112,7 @@ public final class Queries implements Results {
     }
 
     @Override
-    public CompletableFuture<Read<List<Integer>>> loadedChunks(String fileDigest) {
-        return inquiries.ofLedger(ledger -> ledger.chunksOf(fileDigest));
-    }
-
-    @Override
-    public CompletableFuture<Read<List<Integer>>> replacedAmong(List<Event> events) {
-        return inquiries.ofShards((moment, reads, done) -> accounts.findReplaced(
-                events, moment.lastPosition(), reads, found -> done.accept(new Read.Found<>(found))));
+    public Imports imports() {
+        return imports;
     }
 }

@@ -3,7 +3,6 @@ package ringwatch.serve.query;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Alert;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Policy;
@@ -58,9 +57,5 @@ public interface Results {
     /** The tokens in force, oldest first, without the one that the cluster was created with. */
     CompletableFuture<Read<List<Grant>>> grants();
 
-    /** The numbers of a file's chunks that are saved. */
-    CompletableFuture<Read<List<Integer>>> loadedChunks(String fileDigest);
-
-    /** The indexes of those rows of reference data that were saved before, and have been changed or removed since. */
-    CompletableFuture<Read<List<Integer>>> replacedAmong(List<Event> events);
+    Imports imports();
 }

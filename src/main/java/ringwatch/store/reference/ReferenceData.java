@@ -36,12 +36,10 @@ public final class ReferenceData {
     private static final byte[] REMOVED = {0};
 
     private final Keys keys;
-    private final Facts facts;
     private final Versions versions;
 
     public ReferenceData(Keys keys, Facts facts) {
         this.keys = keys;
-        this.facts = facts;
         this.versions = new Versions(facts);
     }
 
@@ -159,30 +157,6 @@ public final class ReferenceData {
 
     public boolean isHeldBy(Name identifier, Name customer, long position) {
         return stateOf(identifier, new Topic(Kind.HOLDER, customer), position).set();
-    }
-
-    /** That of an event's first fact, which holds all that the event says. */
-    public int shardOf(Event event) {
-        return switch (event) {
-            case Event.Account row -> keys.shard(row.account());
-            case Event.Identifier link -> keys.shard(link.customer());
-            case Event.Flagged flagged -> keys.shard(flagged.subject());
-            default -> Countries.SHARD;
-        };
-    }
-
-    /** Whether just this was saved before, and something else is in force at the position. Never for a transfer. */
-    public boolean wasReplaced(Event event, long position) {
-        if (event instanceof Event.HighRisk change) {
-            var changes = Countries.changesThrough(facts, position).stream()
-                    .map(Saved::event)
-                    .filter(saved -> saved instanceof Event.HighRisk other
-                            && other.country().equals(change.country()))
-                    .toList();
-            return changes.contains(change) && !changes.getLast().equals(change);
-        }
-        var made = factsOf(keys, new Saved(position, event));
-        return !made.isEmpty() && versions.wasReplaced(made.getFirst());
     }
 
     private FlagState stateOf(Name identifier, Topic wanted, long position) {

@@ -52,6 +52,10 @@ final class Versions {
         boolean visit(Topic topic, long position, byte[] value);
     }
 
+    interface Match {
+        boolean test(long position, boolean isSameValue);
+    }
+
     /** Stepping over this many versions costs about as much as seeking past them. */
     private static final int MAX_STEPS = 16;
 
@@ -106,17 +110,16 @@ final class Versions {
         return new EventPage(events, next[0]);
     }
 
-    /** Whether, as of a fact's position, its topic once had its value and has another now. */
-    boolean wasReplaced(FactStore.Fact fact) {
+    /** The position of the newest version of a fact's topic, through the fact's position, that matches. It is 0 for none. */
+    long newest(FactStore.Fact fact, Match match) {
         var stem = Arrays.copyOf(fact.key(), fact.key().length - Long.BYTES);
-        int[] newer = {0};
-        boolean[] had = {false};
-        facts.scan(fact.shard(), Table.REFERENCE, stem, fact.key(), (_, value) -> {
-            had[0] = Arrays.equals(value, fact.value());
-            newer[0] += had[0] ? 0 : 1;
-            return !had[0];
+        long[] found = {0};
+        facts.scan(fact.shard(), Table.REFERENCE, stem, fact.key(), (key, value) -> {
+            long position = ~FactKey.number(key);
+            found[0] = match.test(position, Arrays.equals(value, fact.value())) ? position : 0;
+            return found[0] == 0;
         });
-        return had[0] && newer[0] > 0;
+        return found[0];
     }
 
     static Topic topicOf(byte[] key) {

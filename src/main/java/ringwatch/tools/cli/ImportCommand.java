@@ -20,7 +20,9 @@ final class ImportCommand extends Printing implements Callable<Integer> {
     @Mixin
     private FileOptions files = new FileOptions();
 
-    @Option(names = "--overwrite", description = "Also save the rows that bring back what has been changed or removed.")
+    @Option(
+            names = "--overwrite",
+            description = "Also save the rows that undo what was changed or removed before this run.")
     private boolean overwrite;
 
     @Parameters(paramLabel = "DATASET", description = "A folder of CSV files, plain or .gz.")

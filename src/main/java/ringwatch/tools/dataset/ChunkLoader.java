@@ -44,15 +44,20 @@ public final class ChunkLoader {
      *
      * @param earlier an earlier run saved it
      * @param conflicts the indexes of events that were left out, because other transfers have their ids
+     * @param overtaken those that were left out, because others have changed their things since the import began
      */
-    public record Loaded(List<Event> events, boolean earlier, List<Integer> conflicts) {}
+    public record Loaded(List<Event> events, boolean earlier, List<Integer> conflicts, List<Integer> overtaken) {}
+
+    private record LeftOut(List<Integer> conflicts, List<Integer> overtaken) {
+        static final LeftOut NONE = new LeftOut(List.of(), List.of());
+    }
 
     /** A chunk's events, and who hears once they are saved. */
     record Part(List<Event> events, Consumer<Loaded> whenLoaded) {}
 
     private record Prepared(int number, Part part, byte[] body, long[] keys) {}
 
-    private record UnderWay(Prepared chunk, CompletableFuture<List<Integer>> conflicts) {}
+    private record UnderWay(Prepared chunk, CompletableFuture<LeftOut> leftOut) {}
 
     private final RingwatchClient client;
     private final String path;
@@ -73,6 +78,37 @@ public final class ChunkLoader {
         path = "/v1/imports/" + Call.encode(digest);
         savedEarlier = Set.copyOf(numbers(client.get(path).join(), "chunks"));
         askAgainFrom = savedEarlier.stream().max(Integer::compare).orElse(0) - MAX_AHEAD;
+    }
+
+    /** The position above which a run that starts now is to undo nothing. */
+    static long position(RingwatchClient client) {
+        return client.get("/v1/imports")
+                .join()
+                .orThrow()
+                .json()
+                .required("position")
+                .asLong();
+    }
+
+    /** From now on the cluster lets no row undo a change above a position: this one, or that of an earlier run. Gives which. */
+    long begin(long position) {
+        return post("/begin?position=" + position).json().required("began").asLong();
+    }
+
+    /** Once every chunk is saved. */
+    void end() {
+        post("/end");
+    }
+
+    /** Finds what these chunks would set back. They must have been {@linkplain #begin begun}. */
+    StaleRows staleRows() {
+        return new StaleRows(client, path + "/compare");
+    }
+
+    private Reply post(String step) {
+        return client.call(Call.post(path + step, Call.JSON, new byte[0]).asRepeatable())
+                .join()
+                .orThrow();
     }
 
     /** The numbers of the chunks that were saved when this loader was made. */
@@ -124,7 +160,7 @@ public final class ChunkLoader {
 
     private void send(Prepared chunk) {
         while (underWay.size() >= MAX_AHEAD
-                || (!underWay.isEmpty() && underWay.getFirst().conflicts().isDone())) {
+                || (!underWay.isEmpty() && underWay.getFirst().leftOut().isDone())) {
             settleOldest();
         }
         for (long key : chunk.keys()) {
@@ -133,29 +169,33 @@ public final class ChunkLoader {
             }
         }
         underWay.add(new UnderWay(
-                chunk, chunk.body().length == 0 ? CompletableFuture.completedFuture(List.of()) : put(chunk)));
+                chunk, chunk.body().length == 0 ? CompletableFuture.completedFuture(LeftOut.NONE) : put(chunk)));
     }
 
-    private CompletableFuture<List<Integer>> put(Prepared chunk) {
+    private CompletableFuture<LeftOut> put(Prepared chunk) {
         window.take();
         long sentNanos = System.nanoTime();
         return client.call(Call.put(path + "/" + chunk.number(), "application/octet-stream", chunk.body()))
                 .whenComplete((_, _) -> window.onAnswered(System.nanoTime() - sentNanos))
-                .thenApply(reply -> numbers(reply, "conflicts"));
+                .thenApply(reply -> new LeftOut(numbers(reply, "conflicts"), numbers(reply, "overtaken")));
     }
 
     private void settleOldest() {
         var oldest = underWay.removeFirst();
-        var conflicts = oldest.conflicts().join();
+        var leftOut = oldest.leftOut().join();
         var chunk = oldest.chunk();
         Arrays.stream(chunk.keys()).forEach(keysUnderWay::remove);
         chunk.part()
                 .whenLoaded()
-                .accept(new Loaded(chunk.part().events(), savedEarlier.contains(chunk.number()), conflicts));
+                .accept(new Loaded(
+                        chunk.part().events(),
+                        savedEarlier.contains(chunk.number()),
+                        leftOut.conflicts,
+                        leftOut.overtaken));
     }
 
     /** Equal for events whose order matters. A chance collision only costs a wait. */
-    static long key(Event event) {
+    private static long key(Event event) {
         return switch (event) {
             case Event.History history ->
                 HASH.hashBytesToLong(history.transfer().id().packed());
@@ -171,6 +211,8 @@ public final class ChunkLoader {
                     Event.TokenRevoked _,
                     Event.Acted _,
                     Event.Condition _,
+                    Event.ImportBegan _,
+                    Event.ImportEnded _,
                     Event.Traced _,
                     Event.RetentionChanged _,
                     Event.Forgot _ ->

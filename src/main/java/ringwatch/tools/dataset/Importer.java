@@ -42,6 +42,7 @@ public final class Importer {
      */
     public boolean load(Path dataSet, ReadOptions options, boolean overwrites) throws IOException {
         var folder = new DataSetFolder(dataSet);
+        var run = new TableImport.Run(ChunkLoader.position(client), overwrites);
         folder.unread()
                 .forEach(file -> listener.problem(BadInput.shown(String.valueOf(file.getFileName()))
                         + ": not read, since a data set has no file of this name"));
@@ -63,8 +64,15 @@ public final class Importer {
         if (clean) {
             Table.requireMapped(options, tables);
         }
+        // All begin before any row is saved, so a later run knows of each what was changed meanwhile.
         for (var table : tables) {
-            clean &= new TableImport(client, parser, listener, table).run(overwrites);
+            if (table.kind() != FileKind.HISTORY) {
+                // It is made anew in its turn, since the file may be replaced until then.
+                var _ = new TableImport(client, parser, listener, table, run);
+            }
+        }
+        for (var table : tables) {
+            clean &= new TableImport(client, parser, listener, table, run).run();
         }
         return clean;
     }

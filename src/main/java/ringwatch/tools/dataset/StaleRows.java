@@ -3,7 +3,6 @@ package ringwatch.tools.dataset;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,34 +13,40 @@ import ringwatch.base.wire.Codec;
 import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
 
-/**
- * Finds what a file would set back: each thing whose last row the cluster once had, and has since had changed or removed.
- * Such a row may be left over from an older export, or be news, and its bytes do not tell. Owned by the calling thread.
- */
+/** Finds each thing whose last row in a file the cluster picks out. Owned by the calling thread. */
 final class StaleRows {
     private static final int CHUNKS_AT_ONCE = 8;
     private static final Codec<ImportChunk> CODEC = Codec.of(ImportChunk.class);
 
-    private record Compared(List<Event> events, Set<Integer> replaced) {}
+    record LastRow(Event event, long line) {}
+
+    private record Compared(Parsed rows, Set<Integer> picked) {}
 
     private final RingwatchClient client;
+    private final String path;
     private final Deque<CompletableFuture<Compared>> underWay = new ArrayDeque<>();
-    private final Map<Event, Event> subjects = new LinkedHashMap<>();
+    private final Map<Event, LastRow> subjects = new LinkedHashMap<>();
 
-    StaleRows(RingwatchClient client) {
+    StaleRows(RingwatchClient client, String path) {
         this.client = client;
+        this.path = path;
+    }
+
+    /** Finds all that is not as the file has it. */
+    static StaleRows notInForce(RingwatchClient client) {
+        return new StaleRows(client, "/v1/imports");
     }
 
     /** Takes the file's next chunk, which is made on another thread. */
-    void add(Supplier<List<Event>> chunk) {
+    void add(Supplier<Parsed> chunk) {
         underWay.add(CompletableFuture.supplyAsync(chunk).thenCompose(this::compare));
         if (underWay.size() > CHUNKS_AT_ONCE) {
             settleOldest();
         }
     }
 
-    /** Gives the {@linkplain #subjectOf subjects} that the file would set back, each with its last row. */
-    Map<Event, Event> finish() {
+    /** Gives the {@linkplain #subjectOf subjects}, each with its last row. */
+    Map<Event, LastRow> finish() {
         while (!underWay.isEmpty()) {
             settleOldest();
         }
@@ -59,19 +64,21 @@ final class StaleRows {
         };
     }
 
-    private CompletableFuture<Compared> compare(List<Event> events) {
-        var call = Call.post("/v1/imports", "application/octet-stream", CODEC.encode(new ImportChunk(events)));
+    private CompletableFuture<Compared> compare(Parsed rows) {
+        var call = Call.post(path, "application/octet-stream", CODEC.encode(new ImportChunk(rows.events())));
         return client.call(call.asRepeatable())
-                .thenApply(reply -> new Compared(events, Set.copyOf(ChunkLoader.numbers(reply, "replaced"))));
+                .thenApply(reply -> new Compared(rows, Set.copyOf(ChunkLoader.numbers(reply, "rows"))));
     }
 
     private void settleOldest() {
         var chunk = underWay.removeFirst().join();
-        for (int i = 0; i < chunk.events.size(); i++) {
-            if (chunk.replaced.contains(i)) {
-                subjects.put(subjectOf(chunk.events.get(i)), chunk.events.get(i));
+        for (int i = 0; i < chunk.rows.events().size(); i++) {
+            var event = chunk.rows.events().get(i);
+            if (chunk.picked.contains(i)) {
+                subjects.put(
+                        subjectOf(event), new LastRow(event, chunk.rows.lines().get(i)));
             } else if (!subjects.isEmpty()) {
-                subjects.remove(subjectOf(chunk.events.get(i)));
+                subjects.remove(subjectOf(event));
             }
         }
     }

@@ -4,16 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.ObjIntConsumer;
-import java.util.function.ObjLongConsumer;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
@@ -38,130 +35,100 @@ final class TableImport {
     private static final String UNKNOWN = "an earlier import of this file may have left this row out, and it is not in"
             + " force. Unless it was changed, removed or forgotten since, import it in a new file";
 
-    private static final String STALE =
-            "the cluster had this before, and it has been changed or removed since. Take it out"
-                    + " of the file, or give --overwrite to save it again";
-
-    /** A chunk's valid rows, with their lines, and the causes of the others by line. */
-    private record Parsed(List<Event> events, List<Long> lines, SortedMap<Long, String> problems) {
-        Parsed(SortedMap<Long, String> problems) {
-            this(new ArrayList<>(), new ArrayList<>(), problems);
-        }
-
-        void add(Event event, long line) {
-            events.add(event);
-            lines.add(line);
-        }
-
-        void forEach(ObjLongConsumer<Event> each) {
-            for (int i = 0; i < events.size(); i++) {
-                each.accept(events.get(i), lines.get(i));
-            }
-        }
-    }
+    private static final String STALE = "this has been changed or removed since the cluster had this row, or since the"
+            + " import of this file began. Take it out of the file, or give --overwrite to save it";
 
     private final RingwatchClient client;
     private final EventParser parser;
     private final Importer.Listener listener;
     private final Table table;
+    private final Run run;
+    private final String ownDigest;
+    private final ChunkLoader loader;
+    private final boolean isOwnReading;
+    private final boolean hasVersions;
+
+    /** It is to overwrite what has been changed since an earlier run. */
+    private final boolean savesAgain;
+
+    private Set<Event> stale = Set.of();
     private Tally tally = new Tally(0, 0, 0);
 
-    TableImport(RingwatchClient client, EventParser parser, Importer.Listener listener, Table table) {
+    /**
+     * @param position the last one when it started
+     * @param overwrites a file may undo what was done through that position
+     */
+    record Run(long position, boolean overwrites) {}
+
+    /** Begins the file's import in the cluster, and saves no row yet. */
+    TableImport(RingwatchClient client, EventParser parser, Importer.Listener listener, Table table, Run run)
+            throws IOException {
         this.client = client;
         this.parser = parser;
         this.listener = listener;
         this.table = table;
+        this.run = run;
+        var digests = FileDigests.of(table);
+        ownDigest = digests.own();
+        var own = new ChunkLoader(client, ownDigest);
+        loader = Stream.concat(Stream.of(own), digests.others().stream().map(digest -> new ChunkLoader(client, digest)))
+                .max(Comparator.comparingInt(it -> it.savedEarlier().size()))
+                .orElseThrow();
+        isOwnReading = loader.equals(own);
+        hasVersions = table.kind() != FileKind.HISTORY;
+        boolean isKnown = hasVersions
+                && (loader.begin(run.position) < run.position
+                        || !loader.savedEarlier().isEmpty());
+        savesAgain = isKnown && run.overwrites;
     }
 
-    /** Tells whether every row is saved. If it {@code overwrites}, so are {@link StaleRows}. */
-    boolean run(boolean overwrites) throws IOException {
+    /** Tells whether every row is saved. */
+    boolean run() throws IOException {
         var path = table.file().path();
         listener.started(path, Files.size(path));
         table.notes().forEach(listener::problem);
-        var digests = FileDigests.of(table);
-        var own = new ChunkLoader(client, digests.own());
-        var loader = Stream.concat(
-                        Stream.of(own), digests.others().stream().map(digest -> new ChunkLoader(client, digest)))
-                .max(Comparator.comparingInt(it -> it.savedEarlier().size()))
-                .orElseThrow();
-        boolean isNew = loader.savedEarlier().isEmpty();
-        boolean hasVersions = table.kind() != FileKind.HISTORY;
-        var stale = hasVersions && loader.equals(own) && !overwrites ? staleAmongMissing(own) : Set.<Event>of();
-        Optional<String> stopped;
-        if (!stale.isEmpty()) {
-            // A new file's chunks that lack the stale rows have a name of their own, so a later run names those rows
-            // again.
-            stopped = loadFresh(isNew ? new ChunkLoader(client, digests.own() + "-fresh") : own, stale, isNew);
-        } else if (loader.equals(own)) {
-            stopped = pass(own, (rows, _) -> own.add(() -> part(parse(rows.stream()))));
-        } else {
-            stopped = resume(loader, new ChunkLoader(client, digests.own() + "-rest"));
+        if (hasVersions && !run.overwrites) {
+            stale = find(loader.staleRows()).keySet();
         }
-        if (hasVersions && !isNew && overwrites && stopped.isEmpty()) {
-            saveAgain(List.copyOf(findStale(Set.of()).values()));
+        var stopped = isOwnReading
+                ? pass(loader, (rows, _) -> loader.add(() -> part(parse(rows.stream()))))
+                : resume(loader, further(ownDigest + "-rest"));
+        if (savesAgain && stopped.isEmpty()) {
+            saveAgain(List.copyOf(find(StaleRows.notInForce(client)).values()));
         }
         stopped.ifPresent(listener::problem);
         listener.finished(path, tally);
         return stopped.isEmpty() && tally.bad() == 0;
     }
 
-    /** Once some of the file is saved, a subject with several rows may have been replaced by one of them, so it is not stale. */
-    private Set<Event> staleAmongMissing(ChunkLoader own) throws IOException {
-        var stale = findStale(own.savedEarlier()).keySet();
-        if (!stale.isEmpty() && !own.savedEarlier().isEmpty()) {
-            var met = new HashSet<Event>();
-            var _ = read((rows, _) -> parse(rows.stream()).events.stream()
-                    .map(StaleRows::subjectOf)
-                    .filter(subject -> stale.contains(subject) && !met.add(subject))
-                    .toList()
-                    .forEach(stale::remove));
+    private ChunkLoader further(String digest) {
+        var further = new ChunkLoader(client, digest);
+        if (hasVersions) {
+            further.begin(run.position);
         }
-        return stale;
+        return further;
     }
 
-    private Map<Event, Event> findStale(Set<Integer> skippedChunks) throws IOException {
-        var stale = new StaleRows(client);
+    private Map<Event, StaleRows.LastRow> find(StaleRows finder) throws IOException {
         // The reading that counts stops at the same place, and says why.
-        var _ = read((rows, number) -> {
-            if (!skippedChunks.contains(number)) {
-                stale.add(() -> parse(rows.stream()).events);
-            }
-        });
-        return stale.finish();
+        var _ = read((rows, _) -> finder.add(() -> parse(rows.stream())));
+        return finder.finish();
     }
 
     /** Under a name that no run has used, since the same rows may have been brought back before. */
-    private void saveAgain(List<Event> events) {
-        new ChunkLoader(client, "again-" + UUID.randomUUID())
-                .load(
-                        Math.ceilDiv(events.size(), ROWS_AGAIN),
-                        number ->
-                                events.subList(number * ROWS_AGAIN, Math.min(events.size(), (number + 1) * ROWS_AGAIN)),
-                        _ -> {});
-        count(events.size(), -(int) Math.min(events.size(), tally.earlier()), 0);
-    }
-
-    /**
-     * Of a new file it sends only each subject's last row: after a crash, the next run would take an earlier one for a later
-     * change. Of one that is begun it sends all, or a later run would find their chunks missing and save them last.
-     */
-    private Optional<String> loadFresh(ChunkLoader loader, Set<Event> stale, boolean isNew) throws IOException {
-        var last = new LastRows();
-        var _ = read((rows, _) -> parse(rows.stream()).forEach(last::add));
-        return pass(
-                loader,
-                (rows, _) -> loader.add(() -> {
-                    var all = parse(rows.stream());
-                    var fresh = new Parsed(all.problems);
-                    all.forEach((event, line) -> {
-                        if (stale.contains(StaleRows.subjectOf(event))) {
-                            fresh.problems.put(line, STALE);
-                        } else if (!isNew || last.isLast(event, line)) {
-                            fresh.add(event, line);
-                        }
-                    });
-                    return part(fresh, rows.size() - fresh.problems.size());
-                }));
+    private void saveAgain(List<StaleRows.LastRow> rows) {
+        if (rows.isEmpty()) {
+            return;
+        }
+        count(0, -(int) Math.min(rows.size(), tally.earlier()), 0);
+        var again = further("again-" + UUID.randomUUID());
+        rows.stream().gather(Gatherers.windowFixed(ROWS_AGAIN)).forEach(some -> {
+            var chunk = new Parsed();
+            some.forEach(row -> chunk.add(row.event(), row.line()));
+            again.add(() -> part(chunk, false));
+        });
+        again.finish();
+        again.end();
     }
 
     private Optional<String> resume(ChunkLoader begun, ChunkLoader rest) throws IOException {
@@ -184,23 +151,26 @@ final class TableImport {
 
     /** Counts the rows that are saved, and leaves those that certainly never were. */
     private Parsed sift(Parsed doubtful, StoredRows stored) {
-        var missing = new Parsed(doubtful.problems);
-        var states = stored.of(doubtful.events);
+        var missing = new Parsed(doubtful.problems());
+        var states = stored.of(doubtful.events());
         for (int i = 0; i < states.size(); i++) {
-            long line = doubtful.lines.get(i);
+            long line = doubtful.lines().get(i);
             switch (states.get(i)) {
                 case SAVED -> count(0, 1, 0);
-                case NEVER_SAVED -> missing.add(doubtful.events.get(i), line);
-                case ID_TAKEN -> missing.problems.put(line, ID_TAKEN);
-                case UNKNOWN -> missing.problems.put(line, UNKNOWN);
+                case NEVER_SAVED -> missing.add(doubtful.events().get(i), line);
+                case ID_TAKEN -> missing.problems().put(line, ID_TAKEN);
+                case UNKNOWN -> missing.problems().put(line, UNKNOWN);
             }
         }
         return missing;
     }
 
-    private Optional<String> pass(ChunkLoader loader, ObjIntConsumer<List<Table.Row>> each) throws IOException {
+    private Optional<String> pass(ChunkLoader chunks, ObjIntConsumer<List<Table.Row>> each) throws IOException {
         var stopped = read(each);
-        loader.finish();
+        chunks.finish();
+        if (hasVersions && stopped.isEmpty()) {
+            chunks.end();
+        }
         return stopped;
     }
 
@@ -233,30 +203,45 @@ final class TableImport {
 
     /** Runs on any thread. */
     private Parsed parse(Stream<Table.Row> rows) {
-        var parsed = new Parsed(new TreeMap<>());
+        var parsed = new Parsed();
         rows.forEach(row -> {
             try {
                 parsed.add(event(row), row.line());
             } catch (BadInput e) {
-                parsed.problems.put(row.line(), String.valueOf(e.getMessage()));
+                parsed.problems().put(row.line(), String.valueOf(e.getMessage()));
             }
         });
         return parsed;
     }
 
-    private ChunkLoader.Part part(Parsed chunk) {
-        return part(chunk, chunk.events.size());
+    private ChunkLoader.Part part(Parsed all) {
+        var fresh = new Parsed(all.problems());
+        for (int i = 0; i < all.events().size(); i++) {
+            var event = all.events().get(i);
+            if (!stale.isEmpty() && stale.contains(StaleRows.subjectOf(event))) {
+                fresh.problems().put(all.lines().get(i), STALE);
+            } else {
+                fresh.add(event, all.lines().get(i));
+            }
+        }
+        return part(fresh, savesAgain);
     }
 
-    /** Its events stand for so many valid rows. */
-    private ChunkLoader.Part part(Parsed chunk, int rows) {
+    /** An overtaken row is named, unless it is {@code savedLater}. Those of a chunk that was saved earlier are among the stale. */
+    private ChunkLoader.Part part(Parsed chunk, boolean savedLater) {
         long readBytes = table.file().readBytes();
-        return new ChunkLoader.Part(chunk.events, loaded -> {
-            loaded.conflicts().forEach(index -> chunk.problems.put(chunk.lines.get(index), ID_TAKEN));
-            chunk.problems.forEach(
-                    (line, problem) -> listener.problem(table.file().at(line) + problem));
-            int good = rows - loaded.conflicts().size();
-            count(loaded.earlier() ? 0 : good, loaded.earlier() ? good : 0, chunk.problems.size());
+        var problems = chunk.problems();
+        return new ChunkLoader.Part(chunk.events(), loaded -> {
+            var overtaken = loaded.earlier() ? List.<Integer>of() : loaded.overtaken();
+            loaded.conflicts().forEach(index -> problems.put(chunk.lines().get(index), ID_TAKEN));
+            if (savedLater) {
+                count(0, overtaken.size(), 0);
+            } else {
+                overtaken.forEach(index -> problems.put(chunk.lines().get(index), STALE));
+            }
+            problems.forEach((line, problem) -> listener.problem(table.file().at(line) + problem));
+            int good = chunk.events().size() - loaded.conflicts().size() - overtaken.size();
+            count(loaded.earlier() ? 0 : good, loaded.earlier() ? good : 0, problems.size());
             listener.progress(tally, readBytes);
         });
     }

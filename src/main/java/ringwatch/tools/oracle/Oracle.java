@@ -51,6 +51,8 @@ public final class Oracle {
                     Event.TokenRevoked _,
                     Event.Acted _,
                     Event.Condition _,
+                    Event.ImportBegan _,
+                    Event.ImportEnded _,
                     Event.Traced _,
                     Event.RetentionChanged _,
                     Event.Forgot _ -> {}

@@ -150,15 +150,31 @@ class CallsTest {
                 .isProblem(400, "body");
         assertThat(node.saved).isEmpty();
 
-        assertThat(put(chunk(new Event.HighRisk("IR", false))).ok()).isEqualTo(tree("{'conflicts':[3]}"));
+        assertThat(put(chunk(new Event.HighRisk("IR", false))).ok())
+                .isEqualTo(tree("{'conflicts':[3],'overtaken':[]}"));
         assertThat(admin.get("/v1/imports/abc").ok()).isEqualTo(tree("{'chunks':[0,2]}"));
         assertThat(admin.send(
                                 "POST",
-                                "/v1/imports",
+                                "/v1/imports/abc/compare",
                                 chunk(new Event.HighRisk("IR", false)),
                                 request -> request.header("Content-Type", "application/octet-stream"))
                         .ok())
-                .isEqualTo(tree("{'replaced':[0]}"));
+                .isEqualTo(tree("{'rows':[0]}"));
+    }
+
+    @Test
+    void aChunkLosesTheRowsThatWouldUndoAChange() {
+        node.receipt = () -> new Receipt.Loaded(List.of());
+        var rows = List.<Event>of(new Event.HighRisk("IR", false), new Event.HighRisk("KP", false));
+
+        assertThat(admin.get("/v1/imports").ok()).isEqualTo(tree("{'position':7}"));
+        assertThat(admin.post("/v1/imports/abc/begin?position=7", "").ok()).isEqualTo(tree("{'began':5}"));
+        assertThat(put(Codec.of(ImportChunk.class).encode(new ImportChunk(rows)))
+                        .ok())
+                .isEqualTo(tree("{'conflicts':[],'overtaken':[1]}"));
+        admin.post("/v1/imports/abc/end", "").ok();
+
+        assertThat(node.saved).containsExactly(rows.getFirst());
     }
 
     @Test

@@ -17,6 +17,7 @@ import ringwatch.base.model.Alert;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Policy;
@@ -36,13 +37,14 @@ import ringwatch.serve.Service;
 import ringwatch.serve.backtest.Backtests;
 import ringwatch.serve.casework.Casework;
 import ringwatch.serve.metrics.Outlook;
+import ringwatch.serve.query.Imports;
 import ringwatch.serve.query.Read;
 import ringwatch.serve.query.Results;
 import ringwatch.store.AccountView;
 import ringwatch.tools.audit.Totals;
 
 /** A node that keeps what it is sent and approves it, unless a test sets another outcome. */
-class FakeService implements Service, Intake, Results {
+class FakeService implements Service, Intake, Results, Imports {
     final List<Event> saved = new ArrayList<>();
     final Map<String, Grant> knownHere = new ConcurrentHashMap<>();
     final List<Grant> inForce = new CopyOnWriteArrayList<>();
@@ -243,13 +245,28 @@ class FakeService implements Service, Intake, Results {
     }
 
     @Override
-    public CompletableFuture<Read<List<Integer>>> loadedChunks(String fileDigest) {
-        return found(List.of(0, 2));
+    public Imports imports() {
+        return this;
     }
 
     @Override
-    public CompletableFuture<Read<List<Integer>>> replacedAmong(List<Event> events) {
-        return found(List.of(events.size() - 1));
+    public CompletableFuture<Read<File>> file(String digest) {
+        return found(new File(7, List.of(0, 2), Optional.of(ImportTrail.from(5))));
+    }
+
+    @Override
+    public CompletableFuture<Read<Sifted>> sift(String digest, List<Event> rows) {
+        return found(new Sifted(7, rows.subList(0, 1), rows.size() > 1 ? List.of(1) : List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Read<List<Integer>>> staleAmong(String digest, List<Event> rows) {
+        return found(List.of(rows.size() - 1));
+    }
+
+    @Override
+    public CompletableFuture<Read<List<Integer>>> notInForceAmong(List<Event> rows) {
+        return found(List.of());
     }
 
     private static <T> CompletableFuture<Read<T>> found(T value) {

@@ -94,8 +94,7 @@ class ReferenceDataTest {
 
     @Test
     void anEventWasReplacedOnlyWhileAnotherHasTakenItsPlace() {
-        var lookup = new AccountLookup(keys, graph.edges(), graph.facts());
-        graph.serve(lookup::serve);
+        var history = new RowHistory(keys, graph.facts());
         var phone = Name.of("phone:1");
         IntFunction<List<Event>> version = n -> List.of(
                 new Event.Account(ACCOUNT, ANN, n == 0 ? "Alpha" : "Beta", null),
@@ -107,14 +106,12 @@ class ReferenceDataTest {
         var both = Stream.concat(version.apply(0).stream(), version.apply(1).stream())
                 .toList();
         Stream.of(0, 1, 0).flatMap(n -> version.apply(n).stream()).forEach(graph::save);
-        var found = new ArrayList<List<Integer>>();
 
-        for (long position : List.of(0, 6, 12, 18)) {
-            lookup.findReplaced(both, position, graph.reads(), found::add);
-            while (found.size() <= position / 6) {
-                assertThat(graph.reads().runRound()).isTrue();
-            }
-        }
+        var found = Stream.of(0, 6, 12, 18)
+                .map(position -> IntStream.range(0, both.size())
+                        .filter(i -> history.wasReplaced(both.get(i), position))
+                        .boxed()
+                        .toList());
 
         assertThat(found).containsExactly(List.of(), List.of(), List.of(0, 1, 2, 3, 4, 5), List.of(6, 7, 8, 9, 10, 11));
     }

@@ -100,6 +100,33 @@ class CommandsIT {
     }
 
     @Test
+    void aResumedImportUndoesNoChangeThatWasMadeMeanwhile() throws Exception {
+        write("accounts.csv", "account,customer\nRB,first\n" + lines(200_000, i -> "RA" + i + ",c") + "RB,last\n");
+        write("flags.csv", "subject,flag,remove\nRA0,mule,true\n");
+        var killed = cluster.spawn("import", files);
+        cluster.await(
+                "the first chunk",
+                () -> cluster.client().get("/v1/accounts/RB").join().status() == 200);
+        killed.process().destroyForcibly().waitFor();
+        cluster.client()
+                .post("/v1/flags", "{\"subject\":\"RA0\",\"flag\":\"mule\"}")
+                .join()
+                .orThrow();
+
+        for (int run = 0; run < 2; run++) {
+            assertThat(cluster.run("import", files).err())
+                    .contains("flags.csv:2: ")
+                    .doesNotContain("accounts.csv:");
+        }
+
+        assertThat(get("/v1/accounts/RA0").toString()).contains("mule");
+        assertThat(get("/v1/accounts/RB").toString()).contains("last");
+        cluster.run("import", "--overwrite", files).succeeded();
+        assertThat(get("/v1/accounts/RA0").toString()).doesNotContain("mule");
+        cluster.run("import", files).succeeded();
+    }
+
+    @Test
     void importResumesAfterItIsKilled() throws Exception {
         int rows = 200_000;
         try (var out = new GZIPOutputStream(Files.newOutputStream(files.resolve("history.csv.gz")))) {

@@ -87,7 +87,7 @@ class ChunkLoaderTest {
                         .events()
                         .forEach(event -> accounts.put(((Event.Account) event).account(), event));
             }
-            call.answer(200, "{\"conflicts\":[]}");
+            call.answer(200, "{\"conflicts\":[],\"overtaken\":[]}");
         });
     }
 }

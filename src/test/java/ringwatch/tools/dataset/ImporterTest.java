@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -44,10 +45,13 @@ class ImporterTest {
     private final Map<String, Set<Integer>> chunks = new ConcurrentHashMap<>();
     private final Map<String, String> readable = new ConcurrentHashMap<>();
     private final List<Event> saved = new CopyOnWriteArrayList<>();
+    private final Map<String, Integer> began = new ConcurrentHashMap<>();
+    private final Map<Integer, String> savedBy = new ConcurrentHashMap<>();
     private final List<Event> replaced = new CopyOnWriteArrayList<>();
     private final FakeNode node = new FakeNode(this::serve);
     private final List<String> problems = new ArrayList<>();
     private final List<Tally> tallies = new ArrayList<>();
+    private volatile Runnable afterChunk = () -> {};
     private volatile long forgottenThrough;
     private volatile int lastChunkKept = Integer.MAX_VALUE;
 
@@ -189,7 +193,7 @@ class ImporterTest {
                 .map(event -> (Event.Account) event)
                 .map(row -> row.account() + " " + row.customer())
                 .filteredOn(row -> !row.startsWith("X"))
-                .containsExactly("A new");
+                .containsExactly("A old", "A new");
         assertThat(problems).hasSize(2);
     }
 
@@ -262,7 +266,6 @@ class ImporterTest {
     }
 
     @Test
-    @KnownBug("a row that a resumed import named and left out counts as saved in the next run")
     void aRowThatAResumedRunLeftOutIsNamedAgain() throws IOException {
         var others = "X,exempt,\n".repeat(ChunkLoader.CHUNK_EVENTS);
         Files.writeString(dir.resolve("flags.csv"), "subject,flag,remove\n" + others + "A,mule,\nB,mule,\n");
@@ -275,7 +278,6 @@ class ImporterTest {
     }
 
     @Test
-    @KnownBug("a change made after an import began can be overwritten by a row that was yet to be saved")
     void aResumedRunUndoesNoChangeThatWasMadeMeanwhile() throws IOException {
         var others = "X,x\n".repeat(ChunkLoader.CHUNK_EVENTS);
         Files.writeString(dir.resolve("accounts.csv"), "account,customer\n" + others + "A,old\n");
@@ -286,6 +288,27 @@ class ImporterTest {
         load(ReadOptions.NONE);
 
         assertThat(inForce(change)).isEqualTo(change);
+    }
+
+    @Test
+    void aChangeThatIsMadeWhileAnEarlierFileLoadsStandsUntilALaterRunOverwritesIt() throws IOException {
+        Files.writeString(dir.resolve("accounts.csv"), "account\nA\n");
+        Files.writeString(dir.resolve("flags.csv"), "subject,flag,remove\nA,mule,true\nB,mule,\n");
+        afterChunk = () -> {
+            afterChunk = () -> {};
+            saved.add(mule("A", false));
+        };
+
+        assertThat(load(ReadOptions.NONE, true)).isFalse();
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(inForce(mule("A", false))).isEqualTo(mule("A", false));
+        assertThat(problems).hasSize(2).allMatch(problem -> problem.contains("flags.csv:2: "));
+        assertThat(load(ReadOptions.NONE, true)).isTrue();
+        assertThat(load(ReadOptions.NONE)).isTrue();
+        assertThat(inForce(mule("A", false))).isEqualTo(mule("A", true));
+        assertThat(tallies.stream().filter(tally -> tally.saved() + tally.earlier() + tally.bad() == 2))
+                .containsExactly(new Tally(1, 0, 1), new Tally(0, 1, 1), new Tally(1, 1, 0), new Tally(0, 2, 0));
     }
 
     @Test
@@ -326,9 +349,28 @@ class ImporterTest {
                 .getLast();
     }
 
-    private boolean wasReplaced(Event event) {
-        return replaced.contains(event)
-                || (saved.contains(event) && !inForce(event).equals(event));
+    private boolean isStale(String digest, Event row) {
+        var before = saved.stream()
+                .limit(began.get(digest))
+                .filter(event -> isOfOneThing(event, row))
+                .toList();
+        boolean wasReplaced = replaced.contains(row)
+                || (before.contains(row) && !before.getLast().equals(row));
+        return (wasReplaced || wasChangedByOthers(digest, row)) && !wasSavedSince(digest, row);
+    }
+
+    private boolean wasChangedByOthers(String digest, Event row) {
+        return began.containsKey(digest)
+                && IntStream.range(began.get(digest), saved.size())
+                        .anyMatch(i -> !digest.equals(savedBy.get(i)) && isOfOneThing(saved.get(i), row));
+    }
+
+    private boolean wasSavedSince(String digest, Event row) {
+        return saved.lastIndexOf(row) >= began.get(digest);
+    }
+
+    private static boolean isOfOneThing(Event one, Event other) {
+        return StaleRows.subjectOf(one).equals(StaleRows.subjectOf(other));
     }
 
     private static String row(String id, String rest) {
@@ -396,18 +438,59 @@ class ImporterTest {
             call.answer(200, "{\"records_forgotten_through\":" + forgottenThrough + "}");
         } else if (!steps[2].equals("imports")) {
             call.answer(readable.containsKey(path) ? 200 : 404, readable.getOrDefault(path, "{}"));
+        } else if (steps.length == 3 && call.body().length() == 0) {
+            call.answer(200, "{\"position\":" + saved.size() + "}");
         } else if (steps.length == 3) {
-            var events = ImportChunk.decodeChecked(call.body().getBytes()).events();
-            var found = IntStream.range(0, events.size()).filter(i -> wasReplaced(events.get(i)));
-            call.answer(200, "{\"replaced\":" + found.boxed().toList() + "}");
+            call.answer(
+                    200,
+                    "{\"rows\":"
+                            + among(
+                                    call,
+                                    row -> !saved.contains(row) || !inForce(row).equals(row)) + "}");
         } else if (steps.length == 4) {
             call.answer(200, "{\"chunks\":" + chunksOf(steps[3]) + "}");
         } else {
-            int number = Integer.parseInt(steps[4]);
-            if (number <= lastChunkKept && chunksOf(steps[3]).add(number)) {
-                saved.addAll(ImportChunk.decodeChecked(call.body().getBytes()).events());
-            }
-            call.answer(200, "{\"conflicts\":[]}");
+            call.answer(200, serveFile(call, steps[3], steps[4]));
         }
+    }
+
+    /** As {@link ringwatch.serve.query.Imports} has it, which the simulator tests. A position is an index among the saved. */
+    private String serveFile(FakeNode.Seen call, String digest, String step) {
+        return switch (step) {
+            case "begin" -> {
+                int position = chunksOf(digest).isEmpty()
+                        ? Integer.parseInt(call.request().getParam("position"))
+                        : 0;
+                yield "{\"began\":" + began.computeIfAbsent(digest, _ -> position) + "}";
+            }
+            case "compare" -> "{\"rows\":" + among(call, row -> isStale(digest, row)) + "}";
+            case "end" -> "{}";
+            default -> saveChunk(call, digest, Integer.parseInt(step));
+        };
+    }
+
+    private String saveChunk(FakeNode.Seen call, String digest, int number) {
+        var overtaken = among(call, row -> wasChangedByOthers(digest, row) && !wasSavedSince(digest, row));
+        if (number <= lastChunkKept && chunksOf(digest).add(number)) {
+            var rows = rowsOf(call).stream()
+                    .filter(row -> !wasChangedByOthers(digest, row))
+                    .toList();
+            IntStream.range(0, rows.size()).forEach(i -> savedBy.put(saved.size() + i, digest));
+            saved.addAll(rows);
+            afterChunk.run();
+        }
+        return "{\"conflicts\":[],\"overtaken\":" + overtaken + "}";
+    }
+
+    private static List<Integer> among(FakeNode.Seen call, Predicate<Event> test) {
+        var rows = rowsOf(call);
+        return IntStream.range(0, rows.size())
+                .filter(i -> test.test(rows.get(i)))
+                .boxed()
+                .toList();
+    }
+
+    private static List<Event> rowsOf(FakeNode.Seen call) {
+        return ImportChunk.decodeChecked(call.body().getBytes()).events();
     }
 }

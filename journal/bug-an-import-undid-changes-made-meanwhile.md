@@ -1,0 +1,27 @@
+# An import undid changes that were made meanwhile
+
+**Found by** a reading of the code, after independent testers (models) had broken [three](bug-a-changed-file-undid-later-changes.md) [earlier](bug-a-resumed-import-set-things-back.md) [patches](bug-a-stopped-import-undid-the-next.md).
+A flag or row that was acknowledged while `import` ran, or before a broken one was resumed, was overwritten by a row that was yet to be saved.
+And a row that a resumed run had named was counted as saved by the next, with exit status 0.
+
+**Cause.** The cluster knew which chunks it had, but not when. So the command guessed whether a newer version was its own or somebody else's.
+
+**Fix.** A run first begins all of its files of reference data. The ledger keeps that position, and the stretches of positions that are the file's own (`ImportTrails`).
+A node reads the shards for each chunk, and leaves out the rows whose thing has a version above the beginning and outside those stretches.
+The chunk's proviso starts at that read, so the ledger turns it away if a change slips in between. The same question is asked before each run, and names the same rows each time.
+`LastRows`, the second digest for fresh rows and the exception for things with several rows are gone.
+
+| Option, weighed and not built | Why not |
+| --- | --- |
+| Only the position, with each thing's last row sent alone | The command would hold every thing that has several rows, or seems to by its hash |
+| The ledger keeps a hash of each change since the beginning | An import that is never resumed would make it grow without end |
+| The ledger keeps the rows that were left out | They follow from the shards' versions, and `--overwrite` would have to take them back |
+| Begin each file in its turn | `flags.csv` may come hours after the start, and a run that broke in `accounts.csv` would not have begun it |
+| Keep the stretches for good | A nightly import beside steady changes would fill the 16 MiB for files in months. Once all chunks are saved, a row that has no version is known to be left out |
+
+**Test.** `ImportsBesideChangesTest` in the simulator, and `CommandsIT.aResumedImportUndoesNoChangeThatWasMadeMeanwhile` on real nodes. In `ImporterTest`, two expected failures pass.
+`anAccountsLastRowSaysWhetherTheFileWouldSetItBack` again demands every row, in order.
+
+**Cost.** Each chunk of reference data waits for a barrier and a read of each row, and each such file is hashed twice. @COST@
+There are two new kinds of event, and 128 bytes in the ledger for each file. History and live transfers pay nothing.
+Where an earlier release began a file is unknown, so its remaining rows replace nothing without `--overwrite`. `generate` begins no file, and its rows have no condition.
