@@ -18,8 +18,16 @@ which is `--header-line`. The three guesses are gone. A line with an amount, fla
 **Test.** `RecordsTest`: `stopsAtAnotherTableHoweverFarDownItStarts`, `stopsAtAnotherTableInAnyKindOfFile`, `aTableThatLacksAColumnIsNoTitleOfTheNext` and `aHeaderInDoubtIsNamedUntilTheUserSaysWhichItIs`.
 The last replaces a case which demanded that `A,account` be read as a row without the option.
 
-**Cost.** A file with a row such as `A1,account` needs the option. Each cell is compared with the columns' names, as far as the first letter that differs.
-A second header that names no column has the bytes of a row of `accounts.csv`, and no rule can tell them apart. `ImporterTest.savesNoAccountsOfASecondTableWhoseHeaderNamesNoColumn` is expected to fail.
+**Cost.** A file with a row such as `A,account` needs the option. Each cell is compared with the columns' names, as far as the first letter that differs.
 
 **Later.** An independent tester (a model) of files and upgrades put `subject,flag` below the accounts, and each mule got the customer `mule`. `Layout` knew only the names of the file's own kind.
 It now also stops at the whole header of identifiers, flags or transfers. Test: `ImporterTest.stopsAtTheHeaderOfAnotherKindOfFile`.
+
+**A header that names no column.** `Kunde,Konto` below a blank line was read as an account, and we had called that past curing. But the blank line is evidence, and so is a lack of digits where the row above had some.
+With both, reading stops. The blank line alone would refuse valid files, whose blank lines the manual says are skipped. The digits alone would refuse each file with an account such as `CASH`.
+The same evidence lets `A1,account` pass again with no option, which an independent reviewer (a model) had missed: no column's name is half digits.
+Tests: `ImporterTest.savesNoAccountsOfASecondTableWhoseHeaderNamesNoColumn`, and in `RecordsTest` `stopsAtWordsBelowABlankLineUntilTheUserSaysThatTheyAreARow` and `rowsThatOnlyResembleASecondTableNeedNoOption`.
+The cost is that an account with no digit needs `--header-line` where it follows a blank line and an account with one.
+
+**What is left.** One bank lists the accounts `A1`, `Kunde` and `C2`, of the customers `C1`, `Konto` and `A2`. Another pastes a second table right below its first. Their files are equal byte for byte,
+so any rule misreads the second or refuses the first, and with it every account that is a word. `ImporterTest.savesNoAccountsOfSuchATableThatFollowsAtOnce` is expected to fail.

@@ -25,3 +25,6 @@ A second line such as `Leeds,LS1,UK` has just the bytes of a row, and still need
 
 **The guess about words is gone.** It swallowed `Acme Ltd` in silence, to spare an address one option. Now both addresses are refused with the cause and `--quotes csv`, since their bytes are also those of two rows.
 Tests: `RecordsTest.loneQuotesSwallowNoAccountThatReadsAsWords`, and `anAddressWithTheShapeOfARowIsNamedUntilTheUserSaysThatItIsOneCell`, which replaces the two tests above.
+
+**Files that quote every cell pass again.** An independent reviewer (a model) noted that valid files needed the option. A row whose first cell has quotes of its own comes from a writer that quotes, so it is trusted.
+Test: `RecordsTest.suchAnAddressIsOneCellIfItsWriterQuotesTheFirstCellToo`. Evidence from other rows was weighed and not built: two exports that were joined may come from two writers.

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.tools.dataset.CsvLines.Line;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
@@ -83,10 +84,17 @@ final class Layout {
                         file.at(header.line()) + "this is the header, and the lines above it are skipped as a title");
     }
 
-    /** For a line below the header. Files that were joined have a header each. Throws at that of another table. */
-    boolean isRepeat(Line line) {
+    /**
+     * For a line below the header. Files that were joined have a header each. Throws at that of another table.
+     *
+     * @param aboveGap the last row, if blank lines set this line apart from it
+     */
+    boolean isRepeat(Line line, @Nullable Line aboveGap) {
         var cells = holdsOneCell(line) ? SEPARATOR.split(line.cells()[0], -1) : line.cells();
         if (!hasColumnName(cells)) {
+            if (!isStated && aboveGap != null && turnsToWords(aboveGap, line)) {
+                throw mayBeHeader(line);
+            }
             return false;
         } else if (header.isSameAs(line)) {
             return true;
@@ -99,16 +107,37 @@ final class Layout {
                 || WIDE_KINDS.stream()
                         .anyMatch(it -> Header.of(split, header.separator(), it, Map.of())
                                 .isComplete());
-        if (!isStated && (other.isComplete() || (isLikeHeader && !header.findsValueIn(line)))) {
-            throw new BadInput(file.at(line.number())
-                    + "reading stops here: this may be a header, and is not the same as"
-                    + " that on line " + header.line() + ". Give each table a file of its own. If this is a row, give "
-                    + option(header.line())
-                    + (line.number() <= header.line() + MAX_LINES_ABOVE
-                            ? ". If all above it is a title, give " + option(line.number())
-                            : ""));
+        boolean isAccount = kind == FileKind.ACCOUNTS && aboveGap == null && other.known() <= 1 && isNumber(name);
+        if (!isStated && !isAccount && (other.isComplete() || (isLikeHeader && !header.findsValueIn(line)))) {
+            throw mayBeHeader(line);
         }
         return false;
+    }
+
+    /** Any text is an account, so a header in words of its own shows only by having no digits where the rows had some. */
+    private boolean turnsToWords(Line row, Line next) {
+        return kind == FileKind.ACCOUNTS
+                && header.sources().getFirst().cells().stream().allMatch(cell -> digits(cell.in(next)) == 0)
+                && header.cells().anyMatch(cell -> digits(cell.in(row)) > 0 && digits(cell.in(next)) == 0);
+    }
+
+    /** No column is named so. */
+    private static boolean isNumber(String text) {
+        return !text.isEmpty() && 2 * digits(text) >= text.length();
+    }
+
+    private static long digits(String text) {
+        return text.chars().filter(Character::isDigit).count();
+    }
+
+    private BadInput mayBeHeader(Line line) {
+        return new BadInput(file.at(line.number())
+                + "reading stops here: this may be a header, and is not the same as"
+                + " that on line " + header.line() + ". Give each table a file of its own. If this is a row, give "
+                + option(header.line())
+                + (line.number() <= header.line() + MAX_LINES_ABOVE
+                        ? ". If all above it is a title, give " + option(line.number())
+                        : ""));
     }
 
     /** As does a line of a table that has another separator. */

@@ -28,6 +28,7 @@ final class Records implements Closeable {
     private final boolean trustsQuotes;
     private final CsvLines lines;
     private final Deque<Line> refused = new ArrayDeque<>();
+    private @Nullable Line last;
     private boolean isRecounted;
     private boolean hasStrayQuotes;
 
@@ -46,12 +47,15 @@ final class Records implements Closeable {
             var line = lines.next();
             if (line == null) {
                 return null;
-            } else if (line.runsOn() && !trustsQuotes && line.number() >= header.line() && refuseIfRows(line)) {
+            } else if (line.mayHideRows() && !trustsQuotes && line.number() >= header.line() && refuseIfRows(line)) {
+                last = null;
                 isRecounted = true;
                 hasStrayQuotes = true;
             } else if (line.number() > header.line()) {
                 hasStrayQuotes |= line.problem() != null;
-                if (!layout.isRepeat(line)) {
+                boolean isRepeat = layout.isRepeat(line, aboveGap(line));
+                last = isRepeat || line.problem() != null ? null : line;
+                if (!isRepeat) {
                     return line;
                 }
                 isRecounted = true;
@@ -73,6 +77,13 @@ final class Records implements Closeable {
     @Override
     public void close() throws IOException {
         lines.close();
+    }
+
+    private @Nullable Line aboveGap(Line line) {
+        if (last == null || line.problem() != null || line.number() == last.number() + 1) {
+            return null;
+        }
+        return line.number() > linesOf(last).getLast().number() + 1 ? last : null;
     }
 
     private boolean refuseIfRows(Line record) {

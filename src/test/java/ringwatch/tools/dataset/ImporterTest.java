@@ -322,9 +322,18 @@ class ImporterTest {
     }
 
     @Test
-    @KnownBug("a second header in words of its own is read as an account")
     void savesNoAccountsOfASecondTableWhoseHeaderNamesNoColumn() throws IOException {
         Files.writeString(dir.resolve("accounts.csv"), "account,customer\nA1,C1\n\nKunde,Konto\nC2,A2\n");
+
+        load(ReadOptions.NONE);
+
+        assertThat(saved).doesNotContain(new Event.Account(Name.of("C2"), Name.of("A2"), null, null));
+    }
+
+    @Test
+    @KnownBug("a second header in words of its own, with no blank line above it, is read as an account")
+    void savesNoAccountsOfSuchATableThatFollowsAtOnce() throws IOException {
+        Files.writeString(dir.resolve("accounts.csv"), "account,customer\nA1,C1\nKunde,Konto\nC2,A2\n");
 
         load(ReadOptions.NONE);
 

@@ -185,6 +185,40 @@ class RecordsTest {
     }
 
     @Test
+    void suchAnAddressIsOneCellIfItsWriterQuotesTheFirstCellToo() {
+        var text = "account,customer,street\n\"A\",\"c\",\"12 High St\nLeeds,LS1,UK\"\n";
+
+        assertThat(readUnchecked(FileKind.ACCOUNTS, text)).containsExactly("A");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"\nKunde,Konto", ",\nKunde,Konto", "\nKunde;Konto", "\nZweite Tabelle", "\nKunde,Adresse 2"})
+    void stopsAtWordsBelowABlankLineUntilTheUserSaysThatTheyAreARow(String second) throws IOException {
+        var text = "account,customer\nA1,C1\n" + second + "\nC2,A2\n";
+
+        assertThatThrownBy(() -> readUnchecked(FileKind.ACCOUNTS, text))
+                .hasMessageContainingAll(":4: reading stops here", "--header-line file.csv=1");
+        assertThat(read(FileKind.ACCOUNTS, text, Optional.empty(), Map.of("file.csv", 1L)))
+                .hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "A1,C1\n\nA2,Ann",
+                "ALICE,alice\n\nBOB,bob",
+                "A1,C1\nCASH,house",
+                "A1,\"two\nlines\"\nCASH,house",
+                "A1,account\nDE89370400440532013000,account"
+            })
+    void rowsThatOnlyResembleASecondTableNeedNoOption(String rows) {
+        assertThat(readUnchecked(FileKind.ACCOUNTS, "account,type\n" + rows + "\n"))
+                .hasSize(2)
+                .noneMatch(row -> row.contains(":"));
+    }
+
+    @Test
     void loneQuotesSwallowNoAccountThatReadsAsWords() {
         var text = "account,customer,note\nA,c,\"new\nAcme Ltd,d,old\nBolt Ltd,e,TV 55\"\n";
 
