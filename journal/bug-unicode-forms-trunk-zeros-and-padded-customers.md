@@ -22,3 +22,7 @@ By hand, five real nodes went from `fd837d6`, and from 0.1.0 by way of it. The r
 
 **Cost.** An upgrade from `fd837d6` reads all transfers once before the cluster is ready. With a dozen events, search and rewrite took 2 to 6 s; nothing large was upgraded.
 It also unlinks the marks for none that this release knows and that one did not. A data set whose customers are all padded alike must be stripped.
+
+**The list of codes was short.** An independent reviewer (a model) found it so: libphonenumber 9.0.46 has 103 codes with a trunk zero, and the list had 54 of them. `+251 (0)11…` did not link.
+The rule is now the other way round: the zero goes after any code but those where a number can start with one. `TrunkZeroTest` holds that against the library for each region, and checks that the upgrade respells alike.
+The library stays in the tests, so no stored name changes with its data. Dropping the zero everywhere needs no list, but makes one of Bergamo's `+39 035…` and a mobile `+39 35…`.

@@ -21,13 +21,18 @@ public final class Names {
 
     private static final Pattern ROUNDED_PHONE = Pattern.compile("\\+?\\d[\\d,]*e\\+?\\d+");
 
+    /** The codes after which a number can start with a zero of its own, as Italy's do. A test holds them against libphonenumber. */
+    private static final String OWN_ZERO = "39|47|22[5679]|24[127]|25006|26[78]|378|501|67[69]|687|853|88[18]|992";
+
+    /** By E.164, these have two digits, and the rest three. In the zones 1 and 7 no zero is dialled. */
+    private static final String COUNTRY_CODE = "2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|[2-689]\\d\\d";
+
     /**
-     * A country's code and the zero that is dialled only within it, as in {@code +44 (0)20}. No number in these countries starts
-     * with a zero of its own, as Italy's do. Stored names depend on the list, so a longer one needs an upgrade that respells.
+     * A country's code and the zero that is dialled only within it, as in {@code +44 (0)20}. Stored names depend on this, so
+     * it must not change with a library's data, but only with an upgrade that respells.
      */
     private static final Pattern TRUNK_ZERO =
-            Pattern.compile("^(phone:\\+(?:2[07]|3[0-3]|4[013469]|5[145]|6[0-46]|8[1246]|9[0-248]"
-                    + "|21[23]|23[34]|25[456]|26[03]|35[3589]|38[0156]|421|880|886|96[126]|97[12]))0(?=[1-9])");
+            Pattern.compile("^(phone:\\+(?!" + OWN_ZERO + ")(?>" + COUNTRY_CODE + "))0(?=[1-9])");
 
     /** What a form is filled with, and what a device reports in place of its id. */
     private static final Pattern ZEROS = Pattern.compile("phone:\\+?0*|\\w+:(?:0[ .:-]?){4}[0 .:-]*");
