@@ -16,7 +16,7 @@ import ringwatch.base.model.Transfer;
 record StoredPayment(
         boolean live,
         boolean stamped,
-        @Nullable String payeeCountry,
+        @Nullable String countryAndKey,
         long timeHigh,
         byte[] id,
         byte[] payer,
@@ -48,7 +48,7 @@ record StoredPayment(
         return new StoredPayment(
                 payment instanceof Event.Live,
                 transfer.stamped(),
-                transfer.payeeCountry(),
+                transfer.countryAndKey(),
                 time,
                 blanks[0],
                 blanks[1],
@@ -68,7 +68,8 @@ record StoredPayment(
         for (int i = serials.length - 1; i >= at; i--) {
             time = time << Byte.SIZE | Byte.toUnsignedInt(serials[i]);
         }
-        var transfer = new Transfer(names.get(0), names.get(1), names.get(2), amountMinor, time, stamped, payeeCountry);
+        var transfer =
+                new Transfer(names.get(0), names.get(1), names.get(2), amountMinor, time, stamped, countryAndKey);
         return live ? new Event.Live(transfer) : new Event.History(transfer);
     }
 }

@@ -21,6 +21,9 @@ public final class EventParser {
     /** The field that says how a resend's time may differ from the first transfer's. */
     public static final String RESEND_TIME = "resend_time";
 
+    /** The field whose text tells apart two payments that agree in all else. */
+    public static final String RESEND_KEY = "resend_key";
+
     private static final int MAX_DECIMALS = 3;
 
     /** That of the last transaction of the largest message that a node takes. */
@@ -70,7 +73,8 @@ public final class EventParser {
         long amountMinor = Amounts.parse(amount, currency);
         var time = optional(row, "time", (_, text) -> text);
         int offsetMicros = time == null ? 0 : offsetMicros(row);
-        return new Transfer(
+        var key = row.get(RESEND_KEY);
+        var transfer = new Transfer(
                 Name.of(idPrefix.isEmpty() ? id : idPrefix.concat(id)),
                 payer,
                 payee,
@@ -79,6 +83,7 @@ public final class EventParser {
                 time == null,
                 optional(row, "payee_country", strict ? Names::country : CountryCodes::twoLetters),
                 resend(row, offsetMicros));
+        return key == null || key.isEmpty() ? transfer : transfer.withResendKey(key);
     }
 
     private static int offsetMicros(Fields row) {

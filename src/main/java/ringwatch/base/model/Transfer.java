@@ -1,5 +1,9 @@
 package ringwatch.base.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param id as the hub sees it: {@code NAME:T1} for bank NAME's {@code T1}
  * @param timeMicros since 1970 UTC. If {@code stamped}, it is 0 until the transfer is saved
  * @param stamped the sender gave no time, so the cluster does
+ * @param countryAndKey the payee's country, if any, and then perhaps a space and the {@linkplain #withResendKey resend key}.
+ *     The stored format has no other room for that
  * @param resend how the first transfer's time may differ, if this is a resend. Null if it may not
  */
 public record Transfer(
@@ -18,13 +24,15 @@ public record Transfer(
         long amountMinor,
         long timeMicros,
         boolean stamped,
-        @Nullable String payeeCountry,
+        @Nullable String countryAndKey,
         @Unstored @Nullable Resend resend) {
     /** Amounts lie below 10^15 in a currency of at most three decimals, so five times one fits a long. */
     public static final long MAX_AMOUNT_MINOR = 999_999_999_999_999_999L;
 
     /** The last microsecond of 2199. */
     public static final long MAX_TIME_MICROS = 7_258_118_399_999_999L;
+
+    private static final int KEY_BYTES = 6;
 
     public Transfer {
         if (amountMinor <= 0 || amountMinor > MAX_AMOUNT_MINOR || timeMicros < 0 || timeMicros > MAX_TIME_MICROS) {
@@ -44,12 +52,32 @@ public record Transfer(
         this(id, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, null);
     }
 
+    public @Nullable String payeeCountry() {
+        int space = countryAndKey == null ? -1 : countryAndKey.indexOf(' ');
+        return countryAndKey == null || space < 0
+                ? countryAndKey
+                : space == 0 ? null : countryAndKey.substring(0, space);
+    }
+
+    /** Two transfers that both have such a text are the same only if it is equal. Only a digest of it is kept. */
+    public Transfer withResendKey(String text) {
+        var digest = Arrays.copyOf(Digests.sha256().digest(text.getBytes(UTF_8)), KEY_BYTES);
+        var both = Objects.requireNonNullElse(payeeCountry(), "") + " "
+                + Base64.getEncoder().encodeToString(digest);
+        return new Transfer(id, payer, payee, amountMinor, timeMicros, stamped, both, resend);
+    }
+
+    private @Nullable String key() {
+        int space = countryAndKey == null ? -1 : countryAndKey.indexOf(' ');
+        return countryAndKey == null || space < 0 ? null : countryAndKey.substring(space + 1);
+    }
+
     public Transfer stampedAt(long micros) {
-        return new Transfer(id, payer, payee, amountMinor, micros, true, payeeCountry);
+        return new Transfer(id, payer, payee, amountMinor, micros, true, countryAndKey);
     }
 
     public Transfer between(Name otherPayer, Name otherPayee) {
-        return new Transfer(id, otherPayer, otherPayee, amountMinor, timeMicros, stamped, payeeCountry, resend);
+        return new Transfer(id, otherPayer, otherPayee, amountMinor, timeMicros, stamped, countryAndKey, resend);
     }
 
     /** Whether this is the transfer {@code first} sent again, rather than another one under its id. */
@@ -59,7 +87,8 @@ public record Transfer(
                 && payee.equals(first.payee)
                 && amountMinor == first.amountMinor
                 && hasTimeOf(first)
-                && Objects.equals(payeeCountry, first.payeeCountry);
+                && Objects.equals(payeeCountry(), first.payeeCountry())
+                && (key() == null || first.key() == null || Objects.equals(key(), first.key()));
     }
 
     private boolean hasTimeOf(Transfer first) {

@@ -58,6 +58,7 @@ public final class Transaction implements Fields {
             case "time" -> asRfc3339(either(parts.get(Part.ACCEPTED), header.get(Part.CREATED)));
             case EventParser.TIME_OFFSET -> hasOwnTime() || number == 1 ? null : Integer.toString(number - 1);
             case EventParser.RESEND_TIME -> resendTime();
+            case EventParser.RESEND_KEY -> resendKey();
             case "payee_country" -> payeeCountry();
             default -> null;
         };
@@ -87,6 +88,13 @@ public final class Transaction implements Fields {
             return null;
         }
         return parts.get(Part.UETR) != null ? "any" : parts.get(Part.TRANSACTION_ID) != null ? "any_offset" : null;
+    }
+
+    /** A {@code TxId} may be a shop's fixed code. No resend changes the end-to-end id, while it may well have a new {@code MsgId}. */
+    private @Nullable String resendKey() {
+        return parts.get(Part.UETR) == null && parts.get(Part.TRANSACTION_ID) != null
+                ? either(parts.firstValue(Part.END_TO_END_ID), "NOTPROVIDED")
+                : null;
     }
 
     private boolean hasOwnTime() {

@@ -24,7 +24,8 @@ final class TransferReader {
     private static final int SNIFF_BYTES = 1024;
     private static final String JSON_LINES_NAME = "(?is).*\\.(ndjson|jsonl)(\\.gz)?";
     private static final List<String> FIELDS = Stream.concat(
-                    FileKind.LIVE.columns().stream(), Stream.of(EventParser.TIME_OFFSET, EventParser.RESEND_TIME))
+                    FileKind.LIVE.columns().stream(),
+                    Stream.of(EventParser.TIME_OFFSET, EventParser.RESEND_TIME, EventParser.RESEND_KEY))
             .toList();
     private static final byte[] UTF8_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 

@@ -20,8 +20,11 @@ import ringwatch.KnownBug;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Times;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Codec;
+import ringwatch.store.Transfers;
 
 class Pacs008ReaderTest {
     private static final String MESSAGE = document("M", transaction("T1", "12.50"));
@@ -49,7 +52,7 @@ class Pacs008ReaderTest {
                 "FR");
         assertThat(read(MESSAGE))
                 .usingRecursiveFieldByFieldElementComparatorIgnoringFields("resend")
-                .containsExactly(expected);
+                .containsExactly(expected.withResendKey("NOTPROVIDED"));
         assertThat(Messages.spellings(MESSAGE))
                 .allSatisfy(xml -> assertThat(read(xml)).isEqualTo(read(MESSAGE)));
     }
@@ -170,13 +173,42 @@ class Pacs008ReaderTest {
     }
 
     @Test
-    @KnownBug("equal payments in two pacs.008 messages with one TxId and one CreDtTm are taken for one")
     void equalPaymentsUnderOneIdInTwoMessagesAreNoResendsOfEachOther() {
         var payment = transaction("SHOP", "900");
         var first = read(document("M1", payment.replace("NOTPROVIDED", "INVOICE-1")));
         var second = read(document("M2", payment.replace("NOTPROVIDED", "INVOICE-2")));
 
         assertThat(second.getFirst().repeats(first.getFirst())).isFalse();
+    }
+
+    @Test
+    void theStoredFirstTellsAResendByItsEndToEndIdUnlessItCameWithNone() {
+        var invoice = MESSAGE.replace("NOTPROVIDED", "INVOICE-1");
+        var first = stored(read(invoice).getFirst());
+        var older = new Transfer(first.id(), first.payer(), first.payee(), 1250, first.timeMicros(), false, "FR");
+
+        assertThat(first.payeeCountry()).isEqualTo("FR");
+        assertThat(read(invoice.replace(">M<", ">M2<")).getFirst().repeats(first))
+                .isTrue();
+        assertThat(read(MESSAGE).getFirst().repeats(first)).isFalse();
+        assertThat(read(invoice).getFirst().repeats(older)).isTrue();
+        assertThat(older.repeats(first)).isTrue();
+    }
+
+    private static Transfer stored(Transfer transfer) {
+        var codec = Codec.of(Transfer.class);
+        var logged = new Event.Live(codec.decode(codec.encode(transfer)));
+        return Transfers.paymentIn(Transfers.factsOf(0, 1, logged).getLast().value())
+                .transfer();
+    }
+
+    @Test
+    @KnownBug("equal payments in two pacs.008 messages with one TxId, EndToEndId and CreDtTm are taken for one")
+    void equalPaymentsThatDifferOnlyInTheirMessagesIdAreTwo() {
+        assertThat(read(MESSAGE.replace(">M<", ">M2<"))
+                        .getFirst()
+                        .repeats(read(MESSAGE).getFirst()))
+                .isFalse();
     }
 
     @Test
