@@ -39,7 +39,7 @@ final class ImportTrails {
         }
     }
 
-    static boolean isTrail(LedgerState.SeenFile file) {
+    private static boolean isTrail(LedgerState.SeenFile file) {
         return file.digest().startsWith(PREFIX);
     }
 

@@ -36,6 +36,7 @@ public final class Ledger {
     private long trimmedThrough;
     private OwedChecks owed;
     private Repeats repeats;
+    private OldNamesEnd oldNamesEnd;
     private Conditions conditions;
     private RecentChanges recent;
     private Policy policy;
@@ -61,6 +62,7 @@ public final class Ledger {
         unannounced.add(SavedEvents.of(state.unannounced()));
         owed = new OwedChecks(state.decisions());
         repeats = new Repeats(state.seen());
+        oldNamesEnd = new OldNamesEnd(state);
         conditions = new Conditions(state.kept());
         recent = new RecentChanges(state.kept());
         appliedThrough = lastPosition;
@@ -80,7 +82,7 @@ public final class Ledger {
                 announcedThrough,
                 kept(),
                 owed.state(),
-                repeats.state(),
+                oldNamesEnd.addedTo(repeats.state(), lastPosition),
                 policy,
                 grants(),
                 placement,
@@ -102,6 +104,7 @@ public final class Ledger {
         Invariant.check(entry.index() > index, "entries come in order", entry.index());
         index = entry.index();
         var changes = new ArrayList<Change>();
+        oldNamesEnd.onEntry(entry, lastPosition);
         age(entry, changes);
         long wallMicros = entry.wallMicros();
         if (entry.term() > term && entry.format() == Envelope.FORMAT_0_1_0) {
@@ -151,6 +154,11 @@ public final class Ledger {
     /** The last position of the last whole entry. Any thread may ask. */
     public long appliedThrough() {
         return appliedThrough;
+    }
+
+    /** The last position that an earlier release saved. */
+    public long oldNamesThrough() {
+        return oldNamesEnd.orElse(lastPosition);
     }
 
     public RecentChanges recent() {

@@ -54,7 +54,7 @@ public record LedgerState(
     /** The last batch of each sender, and the saved chunks of each imported file. */
     public record Seen(List<BatchId> batches, List<SeenFile> files) {}
 
-    /** The chunks are the bits of a {@link java.util.BitSet}, except in the entries of {@link ImportTrails}. */
+    /** The chunks are the bits of a {@link java.util.BitSet}, except in the entries of {@link ImportTrails} and {@link OldNamesEnd}, whose names have a space. */
     public record SeenFile(String digest, long[] chunks) {}
 
     public static LedgerState first(ClusterConfig config) {

@@ -25,7 +25,7 @@ final class Repeats {
         seen.batches().forEach(last -> lastSequence.put(last.sender(), last.sequence()));
         trails = new ImportTrails(seen.files());
         seen.files().stream()
-                .filter(file -> !ImportTrails.isTrail(file))
+                .filter(file -> !file.digest().contains(" "))
                 .forEach(file -> chunks.put(file.digest(), BitSet.valueOf(file.chunks())));
         fileBytes = chunks.values().stream()
                 .mapToLong(saved -> bytesOfFile(saved.length()))

@@ -17,12 +17,13 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Read;
+import ringwatch.store.AccountView;
 
 /**
  * Leads to an account that is stored under its {@linkplain Accounts#formerName former name}, so that it keeps its transfers
  * and flags. What is stored does not tell its bank, so it cannot be renamed.
  *
- * <p>The former name counts if something is stored under it, and nothing under today's. Either choice then holds itself up.
+ * <p>The former name counts if an earlier release stored something under it, and nothing is stored under today's.
  */
 final class FormerNames {
     private static final int LOOKUPS_AT_ONCE = 256;
@@ -100,15 +101,18 @@ final class FormerNames {
 
     private CompletableFuture<Void> lookUp(Name account, Map<Name, Name> found, Function<String, Problem> failure) {
         var former = Accounts.formerName(account).orElseThrow();
-        return exists(former, failure).thenAcceptBoth(exists(account, failure), (hasFormer, hasOwn) -> {
-            if (hasFormer && !hasOwn) {
-                found.put(account, former);
-            }
-        });
+        var results = service.results();
+        return exists(results.formerAccount(former), failure)
+                .thenAcceptBoth(exists(results.account(account), failure), (hasFormer, hasOwn) -> {
+                    if (hasFormer && !hasOwn) {
+                        found.put(account, former);
+                    }
+                });
     }
 
-    private CompletableFuture<Boolean> exists(Name account, Function<String, Problem> failure) {
-        return service.results().account(account).thenApply(read -> switch (read) {
+    private static CompletableFuture<Boolean> exists(
+            CompletableFuture<Read<AccountView>> account, Function<String, Problem> failure) {
+        return account.thenApply(read -> switch (read) {
             case Read.Found<?> _ -> true;
             case Read.Missing<?> _ -> false;
             case Read.Unavailable<?>(String cause) -> throw failure.apply(cause);

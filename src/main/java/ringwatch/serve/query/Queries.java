@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Keys;
@@ -77,15 +78,30 @@ public final class Queries implements Results {
     /** Reference data is never void, so it can be read as soon as it is saved. */
     @Override
     public CompletableFuture<Read<AccountView>> account(Name account) {
-        return inquiries.ofShards((moment, reads, done) -> accounts.find(
+        return inquiries.ofShards(accountThrough(account, Long.MAX_VALUE));
+    }
+
+    /** Once transfers are forgotten, those that have used the name since may be all that is left of it. */
+    @Override
+    public CompletableFuture<Read<AccountView>> formerAccount(Name account) {
+        return inquiries.<Long, AccountView>ofShards(
+                ledger -> ledger.oldNamesThrough() == 0
+                                || ledger.policy().cutoff().equals(Cutoff.NONE)
+                        ? ledger.oldNamesThrough()
+                        : Long.MAX_VALUE,
+                through -> accountThrough(account, through));
+    }
+
+    private Inquiries.OfShards<AccountView> accountThrough(Name account, long through) {
+        return (moment, reads, done) -> accounts.find(
                 account,
-                moment.lastPosition(),
+                Math.min(through, moment.lastPosition()),
                 reads,
                 view -> accounts.exists(
                         view,
-                        moment.announcedThrough(),
+                        Math.min(through, moment.announcedThrough()),
                         reads,
-                        exists -> done.accept(exists ? new Read.Found<>(view) : new Read.Missing<>()))));
+                        exists -> done.accept(exists ? new Read.Found<>(view) : new Read.Missing<>())));
     }
 
     @Override

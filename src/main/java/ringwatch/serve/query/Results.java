@@ -50,6 +50,9 @@ public interface Results {
 
     CompletableFuture<Read<AccountView>> account(Name account);
 
+    /** The account as an earlier release left it. */
+    CompletableFuture<Read<AccountView>> formerAccount(Name account);
+
     CompletableFuture<Read<Long>> announcedThrough();
 
     CompletableFuture<Read<Policy>> policy();

@@ -298,6 +298,17 @@ class LedgerTest {
                 .containsExactly("0a0102", "0b07060504030201");
     }
 
+    @Test
+    void itKnowsWhereAnEarlierReleaseLeftOff() {
+        apply(batch(1, "T1", "T2"));
+        restart();
+        apply(batch(2, "T3"), new Proposal.Uptime(1, true));
+        restart();
+        apply(batch(3, "T4"), new Proposal.Uptime(2, true));
+
+        assertThat(ledger.oldNamesThrough()).isEqualTo(2);
+    }
+
     private void apply(Proposal... proposals) {
         changes.addAll(ledger.apply(new Envelope.Opened(ledger.index() + 1, term, wallMicros, List.of(proposals), 0)));
     }

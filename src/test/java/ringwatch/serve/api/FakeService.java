@@ -245,6 +245,11 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
+    public CompletableFuture<Read<AccountView>> formerAccount(Name account) {
+        return account(account);
+    }
+
+    @Override
     public Imports imports() {
         return this;
     }
