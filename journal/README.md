@@ -144,6 +144,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A restore brought back revoked tokens, and did not say so](bug-a-restore-revived-tokens-unsaid.md)
 - [A resumed import set things back](bug-a-resumed-import-set-things-back.md)
 - [A restored cluster refused banks for the checks that it had inherited](bug-a-restored-cluster-refused.md)
+- [An import undid changes that were made meanwhile](bug-an-import-undid-changes-made-meanwhile.md)
 - [A shorter retention needed room before it gave any](bug-a-retention-needed-room-first.md)
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
 - [A search that is itself too large (open)](bug-a-search-that-is-too-large.md)

@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.wire.WireId;
@@ -26,7 +26,7 @@ public final class ImportQueries implements Imports {
 
         record NotSavedSince(long position) implements Test {}
 
-        record ReplacedAt(long position) implements Test {}
+        record Stale(ImportTrail trail) implements Test {}
 
         record NotInForce() implements Test {}
     }
@@ -59,7 +59,9 @@ public final class ImportQueries implements Imports {
         return switch (test) {
             case Test.ChangedByOthers(var trail) -> history.wasChangedByOthers(row, trail, through);
             case Test.NotSavedSince(long position) -> !history.wasSaved(row, position, through);
-            case Test.ReplacedAt(long position) -> history.wasReplaced(row, position);
+            case Test.Stale(var trail) ->
+                !history.wasSaved(row, trail.began(), through)
+                        && (history.wasChangedByOthers(row, trail, through) || history.wasReplaced(row, trail.began()));
             case Test.NotInForce _ -> !history.isInForce(row, through);
         };
     }
@@ -75,8 +77,9 @@ public final class ImportQueries implements Imports {
         return ofFile(
                 digest,
                 events,
-                (trail, rows, done) -> rows.changedByOthers(
+                (trail, rows, done) -> rows.filter(
                         trail,
+                        Test.ChangedByOthers::new,
                         changed -> rows.filter(
                                 changed,
                                 new Test.NotSavedSince(trail.began()),
@@ -86,20 +89,7 @@ public final class ImportQueries implements Imports {
 
     @Override
     public CompletableFuture<Read<List<Integer>>> staleAmong(String digest, List<Event> events) {
-        return ofFile(
-                digest,
-                events,
-                (trail, rows, done) -> rows.changedByOthers(
-                        trail,
-                        changed -> rows.filter(
-                                rows.all(),
-                                new Test.ReplacedAt(trail.began()),
-                                replaced -> rows.filter(
-                                        Stream.concat(changed.stream(), replaced.stream())
-                                                .distinct()
-                                                .toList(),
-                                        new Test.NotSavedSince(trail.began()),
-                                        done))));
+        return ofFile(digest, events, (trail, rows, done) -> rows.filter(trail, Test.Stale::new, done));
     }
 
     @Override
@@ -144,12 +134,9 @@ public final class ImportQueries implements Imports {
                     .toList();
         }
 
-        /** A trail can be long, so it travels only for the few things that anybody has changed. */
-        void changedByOthers(ImportTrail trail, Consumer<List<Integer>> then) {
-            filter(
-                    all(),
-                    new Test.ChangedByOthers(ImportTrail.from(trail.began())),
-                    changed -> filter(changed, new Test.ChangedByOthers(trail), then));
+        /** A trail can be long, so it travels only for the few rows that pass if no change is the import's own. */
+        void filter(ImportTrail trail, Function<ImportTrail, Test> test, Consumer<List<Integer>> then) {
+            filter(all(), test.apply(ImportTrail.from(trail.began())), few -> filter(few, test.apply(trail), then));
         }
 
         /** Gives those of the indexes whose rows pass, in order. */
