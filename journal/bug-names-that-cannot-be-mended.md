@@ -1,29 +1,45 @@
 # Names that are wrongly one, and why they stay
 
-**Found by** an independent tester (a model) of files, and in the manual. These three are open, and each has a test that is expected to fail.
-No code was kept or built for them: each cure below fails on a promise, and not on effort. [Three others](bug-unicode-forms-trunk-zeros-and-padded-customers.md) are mended.
+**Found by** an independent tester (a model) of files, and in the manual. We first argued that none of the three had a cure, and built nothing. A second look mended part of two.
+For each rest there are two histories with the same bytes and different right answers, and a test that is expected to fail. [Three others](bug-unicode-forms-trunk-zeros-and-padded-customers.md) are mended.
 
 ## Accounts that differ only in clearing system, `Issr` or `SchmeNm`
 
-The API promises that such an account is its agent, a colon and its `Othr/Id`. Files, JSON and flags name it so. Test: `Pacs008ReaderTest`.
+The API promises that such an account is its agent, a colon and its `Othr/Id`. Files, JSON and flags name it so. Test: `Pacs008ReaderTest.accountsThatDifferOnlyInWhoNumberedThemAreTwo`.
 
-| Cure | What it breaks |
-| --- | --- |
-| Put the qualifier into the name | The flag on `7:4711` no longer meets the message. What is stored lacks the qualifier, so the upgrade cannot rename it |
-| Keep the short name where it is stored, as for former names | Both accounts then get the short name, as today. A mule that is flagged later under it is missed |
-| Refuse an account that has a qualifier | Of 22 sample messages, 11 name an account by `Othr/Id`, and 5 of those would be refused: all of Fedwire's and FedNow's among them |
-| Remember the first qualifier, and refuse another | It stops the second account's payments for good, since no other name is open to it. It needs a stored fact and a read on each transfer's path |
-| Refuse a clash within one message | The answer would turn on how a bank batches, and the two would still be one across messages |
+**Tried.** With the qualifiers in the name, as in `111111111/USABA:44444444444`, that test passed. But 4 of the 22 sample messages no longer gave their documented accounts, so no flag or row from a file would meet them. The code was taken out.
+
+**Two histories.** On a new cluster, `7:4711` is flagged as a mule. One payment to it comes with the `Issr` North, and then one with South. In the first history the mule banks at North, in the second at South.
+The cluster sees the same bytes, so a rule that keeps the two apart approves a payment to the mule in one of them. That also holds if the first qualifier keeps the short name.
+Only holding both is safe in both, and that is what one name does.
+
+Refusing the second qualifier is no way out. `Issr` is free text, so in a third history with these bytes the two are one account, whose valid payments would be refused for good.
+Any bank could bring that about for another's account, by naming it first.
 
 ## Equal payments in two messages with one `TxId` and one `CreDtTm`
 
-The id is the `TxId`, the time comes from `CreDtTm`, and a transfer whose fields all agree is a resend, which must get the first row. These two agree in every field. Test: `Pacs008ReaderTest`.
-Only `MsgId` and `EndToEndId` could tell them apart. A true resend may have a new `MsgId`, and `EndToEndId` is often `NOTPROVIDED`, so then the two cases have the same bytes.
-A stored hash of `EndToEndId` would catch the rest, but would add a field to every stored transfer and to what a resend must match. It would turn the first row into 409, and the second payment would still go unchecked.
+The second was taken for a resend, and got `ACCP` unchecked, because `EndToEndId` was not stored.
+
+**Fix.** A transaction whose id is a `TxId` is stored with six bytes of its `EndToEndId`'s digest. Where both have one and they differ, the second gets 409. `submit` sends it as `resend_key`.
+Our wrong guess was that this needs a field in every stored transfer. It rides in the text of the payee's country, so no other transfer's bytes change.
+
+**Test.** `Pacs008ReaderTest`: `equalPaymentsUnderOneIdInTwoMessagesAreNoResendsOfEachOther` and `theStoredFirstTellsAResendByItsEndToEndIdUnlessItCameWithNone`.
+
+**Cost.** One SHA-256 and nine bytes for each such transfer. An earlier release that restored a newer backup would show the digest in `payee_country`.
+
+**Two histories.** A bank sends a payment again under a new `MsgId`. Or it sends a second one, with the same `TxId`, `EndToEndId`, time, accounts and amount. The bytes are equal.
+The first must get its row, as every resend whose fields agree. A 409 would report a saved payment as rejected, and advise another id, under which it would be saved twice. Test: `equalPaymentsThatDifferOnlyInTheirMessagesIdAreTwo`.
 
 ## A local number that was stored without its bank
 
-`AAAAINBB:SB4709748453205` and `BBBBINBB:SB4709748453205` were both stored as the bare number, in the log, the facts and backups alike. Test: `FormerNamesTest`.
-Take one cluster that was sent only the first, and one that was sent only the second. They hold the same bytes, so any rule treats them alike.
+`AAAAINBB:SB4709748453205` and `BBBBINBB:SB4709748453205` were both stored as the bare number, in the log, the facts and backups alike.
+
+**Fix, for all that this release stores.** The look-up of [former names](../docs/names.md#local-numbers-that-were-taken-for-ibans) also joined such an id to a bare number that came after the upgrade, or in a restored cluster that never ran an earlier release.
+The ledger now keeps the last position that an earlier release saved (`OldNamesEnd`), backups carry it, and the bare number is looked up as of there.
+Once a retention has forgotten anything on an upgraded cluster, the look-up is as before: the account's newer transfers may be all that is left of it.
+
+**Test.** `LedgerTest.itKnowsWhereAnEarlierReleaseLeftOff`, and `OldNamesIT.aBareNumberThatCameAfterTheUpgradeIsNoBanksAccount` on real nodes.
+
+**Two histories.** One cluster was sent only the first id before its upgrade, and another only the second. They hold the same bytes, so any rule treats them alike.
 For the account to keep its history and flags in both, both ids must lead to the bare number. Giving it to the first bank that comes, or refusing both, takes them from the true owner in one of the two.
-Only someone who knows the bank could split them, and the transfers that both had by then could not be split at all.
+Test: `FormerNamesTest.anotherBanksAccountIsNotTheOneThatWasStoredWithoutItsBank`.

@@ -114,6 +114,19 @@ class OldNamesIT {
         }
     }
 
+    @Test
+    void aBareNumberThatCameAfterTheUpgradeIsNoBanksAccount() throws Exception {
+        try (var cluster = LocalCluster.up(folder.resolve("restored"), 5, "--restore", folder.resolve("backup"))) {
+            cluster.client()
+                    .post("/v1/flags", "{\"subject\":\"SB4709748453205\",\"flag\":\"mule\"}")
+                    .join()
+                    .orThrow();
+
+            assertThat(reasons(cluster, "bank,P1,AAAAINBB:SB4709748453205,5,\nbare,P2,SB4709748453205,5,\n"))
+                    .containsExactly("bank []", "bare [\"mule\"]");
+        }
+    }
+
     private void assertIsRespelt(LocalCluster cluster) throws Exception {
         var shown = JsonMapper.shared().readTree(folder.resolve("answers.json"));
         for (var feed : List.of("decisions", "alerts")) {
