@@ -195,6 +195,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node that was given another's data folder dropped its shards](bug-mixed-up-folders-lost-shards.md)
 - [One bank's costly mule checks got all banks refused](bug-mule-checks-counted-against-nobody.md)
 - [A flag that a spreadsheet had rewritten landed on another account](bug-names-changed-by-spreadsheets.md)
+- [A resend under a former name got 409](bug-a-resend-under-a-former-name.md)
 - [Names that are wrongly one, and why they stay](bug-names-that-cannot-be-mended.md)
 - [A lost node's copies went nowhere, or where they did not fit](bug-no-room-for-a-third-copy.md)
 - [`nodes add` started a node that was declared lost](bug-nodes-add-started-a-lost-node.md)

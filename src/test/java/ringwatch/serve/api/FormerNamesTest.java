@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.query.Read;
 import ringwatch.store.AccountView;
 
@@ -24,7 +29,14 @@ class FormerNamesTest {
 
     private final Set<String> known = ConcurrentHashMap.newKeySet();
     private volatile boolean isCutOff;
+    private final Map<Name, Transfer> firsts = new ConcurrentHashMap<>();
     private final FakeService node = new FakeService() {
+        @Override
+        public CompletableFuture<Read<StoredTransfer>> transfer(Name id) {
+            return CompletableFuture.completedFuture(Read.of(Optional.ofNullable(firsts.get(id))
+                    .map(first -> new StoredTransfer(1, new Event.Live(first), null))));
+        }
+
         @Override
         public CompletableFuture<Read<AccountView>> account(Name account) {
             var view = Optional.of(new AccountView(account, null, List.of(), List.of()));
@@ -64,6 +76,17 @@ class FormerNamesTest {
         try (var fresh = new Served(node, Optional.empty(), Limits.DEFAULT)) {
             assertThat(payeeOfTransferTo(fresh, AT_ANOTHER)).isEqualTo(AT_ANOTHER);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {NUMBER, AT_ONE_BANK})
+    void aResendHasTheNameOfItsFirstThoughTheAccountIsForgotten(String stored) {
+        known.addAll(List.of(stored, NUMBER));
+        assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(stored);
+        firsts.put(node.transfers().getLast().id(), node.transfers().getLast());
+        known.remove(stored);
+
+        assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(stored);
     }
 
     @Test
