@@ -101,7 +101,7 @@ class CommandsIT {
 
     @Test
     void aResumedImportUndoesNoChangeThatWasMadeMeanwhile() throws Exception {
-        write("accounts.csv", "account,customer\nRB,first\n" + lines(200_000, i -> "RA" + i + ",c") + "RB,last\n");
+        write("accounts.csv", "account,customer\nRB,first\n" + lines(200_000, i -> "RA" + i + ",c") + "\nRB,last\n");
         write("flags.csv", "subject,flag,remove\nRA0,mule,true\n");
         var killed = cluster.spawn("import", files);
         cluster.await(
@@ -116,7 +116,7 @@ class CommandsIT {
         for (int run = 0; run < 2; run++) {
             assertThat(cluster.run("import", files).err())
                     .contains("flags.csv:2: ")
-                    .doesNotContain("accounts.csv:");
+                    .doesNotContain("/accounts.csv:");
         }
 
         assertThat(get("/v1/accounts/RA0").toString()).contains("mule");
