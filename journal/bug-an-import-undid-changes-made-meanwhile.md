@@ -21,7 +21,10 @@ The chunk's proviso starts at that read, so the ledger turns it away if a change
 
 **Test.** `ImportsBesideChangesTest` in the simulator, and `CommandsIT.aResumedImportUndoesNoChangeThatWasMadeMeanwhile` on real nodes. In `ImporterTest`, two expected failures pass.
 `anAccountsLastRowSaysWhetherTheFileWouldSetItBack` again demands every row, in order.
+On real nodes, a client changed accounts and flags while 510,000 rows loaded. Before, 11 of 17 accounts lost a change, with exit status 0. Afterwards none of 32 did, and a second run refused as many rows as the first.
 
-**Cost.** Each chunk of reference data waits for a barrier and a read of each row, and each such file is hashed twice. @COST@
+**Cost.** Each chunk of reference data waits for a barrier and a read of each row, and each such file is hashed twice.
+On five nodes that shared six cores of an overloaded machine, in one run each, 500,000 new accounts took 13.0 s against 10.3 s before, and a repeated run 13.6 s against 5.6 s.
+The repeated run now compares every row. With four questions to the shards in place of one it took 17.3 s.
 There are two new kinds of event, and 128 bytes in the ledger for each file. History and live transfers pay nothing.
 Where an earlier release began a file is unknown, so its remaining rows replace nothing without `--overwrite`. `generate` begins no file, and its rows have no condition.
