@@ -21,7 +21,6 @@ import ringwatch.cluster.mesh.Leadership;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
-import ringwatch.cluster.mesh.SteadyClock;
 import ringwatch.cluster.placement.PlacementController;
 import ringwatch.cluster.placement.Resizer;
 import ringwatch.cluster.reads.Questions;
@@ -192,9 +191,7 @@ final class Parts {
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
         turns = new Turns(front, outbox);
         clock = new ClusterClock(
-                id,
-                new SteadyClock(machine::wallMicros, front::nowNanos),
-                () -> ledger.placement().seats());
+                id, machine::wallMicros, () -> ledger.placement().seats());
         sequencer = new Sequencer(
                 front, mesh, machine.log(), ledger, clock, presence, pace.entryGapNanos(), pace.entriesUnderWay());
         follower =

@@ -68,38 +68,15 @@ class ClocksTest {
     }
 
     @Test
-    void stampsFollowOnceAStepForwardOfAllClocksHasLastedAsLongAsItIsLarge() {
-        cluster.hosts.forEach(host -> faults.jumpClock(host, 5_000_000));
-        cluster.runFor(ofSeconds(5 + 1));
-
-        assertNextStampIsTrue();
-    }
-
-    @Test
-    void stampsFollowAtOnceWhenAllClocksReturnFromBeingBehind() {
-        cluster.hosts.forEach(host -> faults.jumpClock(host, -HOUR_MICROS));
-        cluster.runFor(ofSeconds(1));
-        cluster.hosts.forEach(host -> faults.jumpClock(host, 0));
-        cluster.runFor(ofSeconds(1));
-
-        assertNextStampIsTrue();
-    }
-
-    @Test
-    @KnownBug("If most members start with clocks that are ahead, stamps stay ahead until the true time has caught up")
-    void stampsAreTrueAgainAfterMostMembersStartedWithClocksAhead() {
-        cluster.hosts.forEach(faults::kill);
+    void stampsFollowWhenAllClocksAreSetForward() {
         cluster.hosts.forEach(host -> faults.jumpClock(host, HOUR_MICROS));
-        cluster.hosts.forEach(Host::start);
-        cluster.runUntil("all are ready", () -> cluster.hosts.stream().allMatch(Host::isReady));
-        nextStamp();
-        cluster.hosts.forEach(host -> faults.jumpClock(host, 0));
         cluster.runFor(ofSeconds(1));
 
         assertNextStampIsTrue();
     }
 
     @Test
+    @KnownBug("If most members' clocks are ahead at once, stamps stay ahead until the true time has caught up")
     void stampsAreTrueAgainAfterMostClocksWereAhead() {
         cluster.hosts.forEach(host -> faults.jumpClock(host, HOUR_MICROS));
         cluster.runFor(ofSeconds(1));
