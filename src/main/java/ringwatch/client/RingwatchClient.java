@@ -124,7 +124,16 @@ public final class RingwatchClient implements AutoCloseable {
      * @param after the {@code next} of the page before, or null for the first
      */
     public CompletableFuture<Reply> page(String feed, @Nullable String after, int limit) {
-        return get("/v1/" + feed + "?limit=" + limit + (after == null ? "" : "&after=" + Call.encode(after)));
+        return get(pathOfPage(feed, after, limit));
+    }
+
+    /** The same, for a reader that works its cursors out. They are plain numbers, and the cluster cannot tell that one is from before a restore. */
+    public CompletableFuture<Reply> plainPage(String feed, @Nullable String after, int limit) {
+        return get(pathOfPage(feed, after, limit) + "&plain=true");
+    }
+
+    private static String pathOfPage(String feed, @Nullable String after, int limit) {
+        return "/v1/" + feed + "?limit=" + limit + (after == null ? "" : "&after=" + Call.encode(after));
     }
 
     /** Calls still under way are dropped. */

@@ -194,7 +194,7 @@ async function countResolutions(position, isWanted) {
   let found = 0;
   for (let after = `${position}`; ; ) {
     /** @type {{ items: Action[], next: string }} */
-    const page = await json(`resolutions?after=${after}&limit=${RESOLUTIONS_PER_CALL}`);
+    const page = await json(`resolutions?plain=true&after=${after}&limit=${RESOLUTIONS_PER_CALL}`);
     if (!page.items.length) return found;
     found += page.items.filter(isWanted).length;
     after = page.next;

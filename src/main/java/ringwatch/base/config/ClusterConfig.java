@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Currency;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import ringwatch.base.model.Member;
  * @param restoredFrom the id of the backup that the cluster was made from, if any
  * @param groupsOfThree how its shards were first placed, from which the log replays. Release 0.1.0 did not store it
  * @param currentNamesOnly no earlier release, with its other rules for names, can have stored anything here. Those left it out
+ * @param lineage earlier releases left it out too
  */
 public record ClusterConfig(
         UUID id,
@@ -32,8 +34,13 @@ public record ClusterConfig(
         Duration rebuildAfter,
         @Nullable UUID restoredFrom,
         @Nullable Boolean groupsOfThree,
-        @Nullable Boolean currentNamesOnly) {
+        @Nullable Boolean currentNamesOnly,
+        Lineage lineage) {
     public static final int LOG_SEATS = 5;
+
+    public ClusterConfig {
+        lineage = Objects.requireNonNullElse(lineage, Lineage.NONE);
+    }
 
     /** A new cluster. */
     public ClusterConfig(
@@ -57,7 +64,8 @@ public record ClusterConfig(
                 rebuildAfter,
                 restoredFrom,
                 true,
-                restoredFrom == null);
+                restoredFrom == null,
+                Lineage.NONE);
     }
 
     /** A cluster with no past. */
@@ -95,7 +103,24 @@ public record ClusterConfig(
                 rebuildAfter,
                 restoredFrom,
                 groupsOfThree,
-                currentNamesOnly);
+                currentNamesOnly,
+                lineage);
+    }
+
+    public ClusterConfig withLineage(Lineage newLineage) {
+        return new ClusterConfig(
+                id,
+                keySeed,
+                shards,
+                currency,
+                zone,
+                members,
+                adminTokenHash,
+                rebuildAfter,
+                restoredFrom,
+                groupsOfThree,
+                currentNamesOnly,
+                newLineage);
     }
 
     public ClusterConfig withAdminTokenHash(String hash) {
@@ -110,6 +135,7 @@ public record ClusterConfig(
                 rebuildAfter,
                 restoredFrom,
                 groupsOfThree,
-                currentNamesOnly);
+                currentNamesOnly,
+                lineage);
     }
 }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import ringwatch.base.config.Lineage;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
@@ -25,8 +26,10 @@ final class ActionRoutes {
     private final FormerNames names;
     private final Actions actions;
     private final SameHistory sameHistory;
+    private final Lineage lineage;
 
-    ActionRoutes(Service service, FormerNames names, SameHistory history) {
+    ActionRoutes(Service service, FormerNames names, SameHistory history, Lineage lineage) {
+        this.lineage = lineage;
         this.sameHistory = history;
         this.service = service;
         this.names = names;
@@ -36,7 +39,7 @@ final class ActionRoutes {
     void addTo(Routes routes) {
         routes.add("POST", "/v1/cases/{id}/actions", Access.ANALYST, sameHistory.guard(this::onCase));
         routes.add("POST", "/v1/accounts/{id}/actions", Access.ANALYST, sameHistory.guard(this::onAccount));
-        new ResolutionRoutes(service, actions).addTo(routes, sameHistory);
+        new ResolutionRoutes(service, actions, lineage).addTo(routes, sameHistory);
     }
 
     private CompletionStage<Reply> onCase(Call call, JsonRow row) {

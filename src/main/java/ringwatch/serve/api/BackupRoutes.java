@@ -1,9 +1,12 @@
 package ringwatch.serve.api;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import ringwatch.base.config.Lineage;
 import ringwatch.base.input.BadInput;
 import ringwatch.serve.Service;
+import ringwatch.serve.backup.Backup;
 import ringwatch.serve.backup.Cursor;
 import ringwatch.serve.backup.Part;
 import ringwatch.serve.backup.Snapshot;
@@ -14,13 +17,20 @@ final class BackupRoutes {
     private static final long PAGE_BYTES = 2 << 20;
 
     private final Service service;
+    private final Lineage lineage;
 
-    BackupRoutes(Service service) {
+    BackupRoutes(Service service, Lineage lineage) {
+        this.lineage = lineage;
         this.service = service;
     }
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/backup", Access.ADMIN, this::snapshot);
+        routes.add(
+                "GET",
+                "/v1/backup/lineage",
+                Access.ADMIN,
+                _ -> CompletableFuture.completedFuture(Reply.ok(BINARY, Backup.LINEAGE.seal(lineage))));
         routes.add("GET", "/v1/backup/{cursor}", Access.ADMIN, this::part);
     }
 

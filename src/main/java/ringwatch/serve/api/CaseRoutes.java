@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.Lineage;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Name;
@@ -31,8 +32,10 @@ final class CaseRoutes {
     private final Service service;
     private final Currency currency;
     private final CaseViews views;
+    private final Paging rows;
 
-    CaseRoutes(Service service, Currency currency) {
+    CaseRoutes(Service service, Currency currency, Lineage lineage) {
+        this.rows = new Paging(lineage, Lineage.Fork::rows);
         this.service = service;
         this.currency = currency;
         this.views = new CaseViews(currency);
@@ -43,7 +46,7 @@ final class CaseRoutes {
                 "GET",
                 "/v1/decided-transfers",
                 Access.ANALYST,
-                Paging.of(
+                rows.of(
                         (after, limit) -> service.casework()
                                 .withTransfers(service.results().decisions(after, limit)),
                         views::decided));

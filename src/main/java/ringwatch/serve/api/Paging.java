@@ -1,8 +1,11 @@
 package ringwatch.serve.api;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import ringwatch.base.config.Lineage;
 import ringwatch.base.input.BadInput;
 import ringwatch.serve.query.Read;
 import ringwatch.serve.query.Results;
@@ -22,36 +25,50 @@ final class Paging {
         CompletableFuture<Read<Results.Page<T>>> page(long after, int limit);
     }
 
-    private Paging() {}
+    private final Cursors marked;
 
-    static <T> Routes.Handler of(Feed<T> feed, Function<T, Json.Members> view) {
+    /** @param end where a backup ended in the numbers of this feed */
+    Paging(Lineage lineage, ToLongFunction<Lineage.Fork> end) {
+        marked = Cursors.of(lineage, end);
+    }
+
+    <T> Routes.Handler of(Feed<T> feed, Function<T, Json.Members> view) {
         return call -> {
-            long after = BEFORE_FIRST.equals(call.query("after")) ? Results.BEFORE_FIRST : after(call);
+            var text = Objects.requireNonNullElse(call.query("after"), "0");
+            var cursors = cursors(call);
+            long after = BEFORE_FIRST.equals(text) ? Results.BEFORE_FIRST : cursors.parse("after", text);
             int limit = limit(call);
             call.reserve((long) limit * BYTES_PER_ITEM);
-            return call.read(feed.page(after, limit), () -> badCursor(Long.toString(after)), page -> reply(page, view));
+            return call.read(
+                    feed.page(after, limit), () -> Cursors.bad("after", text), page -> reply(page, cursors, view));
         };
     }
 
-    private static <T> Reply reply(Results.Page<T> page, Function<T, Json.Members> view) {
+    long through(Call call) {
+        var text = call.query("through");
+        return text == null ? Long.MAX_VALUE : cursors(call).parse("through", text);
+    }
+
+    /** For the pages of one case's alerts. */
+    static long after(Call call) {
+        return Cursors.number("after", Objects.requireNonNullElse(call.query("after"), "0"));
+    }
+
+    private Cursors cursors(Call call) {
+        return "true".equals(call.query("plain")) ? Cursors.PLAIN : marked;
+    }
+
+    private static <T> Reply reply(Results.Page<T> page, Cursors cursors, Function<T, Json.Members> view) {
         if (page.missed()) {
             throw new Problem(
                     410,
                     "after: items that follow this cursor have outlived the retention. The oldest that is kept follows cursor "
-                            + page.next());
+                            + cursors.text(page.next()));
         }
         return Reply.ok(json -> {
             Json.objects(json, "items", page.items(), view);
-            json.writeStringProperty("next", page.next() == 0 ? BEFORE_FIRST : Long.toString(page.next()));
+            json.writeStringProperty("next", page.next() == 0 ? BEFORE_FIRST : cursors.text(page.next()));
         });
-    }
-
-    static long after(Call call) {
-        var cursor = call.query("after");
-        if (cursor != null && !NUMBER.matcher(cursor).matches()) {
-            throw badCursor(cursor);
-        }
-        return cursor == null ? 0 : Long.parseLong(cursor);
     }
 
     private static int limit(Call call) {
@@ -64,9 +81,5 @@ final class Paging {
             throw new BadInput("limit", text, "a number from 1 to " + Results.MAX_PAGE);
         }
         return (int) limit;
-    }
-
-    private static BadInput badCursor(String cursor) {
-        return new BadInput("after", cursor, "a cursor that an earlier page gave as next");
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.Lineage;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
 import ringwatch.cluster.ledger.Premise;
@@ -35,8 +36,10 @@ final class ResolutionRoutes {
 
     private final Service service;
     private final Actions actions;
+    private final Paging positions;
 
-    ResolutionRoutes(Service service, Actions actions) {
+    ResolutionRoutes(Service service, Actions actions, Lineage lineage) {
+        this.positions = new Paging(lineage, Lineage.Fork::positions);
         this.service = service;
         this.actions = actions;
     }
@@ -371,7 +374,8 @@ final class ResolutionRoutes {
     private CompletionStage<Reply> resolutions(Call call) {
         var prefix = call.idPrefix();
         var bank = prefix.isEmpty() ? "" : call.caller().name();
-        return Paging.<History.Entry>of(
+        return positions
+                .<History.Entry>of(
                         (after, limit) -> service.casework().resolutions(bank, after, limit), entry -> json -> {
                             json.writeStringProperty(
                                     "id", entry.action().subject().toString().substring(prefix.length()));

@@ -1,6 +1,7 @@
 package ringwatch.serve.api;
 
 import java.util.concurrent.CompletionStage;
+import ringwatch.base.config.Lineage;
 import ringwatch.base.input.BadInput;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Results;
@@ -8,14 +9,18 @@ import ringwatch.serve.query.Results;
 /** The feeds of decisions, alerts and cases. They span all banks, so no bank may read them. */
 final class ResultRoutes {
     private final Results results;
+    private final Paging rows;
+    private final Paging alerts;
 
-    ResultRoutes(Service service) {
+    ResultRoutes(Service service, Lineage lineage) {
+        rows = new Paging(lineage, Lineage.Fork::rows);
+        alerts = new Paging(lineage, Lineage.Fork::alerts);
         this.results = service.results();
     }
 
     void addTo(Routes routes) {
-        routes.add("GET", "/v1/decisions", Access.ANALYST, Paging.of(results::decisions, Views::rowWithId));
-        routes.add("GET", "/v1/alerts", Access.ANALYST, Paging.of(results::alerts, Views::alert));
+        routes.add("GET", "/v1/decisions", Access.ANALYST, rows.of(results::decisions, Views::rowWithId));
+        routes.add("GET", "/v1/alerts", Access.ANALYST, alerts.of(results::alerts, Views::alert));
         routes.add("GET", "/v1/cases", Access.ANALYST, this::cases);
         routes.add("GET", "/v1/cases/{id}", Access.ANALYST, this::oneCase);
         routes.add("GET", "/v1/committed", Access.ANY_TOKEN, this::committed);
@@ -23,8 +28,8 @@ final class ResultRoutes {
     }
 
     private CompletionStage<Reply> cases(Call call) {
-        long through = CaseRoutes.number("through", call.query("through"), Long.MAX_VALUE);
-        return Paging.of((after, limit) -> results.cases(after, through, limit), Views::oneCase)
+        long through = alerts.through(call);
+        return alerts.of((after, limit) -> results.cases(after, through, limit), Views::oneCase)
                 .handle(call);
     }
 

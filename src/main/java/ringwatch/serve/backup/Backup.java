@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import ringwatch.base.config.Lineage;
+import ringwatch.base.model.Digests;
 import ringwatch.base.wire.Sealed;
 import ringwatch.client.CallFailed;
 import ringwatch.client.RingwatchClient;
@@ -15,6 +18,11 @@ import ringwatch.store.disk.FolderDisk;
 
 /** A finished backup in a folder. */
 public final class Backup {
+    public static final Sealed<Lineage> LINEAGE = new Sealed<>(Lineage.class, Manifest.FORMAT);
+
+    /** Only the backup of a restored cluster has one. */
+    private static final String LINEAGE_FILE = "lineage";
+
     /** Each has one page under way, which spares live traffic. */
     private static final int SHARDS_AT_ONCE = 4;
 
@@ -30,20 +38,26 @@ public final class Backup {
     public static Backup take(RingwatchClient cluster, Path folder)
             throws IOException, InterruptedException, ExecutionException {
         var snapshot = fetch(cluster, "/v1/backup", Snapshot.SEALED);
-        return take(snapshot, cursor -> fetch(cluster, "/v1/backup/" + cursor.text(), Part.SEALED), folder);
+        var lineage = fetch(cluster, "/v1/backup/lineage", LINEAGE);
+        return take(snapshot, lineage, cursor -> fetch(cluster, "/v1/backup/" + cursor.text(), Part.SEALED), folder);
     }
 
-    static Backup take(Snapshot snapshot, Function<Cursor, Part> parts, Path folder)
+    static Backup take(Snapshot snapshot, Lineage lineage, Function<Cursor, Part> parts, Path folder)
             throws IOException, InterruptedException, ExecutionException {
         requireEmpty(folder);
         var disk = new FolderDisk(folder);
         Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
         var horizon = Horizon.of(snapshot.ledger());
         long needed = snapshot.ledger().erasable().since();
-        var digests = JobPool.run(
+        var digests = new ArrayList<>(JobPool.run(
                 snapshot.shards(),
                 SHARDS_AT_ONCE,
-                shard -> new ShardFile(folder, shard).write(horizon, cursor -> whole(parts.apply(cursor), needed)));
+                shard -> new ShardFile(folder, shard).write(horizon, cursor -> whole(parts.apply(cursor), needed))));
+        if (!lineage.equals(Lineage.NONE)) {
+            var bytes = LINEAGE.seal(lineage);
+            disk.replace(LINEAGE_FILE, bytes);
+            digests.add(Digests.sha256().digest(bytes));
+        }
         var manifest = new Manifest(UUID.randomUUID().toString(), snapshot, digests);
         disk.replace(Manifest.FILE, Manifest.SEALED.seal(manifest));
         return new Backup(folder, manifest);
@@ -63,7 +77,8 @@ public final class Backup {
     }
 
     /** Reads every byte, and fails unless all are as they were written. Gives their number. */
-    public long verify() throws InterruptedException, ExecutionException {
+    public long verify() throws IOException, InterruptedException, ExecutionException {
+        var _ = lineage();
         var sizes = JobPool.run(snapshot().shards(), SHARDS_AT_ONCE, shard -> {
             var file = file(shard);
             if (!Arrays.equals(file.digest(), manifest.digests().get(shard))) {
@@ -80,6 +95,19 @@ public final class Backup {
 
     public Snapshot snapshot() {
         return manifest.snapshot();
+    }
+
+    /** That of the cluster which was backed up. */
+    Lineage lineage() throws IOException {
+        if (manifest.digests().size() == snapshot().shards()) {
+            return Lineage.NONE;
+        }
+        var file = folder.resolve(LINEAGE_FILE);
+        var bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+        if (!Arrays.equals(Digests.sha256().digest(bytes), manifest.digests().getLast())) {
+            throw new IOException("The backup is damaged: " + file + " is missing or fails its checksum");
+        }
+        return LINEAGE.open(bytes).orElseThrow();
     }
 
     ShardFile file(int shard) {

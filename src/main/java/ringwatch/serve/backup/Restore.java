@@ -43,10 +43,13 @@ public final class Restore {
 
     /** A damaged backup is refused before anything is written, and the cluster exists only once all its data does. */
     public static ClusterConfig into(ClusterFolder folder, Blueprint blueprint, Backup backup)
-            throws InterruptedException, ExecutionException {
+            throws IOException, InterruptedException, ExecutionException {
         backup.verify();
         var snapshot = backup.snapshot();
-        var config = folder.prepare(blueprint, snapshot.keySeed(), snapshot.shards(), backup.id());
+        var lineage = backup.lineage();
+        var end = Horizon.of(snapshot.ledger());
+        var fresh = folder.prepare(blueprint, snapshot.keySeed(), snapshot.shards(), backup.id());
+        var config = fresh.withLineage(lineage.continuedBy(fresh.id(), end.rows(), end.alerts(), end.lastPosition()));
         var restore =
                 new Restore(snapshot, (shard, inOrder) -> backup.file(shard).read(inOrder), config);
         JobPool.run(config.members().size(), NODES_AT_ONCE, node -> {

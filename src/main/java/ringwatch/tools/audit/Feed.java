@@ -47,7 +47,7 @@ public final class Feed {
     }
 
     private List<JsonNode> next(int limit) {
-        var page = client.page(name, cursor, limit).join().orThrow().json();
+        var page = client.plainPage(name, cursor, limit).join().orThrow().json();
         cursor = page.required("next").asString();
         return page.required("items").valueStream().toList();
     }

@@ -67,7 +67,7 @@ final class Source {
     /** The end of the feed of decisions gives a setback while rows that banks have been told wait for their numbers. */
     Goal present() {
         long numbered = totals().required("decisions").asLong();
-        var end = reply(client.page(Feed.DECISIONS.path(), Long.toString(numbered), 1));
+        var end = reply(client.plainPage(Feed.DECISIONS.path(), Long.toString(numbered), 1));
         if (end.status() != 410) {
             var _ = answer(end, Feed.DECISIONS);
         }
@@ -116,7 +116,7 @@ final class Source {
             return new Page(Feed.CASES, after, List.of(), after);
         }
         return gather(Feed.CASES, after, limit, (before, wanted) -> {
-            var query = "?limit=%d&after=%s&through=%s"
+            var query = "?limit=%d&after=%s&through=%s&plain=true"
                     .formatted(wanted, before.next(), Objects.requireNonNullElse(through, ""));
             var page = pageOf(Feed.CASES, reply(client.get("/v1/" + Feed.CASES.path() + query)));
             page.items().forEach(Source::dropAlerts);
@@ -142,8 +142,8 @@ final class Source {
     private Page request(Feed feed, @Nullable String after, String last, int limit) {
         long number = after == null ? 0 : Long.parseLong(after);
         if (number > 0) {
-            var early =
-                    reply(client.page(feed.path(), number == 1 ? BEFORE_FIRST : Long.toString(number - 1), limit + 1));
+            var early = reply(
+                    client.plainPage(feed.path(), number == 1 ? BEFORE_FIRST : Long.toString(number - 1), limit + 1));
             // If that item is forgotten, there is nothing to compare.
             if (early.status() != 410) {
                 var page = pageOf(feed, early);
@@ -154,11 +154,13 @@ final class Source {
                 return new Page(feed, after, items.subList(1, items.size()), page.next());
             }
         }
-        var reply = reply(client.page(feed.path(), after, limit));
+        var reply = reply(client.plainPage(feed.path(), after, limit));
         // A backfill that the retention has overtaken goes on with the oldest that is kept.
         return pageOf(
                 feed,
-                feed == Feed.BACKFILL && reply.status() == 410 ? reply(client.page(feed.path(), null, limit)) : reply);
+                feed == Feed.BACKFILL && reply.status() == 410
+                        ? reply(client.plainPage(feed.path(), null, limit))
+                        : reply);
     }
 
     /** The resolutions' own cursor runs ahead of their items, perhaps beyond what a restored cluster has. */

@@ -1,0 +1,24 @@
+package ringwatch.base.config;
+
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** The restores that led to a cluster, oldest first. Earlier releases recorded none. */
+public record Lineage(List<Fork> forks) {
+    public static final Lineage NONE = new Lineage(List.of());
+
+    private static final int MARK_CHARS = 8;
+
+    /**
+     * Where a backup ended. The cluster that was made from it gave the higher numbers to items of its own.
+     *
+     * @param mark the start of that cluster's id, which is random
+     */
+    public record Fork(String mark, long rows, long alerts, long positions) {}
+
+    public Lineage continuedBy(UUID cluster, long rows, long alerts, long positions) {
+        var fork = new Fork(cluster.toString().substring(0, MARK_CHARS), rows, alerts, positions);
+        return new Lineage(Stream.concat(forks.stream(), Stream.of(fork)).toList());
+    }
+}

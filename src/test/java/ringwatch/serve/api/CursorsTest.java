@@ -1,0 +1,51 @@
+package ringwatch.serve.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.config.Lineage;
+
+class CursorsTest {
+    private static final Lineage.Fork AT_10 = new Lineage.Fork("aaaaaaaa", 10, 0, 0);
+    private static final Lineage.Fork AT_20 = new Lineage.Fork("bbbbbbbb", 20, 0, 0);
+
+    @Test
+    void aCursorHasTheMarkOfTheClusterThatMadeItsItem() {
+        var cursors = after(AT_10, AT_20);
+
+        assertThat(LongStream.of(0, 10, 11, 20, 21).mapToObj(cursors::text))
+                .containsExactly("0", "10", "11-aaaaaaaa", "20-aaaaaaaa", "21-bbbbbbbb");
+        assertThat(LongStream.range(0, 30)).allMatch(number -> cursors.parse("after", cursors.text(number)) == number);
+    }
+
+    @Test
+    void aCursorBeyondItsClustersBackupIsToldWhereTheOtherItemsBegin() {
+        var cursors = after(AT_10, AT_20);
+
+        assertThatThrownBy(() -> cursors.parse("after", "11")).hasMessageEndingWith("cursor 10");
+        assertThatThrownBy(() -> cursors.parse("after", "25")).hasMessageEndingWith("cursor 10");
+        assertThatThrownBy(() -> cursors.parse("after", "21-aaaaaaaa")).hasMessageEndingWith("cursor 20-aaaaaaaa");
+    }
+
+    @Test
+    void aRestoreThatWasGivenUpLeavesNoGoodCursor() {
+        var cursor = after(AT_10).text(15);
+
+        assertThatThrownBy(() -> after(AT_20).parse("after", cursor)).hasMessageContaining("another cluster's");
+        assertThatThrownBy(() -> after().parse("after", cursor)).hasMessageContaining("another cluster's");
+    }
+
+    @Test
+    void aClusterThatAddedNothingBeforeItsOwnBackupLeavesNoMark() {
+        var cursors = after(AT_10, new Lineage.Fork("cccccccc", 10, 0, 0));
+
+        assertThat(LongStream.of(10, 11).mapToObj(cursors::text)).containsExactly("10", "11-cccccccc");
+    }
+
+    private static Cursors after(Lineage.Fork... forks) {
+        return Cursors.of(new Lineage(List.of(forks)), Lineage.Fork::rows);
+    }
+}

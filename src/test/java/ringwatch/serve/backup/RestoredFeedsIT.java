@@ -1,0 +1,111 @@
+package ringwatch.serve.backup;
+
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.client.Reply;
+import ringwatch.tools.cli.LocalCluster;
+import ringwatch.tools.cli.SteadyLoad;
+
+/** A restored cluster gives the numbers beyond its backup to other items. */
+class RestoredFeedsIT {
+    private static final List<String> FEEDS =
+            List.of("decisions", "decided-transfers", "alerts", "cases", "resolutions");
+
+    @TempDir
+    Path scratch;
+
+    @Test
+    void aReaderGetsEveryItemOrIsToldThatItCannotThroughTwoRestores() throws Exception {
+        var firstBackup = scratch.resolve("first-backup");
+        var secondBackup = scratch.resolve("second-backup");
+        Map<String, String> kept;
+        Map<String, String> lost;
+        Map<String, String> afterRestore;
+        try (var first = up("first")) {
+            addToEveryFeed(first, "A");
+            kept = ends(first);
+            first.run("backup", firstBackup).succeeded();
+            addToEveryFeed(first, "LOST");
+            lost = ends(first);
+        }
+        try (var second = up("second", "--restore", firstBackup)) {
+            addToEveryFeed(second, "B");
+            addToEveryFeed(second, "C");
+            assertRefused(second, lost);
+            assertFollowedBy(second, kept, 2);
+            afterRestore = ends(second);
+            assertFollowedBy(second, afterRestore, 0);
+            second.run("backup", secondBackup).succeeded();
+        }
+        try (var third = up("third", "--restore", secondBackup)) {
+            addToEveryFeed(third, "D");
+            assertRefused(third, lost);
+            assertFollowedBy(third, kept, 3);
+            assertFollowedBy(third, afterRestore, 1);
+            third.run("audit").succeeded();
+        }
+        Files.delete(secondBackup.resolve("lineage"));
+        try (var fourth = new LocalCluster(Files.createDirectory(scratch.resolve("fourth")), 5)) {
+            assertThat(fourth.run("up", "--base-port", fourth.basePort(), "--restore", secondBackup)
+                            .err())
+                    .contains("The backup is damaged");
+        }
+    }
+
+    private LocalCluster up(String name, Object... options) throws Exception {
+        return LocalCluster.up(Files.createDirectory(scratch.resolve(name)), 5, options);
+    }
+
+    private static void addToEveryFeed(LocalCluster cluster, String id) throws Exception {
+        var client = cluster.client();
+        client.post("/v1/flags", "{\"subject\":\"M%s\",\"flag\":\"mule\"}".formatted(id))
+                .join()
+                .orThrow();
+        client.submit(SteadyLoad.transfer(id, "P" + id, "M" + id)).join().orThrow();
+        cluster.await(
+                "its alert",
+                () -> cluster.feed("alerts").stream()
+                        .anyMatch(alert -> alert.path("transfer").asString().equals(id)));
+        client.post("/v1/transfers/" + id + "/actions", "{\"action\":\"reject\",\"why\":\"a mule\"}")
+                .join()
+                .orThrow();
+    }
+
+    private static Map<String, String> ends(LocalCluster cluster) {
+        return FEEDS.stream()
+                .collect(toMap(
+                        feed -> feed,
+                        feed -> page(cluster, feed, "0")
+                                .orThrow()
+                                .json()
+                                .required("next")
+                                .asString()));
+    }
+
+    private static void assertRefused(LocalCluster cluster, Map<String, String> cursors) {
+        assertThat(FEEDS)
+                .allSatisfy(feed -> assertThat(
+                                page(cluster, feed, cursors.get(feed)).problem())
+                        .contains("answered 400", "backup"));
+    }
+
+    private static void assertFollowedBy(LocalCluster cluster, Map<String, String> cursors, int items) {
+        assertThat(FEEDS)
+                .allSatisfy(feed -> assertThat(page(cluster, feed, cursors.get(feed))
+                                .orThrow()
+                                .json()
+                                .required("items"))
+                        .hasSize(items));
+    }
+
+    private static Reply page(LocalCluster cluster, String feed, String after) {
+        return cluster.client().page(feed, after, 100).join();
+    }
+}
