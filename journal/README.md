@@ -135,6 +135,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A note's position vouched for changes that its author had not seen](bug-a-note-vouched-for-unseen-changes.md)
 - [A page from before a restore undid a colleague's confirmation](bug-a-page-from-before-a-restore.md)
 - [A payroll run whose payments share one time stalled everybody's checks](bug-a-payroll-run-at-one-instant.md)
+- [A feed's cursor from before a restore skipped items](bug-a-cursor-from-before-a-restore.md)
 - [A position from before a restore guarded nothing](bug-a-position-from-before-a-restore.md)
 - [A proposal that met its leader stepping down could end the node](bug-a-proposal-met-a-leader-stepping-down.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)

@@ -1,0 +1,30 @@
+# A feed's cursor from before a restore skipped items
+
+**Found by** an independent tester (a model) of clients and connectors, from the code.
+
+**How it showed.** On five real nodes. A reader had come one transfer beyond a backup. The restored cluster decided two more, and then
+answered that reader's cursor with 200 and only the second. All feeds are paged alike.
+
+**Cause.** A cursor was only a number, and a restore gives the numbers beyond its backup to other items. It was refused only while it lay beyond the feed's end.
+
+**Fix.** A restore notes in `cluster.json` where the backup's rows, alerts and positions ended. A cursor above that has the restored cluster's
+mark, so each item has one text, the same on every cluster that holds it. Any other text gets 400. A backup carries these notes on in the file `lineage`,
+whose digest follows the shards' in the manifest. A cluster that was never restored has the cursors and backups that it had.
+
+The exporters, `audit`, `bench` and the console's count of resolutions work their cursors out, and ask for `plain=true`. Stored bookmarks stay numbers,
+and the exporters' fingerprints guard them as before.
+
+**Not chosen.** Neither was built.
+
+| Way | Why not |
+| --- | --- |
+| Note only the last restore | After a second one, a cursor that was lost in the first lies below the second backup's end, and passes |
+| A fingerprint of the last item in every cursor | Cursors that readers hold have none. Cases and resolutions have no item at their cursor, and a retention forgets it |
+
+**What no fix can reach.** A cluster that an earlier release restored has given out plain numbers beyond its backup. A reader with `812` from
+before that restore and one with `812` from after it send the same request, and only one of them may be refused. Nor did that release note where the backup ended.
+Its next restore is guarded.
+
+**Tests.** `RestoredFeedsIT`, through two restores on real nodes, and `CursorsTest`.
+
+**Cost.** On a restored cluster, a program that turns cursors into numbers, or gives a position as a cursor, fails until it keeps the text or adds `plain=true`.
