@@ -233,6 +233,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`submit` ignored its options for NDJSON and XML](bug-submit-ignored-its-options.md)
 - [The answer to `take` vouched for a release that its author had not seen](bug-taking-a-case-vouches-for-a-release.md)
 - [Over a slow link the Java client took healthy nodes for frozen](bug-the-client-floods-a-slow-link.md)
+- [Calls of the Java client that never ended, or not as documented](bug-client-calls-that-never-ended.md)
+- [A broken connection overflowed the Java client's stack](bug-the-client-overflowed-its-stack.md)
 - [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)
 - [Trails that met at one account were tried in pairs, in one step](bug-trails-joined-in-pairs.md)

@@ -32,10 +32,18 @@ final class AnswerLines {
         if (!isRefused(line)) {
             return line;
         }
-        return ((ObjectNode) JsonMapper.shared().readTree(line))
-                .put("title", "Gateway Timeout")
+        return unknown((ObjectNode) JsonMapper.shared().readTree(line), "This was refused");
+    }
+
+    /** The problem document of a whole call that an attempt may have saved. */
+    static byte[] unknown(String lastAttempt) {
+        return unknown(JsonMapper.shared().createObjectNode(), lastAttempt).getBytes(UTF_8);
+    }
+
+    private static String unknown(ObjectNode problem, String lastAttempt) {
+        return problem.put("title", "Gateway Timeout")
                 .put("status", UNKNOWN)
-                .put("detail", "This was refused, but another attempt may have saved it. Send the same again")
+                .put("detail", lastAttempt + ", but some attempt may have saved it. Send the same again")
                 .toString();
     }
 

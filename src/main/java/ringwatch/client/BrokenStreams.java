@@ -5,6 +5,8 @@ import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Stream;
+import java.util.function.Consumer;
 
 /**
  * Closes a connection's streams at its first error. Vert.x tells every open stream of every write that fails, and with
@@ -19,12 +21,24 @@ final class BrokenStreams extends Http2ConnectionAdapter {
 
     @Override
     public void onGoAwaySent(int lastStreamId, long errorCode, ByteBuf debugData) {
-        if (errorCode == Http2Error.NO_ERROR.code()) {
-            return;
+        if (errorCode != Http2Error.NO_ERROR.code()) {
+            sendNoResets();
+            forEachStream(Http2Stream::close);
         }
+    }
+
+    /**
+     * Netty resets a stream that closes with its body unsent, unless it has done so already. That write would fail too, and handling
+     * it would close the next stream, one level deeper in the stack.
+     */
+    void sendNoResets() {
+        forEachStream(Http2Stream::resetSent);
+    }
+
+    private void forEachStream(Consumer<Http2Stream> action) {
         try {
             connection.forEachActiveStream(stream -> {
-                stream.close();
+                action.accept(stream);
                 return true;
             });
         } catch (Http2Exception e) {

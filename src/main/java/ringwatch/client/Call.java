@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.vertx.core.http.HttpMethod;
 import java.net.URLEncoder;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,13 @@ public record Call(
     private static final int SMALL_BYTES = 512;
     private static final String TRANSFERS = "/v1/transfers";
 
+    /** A node takes 16 KiB of headers, and the client adds some of its own. */
+    private static final int MAX_HEADER_CHARS = 15_000;
+
+    public Call {
+        token = token == null ? null : token.strip();
+    }
+
     public Call(HttpMethod method, String path, @Nullable String contentType, byte[] body, boolean repeatable) {
         this(method, path, contentType, body, repeatable, null);
     }
@@ -38,6 +47,28 @@ public record Call(
     /** The same call with another token, for a gateway that sends for many banks over the same connections. */
     public Call as(String otherToken) {
         return new Call(method, path, contentType, body, repeatable, otherToken);
+    }
+
+    /** Why no node would take it, if so. The words never quote a token. */
+    Optional<String> fault(String clientsToken) {
+        var bearer = Objects.requireNonNullElse(token, clientsToken);
+        var type = Objects.requireNonNullElse(contentType, "");
+        if (path.length() + bearer.length() + type.length() > MAX_HEADER_CHARS) {
+            return Optional.of(
+                    "its path, token and content type are too long: over " + MAX_HEADER_CHARS + " characters");
+        }
+        return fitsAHeader(path) && fitsAHeader(bearer) && fitsAHeader(type)
+                ? Optional.empty()
+                : Optional.of("its path, token or content type has a line end or another control character");
+    }
+
+    private static boolean fitsAHeader(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isISOControl(text.charAt(i))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     boolean isTransfers() {

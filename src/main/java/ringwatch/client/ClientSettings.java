@@ -11,9 +11,10 @@ import ringwatch.base.model.Member;
 /**
  * How to reach a cluster.
  *
+ * @param token space around it, such as a file's line end, is dropped
  * @param authority the PEM certificate to trust, for {@code https} nodes
  * @param threads each has its own connection to each node
- * @param retryFor how long after its start a call is still sent again; zero to send each call once
+ * @param retryFor how long after its start a call is still sent again; zero to send each call once, but for a change that first has to learn its position
  */
 public record ClientSettings(List<URI> nodes, String token, Optional<Path> authority, int threads, Duration retryFor) {
     private static final Duration DEFAULT_RETRY_FOR = Duration.ofMinutes(2);
@@ -22,6 +23,7 @@ public record ClientSettings(List<URI> nodes, String token, Optional<Path> autho
         if (nodes.isEmpty() || threads < 1) {
             throw new IllegalArgumentException("A client needs at least one node and one thread");
         }
+        token = token.strip();
     }
 
     public ClientSettings(List<URI> nodes, String token, Optional<Path> authority) {
@@ -35,6 +37,10 @@ public record ClientSettings(List<URI> nodes, String token, Optional<Path> autho
                 .map(folder::url)
                 .toList();
         return new ClientSettings(urls, folder.adminToken(), folder.authority());
+    }
+
+    boolean stillRetries(long startNanos) {
+        return Duration.ofNanos(System.nanoTime() - startNanos).compareTo(retryFor) < 0;
     }
 
     public ClientSettings withNodes(List<URI> nodes) {

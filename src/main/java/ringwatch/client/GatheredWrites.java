@@ -12,22 +12,31 @@ public final class GatheredWrites extends FlushConsolidationHandler {
     private static final int MAX_GATHERED = 256;
 
     private final Http2RemoteFlowController streams;
+    private final BrokenStreams broken;
 
-    private GatheredWrites(Http2RemoteFlowController streams) {
+    private GatheredWrites(Http2RemoteFlowController streams, BrokenStreams broken) {
         super(MAX_GATHERED, true);
         this.streams = streams;
+        this.broken = broken;
     }
 
     public static void enable(HttpConnection connection) {
         var codec = ((ConnectionBase) connection).channelHandlerContext();
         if (codec.handler() instanceof Http2ConnectionHandler http2) {
-            http2.connection().addListener(new BrokenStreams(http2.connection()));
+            var broken = new BrokenStreams(http2.connection());
+            http2.connection().addListener(broken);
             codec.pipeline()
                     .addBefore(
                             codec.name(),
                             "gather",
-                            new GatheredWrites(http2.encoder().flowController()));
+                            new GatheredWrites(http2.encoder().flowController(), broken));
         }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        broken.sendNoResets();
+        super.channelInactive(context);
     }
 
     /**

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import tools.jackson.core.JacksonException;
 
 /** One thread of the client, with its own connection to each node. It picks nodes and retries. */
 final class Lane extends VerticleBase {
@@ -36,6 +37,9 @@ final class Lane extends VerticleBase {
 
     /** A node offers a change within this time or never. So a slower refusal may be of a change that was held up, and given up. */
     private static final long PROMPT_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** A client's position is old or unknown before its first change in a while, so this many 412s take none of the time for retries. */
+    private static final int FREE_OVERTAKINGS = 4;
 
     private static final int OVERTAKEN = 412;
     private static final int REFUSED = 429;
@@ -209,6 +213,7 @@ final class Lane extends VerticleBase {
         private int refusals;
         private int retries;
         private int moves;
+        private int overtakings;
         private boolean maybeSaved;
 
         Exchange(Call call, long startNanos) {
@@ -228,6 +233,14 @@ final class Lane extends VerticleBase {
 
         @Override
         public void answered(Link link, int status, MultiMap headers, byte[] body) {
+            try {
+                onAnswer(link, status, headers, body);
+            } catch (NumberFormatException | JacksonException e) {
+                fail(link.url() + " answered " + status + " in a form that cannot be read: " + e.getMessage());
+            }
+        }
+
+        private void onAnswer(Link link, int status, MultiMap headers, byte[] body) {
             if (call.isTransfers()) {
                 long now = System.nanoTime();
                 shares.onAnswer(node, status == REFUSED ? NodeWeights.SLOWEST_NANOS : now - attemptNanos, now);
@@ -240,12 +253,14 @@ final class Lane extends VerticleBase {
             refusals += status == REFUSED ? 1 : 0;
             boolean again = status == REFUSED || (call.repeatable() && (status == UNAVAILABLE || status == UNKNOWN));
             again |= status == OVERTAKEN && (call.isChunk() || System.nanoTime() - attemptNanos < PROMPT_NANOS);
-            if (again && inTime()) {
+            if (again && (inTime() || (status == OVERTAKEN && ++overtakings <= FREE_OVERTAKINGS))) {
                 var retryAfter = headers.get("retry-after");
                 boolean stated = status == REFUSED && retryAfter != null && retryAfter.matches("\\d{1,3}");
                 retryIn(stated ? spreadMillis(1000 * Long.parseLong(retryAfter), refusals) : pauseMillis(retries));
+            } else if (maybeSaved && call.isTransfers() && (status == REFUSED || status == UNAVAILABLE)) {
+                // Either status would say that nothing was saved.
+                endInDoubt(link, "The last answer was " + status);
             } else if (status == REFUSED && maybeSaved) {
-                // A 429 would say that nothing was saved.
                 fail(link.url() + " refused the call, but an earlier attempt may have been saved");
             } else {
                 var told = maybeSaved && status == 200 && call.isManyTransfers() ? AnswerLines.allInDoubt(body) : body;
@@ -266,9 +281,16 @@ final class Lane extends VerticleBase {
                 fail(link.url() + " did not answer (" + cause + "), so the change may or may not be saved");
             } else if (inTime()) {
                 retryIn(anyTrusted() ? 1 : pauseMillis(retries));
+            } else if (maybeSaved && call.isTransfers()) {
+                endInDoubt(link, "No node answers (" + cause + ")");
             } else {
                 fail("No node answers. The last one tried was " + link.url() + ": " + cause);
             }
+        }
+
+        @Override
+        public boolean isGivenUp() {
+            return reply.isDone();
         }
 
         @Override
@@ -285,12 +307,18 @@ final class Lane extends VerticleBase {
         }
 
         private boolean inTime() {
-            return Duration.ofNanos(System.nanoTime() - startNanos).compareTo(settings.retryFor()) < 0;
+            return settings.stillRetries(startNanos);
         }
 
         private void retryIn(long millis) {
             retries++;
-            vertx.setTimer(millis, _ -> attempt(false));
+            if (!isGivenUp()) {
+                vertx.setTimer(millis, _ -> attempt(false));
+            }
+        }
+
+        private void endInDoubt(Link link, String lastAttempt) {
+            reply.complete(new Reply(UNKNOWN, AnswerLines.unknown(lastAttempt), link.url(), refusals, retries));
         }
 
         private void fail(String message) {

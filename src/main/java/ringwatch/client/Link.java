@@ -54,6 +54,8 @@ final class Link {
         /** No answer came. Unless {@code sent}, the node has certainly not seen the call. */
         void lost(Link link, boolean sent, String cause);
 
+        boolean isGivenUp();
+
         /** Whether the call may go to another node while this one seems frozen. */
         boolean mayMove(boolean sent);
 
@@ -249,13 +251,22 @@ final class Link {
         void openIfReady(Call call) {
             if (!isKnownReady && listener.mayMove(false)) {
                 lose("it is not ready");
-            } else if (attempts.contains(this)) {
+            } else {
                 open(call);
             }
         }
 
         void open(Call call) {
-            http.request(options(call)).onComplete(opened -> write(call, opened));
+            if (isWanted()) {
+                http.request(options(call)).onComplete(opened -> write(call, opened));
+            }
+        }
+
+        private boolean isWanted() {
+            if (listener.isGivenUp()) {
+                end("it was given up");
+            }
+            return attempts.contains(this);
         }
 
         private void write(Call call, AsyncResult<HttpClientRequest> opened) {
@@ -264,7 +275,7 @@ final class Link {
                 return;
             }
             var stream = noted(opened.result()).exceptionHandler(this::fail);
-            if (!attempts.contains(this)) {
+            if (!isWanted()) {
                 cancel(stream);
             } else {
                 stream.putHeader(

@@ -23,7 +23,8 @@ import ringwatch.base.config.ClusterFolder;
  * <p>Calls go to the nodes in turn, but a node that answers transfers more slowly than the others gets fewer.
  * Up to eight single transfers that are submitted at the same moment share a turn. A call that is refused (429) is sent again after {@code Retry-After}. One that is
  * {@linkplain Call#repeatable repeatable} also goes to another node after 503, 504, a broken connection or a node's
- * silence. When {@link ClientSettings#retryFor} has passed, the last answer stands, or else {@link CallFailed}.
+ * silence. When {@link ClientSettings#retryFor} has passed, the last answer stands, or else {@link CallFailed}. But transfers that an attempt may have
+ * saved end with 504.
  *
  * <p>A change carries the last position that the client knew when it was called, so a copy that is held up undoes nothing newer.
  * If a node says promptly that it was overtaken (412), it is sent again. To give a call up, cancel its future.
@@ -33,6 +34,7 @@ public final class RingwatchClient implements AutoCloseable {
 
     private final ClientSettings settings;
     private final List<Lane> lanes;
+    private final OpenCalls openCalls = new OpenCalls();
     private final AtomicInteger turn = new AtomicInteger();
 
     /** All nodes of the cluster, as its admin. */
@@ -72,7 +74,12 @@ public final class RingwatchClient implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> call(Call call, long startNanos) {
-        return (call.isSmallTransfer() ? firstLaneWithRoom() : lane(turn.getAndIncrement())).send(call, startNanos);
+        var fault = call.fault(settings.token());
+        if (fault.isPresent()) {
+            return CompletableFuture.failedFuture(new CallFailed("The call was not sent, because " + fault.get()));
+        }
+        var lane = call.isSmallTransfer() ? firstLaneWithRoom() : lane(turn.getAndIncrement());
+        return openCalls.start(() -> lane.send(call, startNanos));
     }
 
     /** The fewer connections are in use, the more answers share a packet. Each lane has its time as the first, to stay connected. */
@@ -110,7 +117,7 @@ public final class RingwatchClient implements AutoCloseable {
      * can have saved it.
      */
     public CompletableFuture<Reply> submitLines(List<byte[]> transfers) {
-        return new Rounds(transfers).run();
+        return openCalls.start(new Rounds(transfers)::start);
     }
 
     public CompletableFuture<Reply> transfer(String id) {
@@ -136,9 +143,10 @@ public final class RingwatchClient implements AutoCloseable {
         return "/v1/" + feed + "?limit=" + limit + (after == null ? "" : "&after=" + Call.encode(after));
     }
 
-    /** Calls still under way are dropped. */
+    /** Calls still under way end with {@link CallFailed}, and so do later ones. */
     @Override
     public void close() {
+        openCalls.close();
         lanes.forEach(Lane::close);
     }
 
@@ -153,6 +161,10 @@ public final class RingwatchClient implements AutoCloseable {
 
     /** Sends transfers again until each is settled. */
     private final class Rounds {
+        /** An answer of lines has no {@code Retry-After}. This is what a node says when it refuses a whole request. */
+        private static final long RETRY_AFTER_MILLIS = 1000;
+
+        private final CompletableFuture<Reply> result = new CompletableFuture<>();
         private final List<byte[]> transfers;
         private final List<String> answers;
         private final List<Integer> open;
@@ -165,29 +177,52 @@ public final class RingwatchClient implements AutoCloseable {
         private int retries;
 
         Rounds(List<byte[]> transfers) {
-            this.transfers = transfers;
+            this.transfers = List.copyOf(transfers);
             answers = new ArrayList<>(Collections.nCopies(transfers.size(), ""));
             open = new ArrayList<>(IntStream.range(0, transfers.size()).boxed().toList());
         }
 
-        CompletableFuture<Reply> run() {
+        CompletableFuture<Reply> start() {
+            run();
+            return result;
+        }
+
+        private void run() {
+            if (result.isDone()) {
+                return;
+            }
             var body = ndjson(open.stream().map(transfers::get).toList());
             var sent = call(Call.transfers(Call.NDJSON, body), startNanos);
-            return sent.handle((_, failure) -> failure == null).thenCompose(isAnswered -> {
-                if (isAnswered) {
-                    return after(sent.join());
+            var _ = result.whenComplete((_, _) -> sent.cancel(false));
+            var _ = sent.whenComplete((reply, failure) -> {
+                try {
+                    if (failure == null) {
+                        after(reply);
+                    } else if (node == null) {
+                        result.completeExceptionally(failure);
+                    } else {
+                        // What earlier rounds have settled stands.
+                        end(node, true);
+                    }
+                } catch (RuntimeException e) {
+                    result.completeExceptionally(e);
                 }
-                // What earlier rounds have settled stands.
-                return node == null ? sent : end(node, true);
             });
         }
 
-        private CompletableFuture<Reply> after(Reply reply) {
+        private void after(Reply reply) {
             refusals += reply.refusals();
             retries += reply.retries();
-            if (reply.status() != 200) {
-                return node == null ? CompletableFuture.completedFuture(reply) : end(node, reply.status() != 429);
+            if (reply.status() == 200) {
+                afterLines(reply);
+            } else if (node == null) {
+                result.complete(reply);
+            } else {
+                end(node, reply.status() != 429);
             }
+        }
+
+        private void afterLines(Reply reply) {
             var lines = reply.text().lines().toList();
             if (lines.size() != open.size()) {
                 throw new CallFailed(open.size() + " lines were sent, but " + lines.size() + " answered");
@@ -197,18 +232,20 @@ public final class RingwatchClient implements AutoCloseable {
                 answers.set(open.get(i), AnswerLines.after(answers.get(open.get(i)), lines.get(i)));
             }
             open.removeIf(i -> !AnswerLines.isUnsettled(answers.get(i)));
-            refusals += lines.stream().anyMatch(AnswerLines::isRefused) ? 1 : 0;
-            if (open.isEmpty()
-                    || System.nanoTime() - startNanos >= settings.retryFor().toNanos()) {
-                return end(reply.node(), false);
+            boolean isRefused = lines.stream().anyMatch(AnswerLines::isRefused);
+            refusals += isRefused ? 1 : 0;
+            if (open.isEmpty() || !settings.stillRetries(startNanos)) {
+                end(reply.node(), false);
+                return;
             }
-            var later = CompletableFuture.delayedExecutor(Lane.pauseMillis(retries++), MILLISECONDS);
-            return CompletableFuture.runAsync(() -> {}, later).thenCompose(_ -> run());
+            long millis = isRefused ? Lane.spreadMillis(RETRY_AFTER_MILLIS, refusals) : Lane.pauseMillis(retries);
+            retries++;
+            CompletableFuture.delayedExecutor(millis, MILLISECONDS).execute(this::run);
         }
 
-        private CompletableFuture<Reply> end(URI lastNode, boolean mayHaveSavedMore) {
+        private void end(URI lastNode, boolean mayHaveSavedMore) {
             var body = (String.join("\n", answers) + "\n").getBytes(UTF_8);
-            return CompletableFuture.completedFuture(new Reply(
+            result.complete(new Reply(
                     200, mayHaveSavedMore ? AnswerLines.allInDoubt(body) : body, lastNode, refusals, retries));
         }
     }

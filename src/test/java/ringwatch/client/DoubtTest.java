@@ -58,6 +58,39 @@ class DoubtTest {
     }
 
     @Test
+    void aSingleTransferThatAnAttemptMayHaveSavedEndsWith504() {
+        Handler<FakeNode.Seen> unknown = call -> call.answer(504, "{}");
+        Handler<FakeNode.Seen> refuse = call -> call.answer(429, "{}");
+
+        assertThat(statusAfter(unknown, refuse)).isEqualTo(504);
+        assertThat(statusAfter(HANG_UP, call -> call.answer(503, "{}"))).isEqualTo(504);
+        assertThat(statusAfter(HANG_UP, HANG_UP)).isEqualTo(504);
+        assertThat(statusAfter(refuse, refuse)).isEqualTo(429);
+    }
+
+    /** A new client knows no position. */
+    @Test
+    void aClientThatRetriesNothingStillLearnsThePositionForItsChange() {
+        try (var node = new FakeNode(call -> {
+                    call.request().response().putHeader(Call.POSITION_HEADER, "7");
+                    call.answer("7".equals(call.request().getHeader(Call.POSITION_HEADER)) ? 200 : 412, "{}");
+                });
+                var client = new RingwatchClient(FakeNode.settings(node).withRetryFor(Duration.ZERO))) {
+            client.get("/healthz").join(); // A cold start would make the answer late.
+
+            assertThat(client.post("/v1/rules", "{}").join().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aChangeThatIsAlwaysOvertakenEnds() {
+        try (var node = new FakeNode(call -> call.answer(412, "{}"));
+                var client = new RingwatchClient(FakeNode.settings(node).withRetryFor(Duration.ZERO))) {
+            assertThat(client.post("/v1/rules", "{}").join().status()).isEqualTo(412);
+        }
+    }
+
+    @Test
     void aRevocationThatMayHaveBeenSavedIsNotSentAgain() {
         var calls = new AtomicInteger();
         try (var node = new FakeNode(call -> call.answer(calls.getAndIncrement() == 0 ? 504 : 404, "{}"));
@@ -126,6 +159,15 @@ class DoubtTest {
 
                 assertThatThrownBy(bytes::readAllBytes).isInstanceOf(SocketException.class);
             }
+        }
+    }
+
+    private static int statusAfter(Handler<FakeNode.Seen> first, Handler<FakeNode.Seen> later) {
+        var calls = new AtomicInteger();
+        try (var node = new FakeNode(call -> (calls.getAndIncrement() == 0 ? first : later).handle(call));
+                var client = new RingwatchClient(FakeNode.settings(node).withRetryFor(Duration.ofSeconds(1)))) {
+            client.get("/healthz").join();
+            return client.submit("{}".getBytes(UTF_8)).join().status();
         }
     }
 
