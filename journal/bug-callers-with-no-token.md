@@ -46,15 +46,15 @@ The first queue took its clock from the finish of the last reply. On real nodes 
 
 **Cost.** One HTTP thread answers about 2,000 health checks a second, and serves the whole console about ten times a second. A bank that went on sending with a revoked token, on 600 connections, slowed `/metrics` from 0.05 s to 2 s and `/readyz` to 0.19 s, in one run.
 
-## Nor were their handshakes
+## Nor are their handshakes (open)
 
 **Found by** an independent tester (a model) of the fix above, in the code. A developer (a model) measured it on five real nodes, with 500 connections that each sent a TLS hello, hung up and dialled again.
 
-**Cause.** Every accepted connection went at once to the thread that serves the banks.
+**Cause.** Every accepted connection goes at once to the thread that serves the banks. A flood of the two ports between nodes took up to 0.9 cores too, and hardly slowed the bank.
 
-**Fix.** `Doorway` lets in 2,000 strangers a second on each port. The others wait unread in a `Lobby`, where their addresses take turns. A caller that shows who it is does not count.
+**Tried, and taken out.** `Doorway` let in 2,000 strangers a second on each port. The others waited unread, their addresses took turns, and the address with most waiting lost its oldest first. That eased the slowdown:
 
-| One run each, on a busy machine | Before | After |
+| One run each, on a busy machine | No pace | Paced |
 | --- | --- | --- |
 | Handshakes a second, and the cores that they took | 6,900, 0.9 | 2,000, 0.5 |
 | A bank's median without the flood | 37 and 42 ms | 60 and 43 ms |
@@ -62,10 +62,25 @@ The first queue took its clock from the finish of the last reply. On real nodes 
 | A new connection from another address | 127 ms | 21 ms |
 | One from the flood's address | 187 ms | 259 ms |
 
-A flood of the two ports between nodes took up to 0.9 cores too, and hardly slowed the bank. Pacing in the kernel's backlog would be simpler, but one script could then keep every new connection out.
+But another independent tester (a model) connected and hung up 6,000 times a second, with no TLS and no byte sent. Of 100 new connections with a transfer, and 100 with a health check, so many were closed with no answer:
 
-**Tests.** `DoorwayTest.aFloodOfStrangersIsLetInAtAPace`, and the two after it.
+| The flood comes from | No pace | Paced |
+| --- | --- | --- |
+| The bank's address, as behind a proxy | 0 and 0 | 64 and 63 |
+| One other address | 0 and 0 | 0 and 0 |
+| 250 other addresses | 0 and 0 | 87 and 88 |
+| 60,000 other addresses | 0 and 0 | 100 and 100 |
 
-**Cost.** Behind a proxy that passes TLS through, a flood above the pace delays or drops the banks' new connections sooner than before.
+A connection used up the pace even if it was long closed, or had no handshake to make. And against a flood from many addresses, the one with most waiting was the bank's. We had foreseen only the first row.
+Being kept out is worse than being slowed. Pacing in the kernel's backlog would keep banks out too.
 
-**Not covered.** Accepting and closing a connection, and reading a request that is then cancelled, still take unpaced time. A caller that holds a good token can fill the limit on connections.
+| Worth trying | What it leaves |
+| --- | --- |
+| Charge only when a hello is read, and have no pace without TLS | A flood that sends hellos still uses it up |
+| Let addresses that have lately shown a token pass | Health checkers have none, and behind a proxy the flood passes too |
+| Take turns by /24 and /64 | A flood from many networks, or through the banks' proxy |
+| Do handshakes on threads of their own, with no pace | They still take cores |
+
+**Test.** `DoorwayTest.aFloodOfStrangersDoesNotAllReachTheBanksThreadAtOnce` is expected to fail. It shows the cause and measures no time, so a cure that acts after `Doorway` needs another. Any cure must also pass the second table's floods.
+
+**Not covered.** Accepting and closing a connection, and reading a request that is then cancelled, take unpaced time too. A caller that holds a good token can fill the limit on connections.

@@ -7,7 +7,6 @@ import java.util.PriorityQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import ringwatch.base.net.Allowance;
 
 /**
  * Paces what one listener does for requests without a good token, so that they take a small part of the thread that also
@@ -32,6 +31,29 @@ final class Strangers {
     }
 
     private record Turn(long finish, long bytes, BooleanSupplier isWanted, Runnable work) {}
+
+    /** A token bucket that may be overdrawn once, so that nothing is too large for it. */
+    private static final class Allowance {
+        private final double bytesPerNano;
+        private final long burstBytes;
+        private double bytes;
+        private long filledNanos = System.nanoTime();
+
+        Allowance(long bytesPerSecond, long burstBytes) {
+            this.bytesPerNano = (double) bytesPerSecond / (double) TimeUnit.SECONDS.toNanos(1);
+            this.burstBytes = burstBytes;
+            this.bytes = (double) burstBytes;
+        }
+
+        boolean tryTake(long wanted) {
+            long now = System.nanoTime();
+            bytes = Math.min((double) burstBytes, bytes + (double) (now - filledNanos) * bytesPerNano);
+            filledNanos = now;
+            boolean hasAny = bytes > 0;
+            bytes -= hasAny ? (double) wanted : 0;
+            return hasAny;
+        }
+    }
 
     private final Allowance pace = new Allowance(BYTES_PER_SECOND, BURST_BYTES);
     private final PriorityQueue<Turn> turns = new PriorityQueue<>(Comparator.comparingLong(Turn::finish));
