@@ -46,5 +46,9 @@ contradict each other go in that order (`Turns`). A turn ends when its change is
 | 20 senders on HTTP/1.1 each give one account ten customers | 2.7 s, all saved | 11.7 s, all saved |
 | Median of 200 changes, each on a new connection | 33 ms | 34 ms |
 
-**Cost.** A round trip for a change with no position that is its connection's first request, or uses HTTP/2. Two more small entries for a contested change. A change can wait a second behind one whose sender or node is gone.
+**Cost.** A round trip for a change with no position that is its connection's first request, or uses HTTP/2. Two more small entries for a contested change. A change can wait a second behind one whose sender or node is gone, and 4 s behind many.
+
+**A bug in the turns.** An independent tester (a model) of this fix killed a node with 54 changes of one row in line. Each place took its own second to end, so that row got 429 on every node for 53 s.
+Now a place also ends 4 s after it joined, and a change that still waits there goes out of turn. Ending all of a node's places with its first would be quicker, but one slow sender would then cost its neighbours their turns.
+`LateChangesTest.thePlacesOfADeadNodeKeepNobodyFromChangingTheSameThing` shows it.
 A new kind of proposal, in format 6.

@@ -49,6 +49,9 @@ and for each note the other three have known that incarnation and since then non
 **Why that is sound.** Suppose that some of the four went back to a note, and take the first later incarnation of theirs that passed the guard. Under every rule it asked three other members.
 At most one of those is the missing member, and at most one has a bad disk too. The third has the question in its memory or in its note, or it was killed and has no note. So the four do not agree.
 
+With two members declared lost, a start asks only two others. The argument then rests on that word being kept: a disk that was declared lost must be emptied before it returns.
+An independent tester (a model) of this fix started two such disks unemptied, beside two that were put back, and the four went on without 20 acknowledged transfers. No disk among them knows of the word. Before the fix they waited for the fifth.
+
 | Detail | Without it |
 | --- | --- |
 | An incarnation counts as known only from its answer to a call, with no question from that node in between | A message that TCP held up could make an ended incarnation seem the newest |

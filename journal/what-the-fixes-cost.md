@@ -28,4 +28,16 @@ scan of unusual account ids. The same method gave this for `f522d12`:
 
 That is no gain: the old code's first two runs waited 53 and 65 s for the host's processors, and all others under 5 s. Its second had 0.001 percent timeouts. No other run had any, and none had a refusal or a wrong answer.
 
+**Still later** came a longer probe, a comparison for each edge of a slice, checks that begin by their deadline, a choice of routes to the leader, and one more optional field in each transfer. For `5d4070e`:
+
+| | `fd837d6` | `5d4070e` |
+| --- | --- | --- |
+| Cores at 15,000 a second | 7.82, 7.13, 6.58 | 7.85, 6.46, 7.24 |
+| Cores at 3,000 a second | 3.70, 3.58, 3.17 | 4.21, 3.18, 3.59 |
+| p99 ms at 15,000 | 52.8, 47.4, 46.6 | 48.1, 46.0, 47.4 |
+| p99 ms at 3,000 | 42.3, 41.4, 40.8 | 42.4, 41.0, 41.7 |
+| Processor seconds of the whole run | 1,452, 1,364, 1,228 | 1,443, 1,309, 1,347 |
+
+Every median of the new code lies inside the old code's range. Its worst run, with 4.21 cores, waited 19 s for the host's processors. No run had a timeout, a refusal or a wrong answer.
+
 **Not measured:** each fix by itself, an overload, pacs.008, a cluster that was upgraded or restored and so looks up former names, and many machines.

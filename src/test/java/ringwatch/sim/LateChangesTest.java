@@ -219,6 +219,19 @@ class LateChangesTest {
         assertThat(IntStream.of(asked)).allMatch(times -> times <= 3);
     }
 
+    @Test
+    void thePlacesOfADeadNodeKeepNobodyFromChangingTheSameThing() {
+        assertThat(await(send(other, accountOf("first")))).isInstanceOf(Receipt.Stored.class);
+        for (int i = 0; i < 30; i++) {
+            var change = guarded(node, accountOf("C" + i), new Author.Watch(0, CompletableFuture::new));
+            node.call(service -> service.intake().save(change), _ -> {});
+        }
+        cluster.runFor(ofMillis(100));
+        faults.kill(node);
+
+        assertThat(await(send(other, accountOf("last")))).isInstanceOf(Receipt.Stored.class);
+    }
+
     private void keepChanging(int round) {
         var _ = send(other, accountOf("R" + round)).thenRun(() -> keepChanging(round + 1));
     }
@@ -239,8 +252,13 @@ class LateChangesTest {
     }
 
     private static CompletableFuture<Receipt> sendGuarded(Host host, Event event, Author.Guard guard) {
+        var change = guarded(host, event, guard);
+        return call(host, intake -> intake.save(change));
+    }
+
+    private static Amendment guarded(Host host, Event event, Author.Guard guard) {
         var author = new Author(host.config.adminTokenHash(), host.machine().monotonicNanos(), () -> true, guard);
-        return call(host, intake -> intake.save(new Amendment(List.of(event), author)));
+        return new Amendment(List.of(event), author);
     }
 
     @Test

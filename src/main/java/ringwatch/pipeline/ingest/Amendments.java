@@ -31,7 +31,7 @@ import ringwatch.pipeline.check.mule.ComingFlags;
  */
 public final class Amendments {
     /** No offer is made later than this, not counting the wait for {@link ComingFlags}. */
-    private static final long PATIENCE_NANOS = Nanos.seconds(5);
+    static final long PATIENCE_NANOS = Nanos.seconds(5);
 
     private static final long LIFE_NANOS = Nanos.seconds(3);
 

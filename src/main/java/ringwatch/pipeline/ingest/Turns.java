@@ -21,6 +21,9 @@ public final class Turns {
     /** A turn ends by itself after this long, since its node or its author may be gone. */
     private static final long TURN_NANOS = Nanos.seconds(1);
 
+    /** Less than a change waits. So however many places a dead node has left, those behind them come in time. */
+    private static final long LONGEST_STAY_NANOS = Amendments.PATIENCE_NANOS - TURN_NANOS;
+
     /** Further ones go out of turn. */
     private static final int LONGEST_LINE = 1024;
 
@@ -29,6 +32,7 @@ public final class Turns {
     private static final class Place {
         final Key key;
         final Wishes wishes;
+        final long joinedNanos;
 
         /** The last one ahead that contradicts it, or null once it has its turn. */
         @Nullable
@@ -36,9 +40,15 @@ public final class Turns {
 
         long beganNanos;
 
-        Place(Key key, Wishes wishes) {
+        Place(Key key, Wishes wishes, long joinedNanos) {
             this.key = key;
             this.wishes = wishes;
+            this.joinedNanos = joinedNanos;
+        }
+
+        boolean isOver(long nowNanos) {
+            return nowNanos - joinedNanos >= LONGEST_STAY_NANOS
+                    || (behind == null && nowNanos - beganNanos >= TURN_NANOS);
         }
     }
 
@@ -77,7 +87,7 @@ public final class Turns {
         if (turn.wishes().isEmpty()) {
             end(key);
         } else if (line.size() < LONGEST_LINE) {
-            var place = new Place(key, turn.wishes());
+            var place = new Place(key, turn.wishes(), loop.nowNanos());
             line.put(key, place);
             moveUp(place);
         } else {
@@ -87,9 +97,12 @@ public final class Turns {
 
     void tick() {
         line.values().stream()
-                .filter(place -> place.behind == null && loop.nowNanos() - place.beganNanos >= TURN_NANOS)
+                .filter(place -> place.isOver(loop.nowNanos()))
                 .toList()
-                .forEach(place -> end(place.key));
+                .forEach(place -> {
+                    call(place.key);
+                    end(place.key);
+                });
     }
 
     private void end(Key key) {
