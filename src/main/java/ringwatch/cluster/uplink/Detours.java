@@ -2,6 +2,7 @@ package ringwatch.cluster.uplink;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.wire.Codec;
@@ -29,6 +30,9 @@ public final class Detours {
     /** How often a detour is compared with the direct route. */
     private static final long REVIEW_NANOS = Nanos.millis(250);
 
+    /** A detour that has answered no knock for so long is given up, since the direct route may work one way. */
+    private static final long DEAD_NANOS = Nanos.millis(500);
+
     /** A knock would wait behind a message this large, and lose to the idle routes. */
     private static final int LARGE_BYTES = 128 << 10;
 
@@ -43,15 +47,20 @@ public final class Detours {
     @WireId(242)
     record Answer(Knock knock) {}
 
+    /**
+     * All knocks since a route was last chosen. An answer to any of them counts, since a round trip may outlast many gaps.
+     *
+     * @param answered the routes that were answered, the quickest first
+     */
+    private record Round(long beganNanos, List<Integer> answered) {}
+
     private final Loop loop;
     private final Mesh mesh;
     private final Ledger ledger;
     private final Leadership leadership;
 
-    /** The routes by which the last knock was answered, the quickest first. */
-    private final List<Integer> answered = new ArrayList<>();
-
     private Route route;
+    private @Nullable Round round;
     private long knockedNanos;
     private long sentLargeNanos;
 
@@ -72,6 +81,7 @@ public final class Detours {
     Route route() {
         if (!route.leader().equals(leadership.current())) {
             route = new Route(leadership.current(), Route.DIRECT);
+            round = null;
         }
         return route;
     }
@@ -93,6 +103,9 @@ public final class Detours {
     /** The log has for so long shown nothing of what was offered. */
     void onSilence(long silenceNanos) {
         if (silenceNanos >= SUSPECT_NANOS) {
+            if (round != null && round.answered.isEmpty() && loop.nowNanos() - round.beganNanos >= DEAD_NANOS) {
+                route = new Route(route.leader(), Route.DIRECT);
+            }
             knockAfter(KNOCK_GAP_NANOS);
         }
     }
@@ -103,7 +116,9 @@ public final class Detours {
         boolean isDue = now - knockedNanos >= gapNanos && now - sentLargeNanos >= AFTER_LARGE_NANOS;
         if (isDue && leader != ReplicatedLog.NOBODY && leader != mesh.self()) {
             knockedNanos = now;
-            answered.clear();
+            if (round == null) {
+                round = new Round(now, new ArrayList<>());
+            }
             send(leader, Route.DIRECT, new Knock(now, Route.DIRECT));
             ledger.placement().seats().stream()
                     .filter(member -> member != leader && member != mesh.self())
@@ -112,21 +127,25 @@ public final class Detours {
     }
 
     private void onAnswer(int from, Answer answer) {
-        if (answer.knock.sentNanos != knockedNanos) {
+        if (from != route().leader().node() || round == null || answer.knock.sentNanos - round.beganNanos < 0) {
             return;
         }
-        answered.add(answer.knock.via);
-        if (answered.size() == 1) {
-            loop.after(GRACE_NANOS, () -> {
-                if (answer.knock.sentNanos == knockedNanos
-                        && from == route().leader().node()) {
-                    route = new Route(route.leader(), best());
-                }
-            });
+        var open = round;
+        open.answered.add(answer.knock.via);
+        if (open.answered.size() == 1) {
+            loop.after(GRACE_NANOS, () -> choose(open));
         }
     }
 
-    private int best() {
+    private void choose(Round ended) {
+        var leader = route().leader();
+        if (ended.equals(round)) {
+            route = new Route(leader, best(ended.answered));
+            round = null;
+        }
+    }
+
+    private int best(List<Integer> answered) {
         if (answered.contains(Route.DIRECT)) {
             return Route.DIRECT;
         }
