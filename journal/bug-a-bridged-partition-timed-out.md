@@ -32,3 +32,15 @@ An earlier pair of runs on the same cores, at a load of 90, was too noisy to jud
 **Cost.** Three more kinds of message. While the log is silent, each node sends up to five small ones every 40 ms. A detour adds one hop.
 
 **Not explained.** On eight machines the bridge's two nodes went on timing out about 20 transfers a second after the lead had moved. No story shows that, and it was not run again there.
+
+## A far node stayed on a dead detour
+
+**Found by** an independent tester (a model) of the fix above. A node took a detour, its member froze, and the node's round trips grew to 50 ms. It then refused 160 of 160 transfers, though it reached the leader directly.
+
+**Cause.** In a silence each knock voided the one 40 ms before it. With round trips over about 32 ms no answer ever counted, so the node could neither leave a detour nor find one.
+
+**Fix.** An answer counts for any knock since a route was last chosen. If no route answers for 500 ms, the node sends directly, which may still work one way.
+
+**Tests.** `DetoursTest`, of whose nine stories eight failed before. On five real nodes the tester's case now had no refusal in two runs, and 106 and 58 timeouts. With the same delay and no detour it had 33, and 107 in the tester's run.
+
+**Cost.** If the leader stalls for over 500 ms, a node on a detour must find it again, and sends what is unsaved twice more.
