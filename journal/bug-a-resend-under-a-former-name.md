@@ -11,3 +11,7 @@ Accepting either name in every comparison was weighed and not built: on a cluste
 **Test.** `FormerNamesTest.aResendHasTheNameOfItsFirstThoughTheAccountIsForgotten`, in both directions.
 
 **Cost.** A third read for such a transfer, on clusters that were upgraded or restored. About one local number in 97 that starts like an IBAN is one.
+
+**A reused id split the account.** An independent tester (a model) of files sent a payment to such a mule under an id that a retention was just forgetting. It was saved under the whole id, and all later payments were approved.
+Where the first had other accounts, the name stayed as given, in trust that the answer would be 409. The first now decides a name only if it has one of that account's two.
+Test: `FormerNamesTest.anotherTransferWithItsIdDecidesNoNameSinceItMayBeForgottenBeforeTheSave`.

@@ -168,8 +168,9 @@ final class FormerNames {
             };
         }
 
-        private static Name like(Name stored, Name given) {
-            return Accounts.formerName(given).filter(stored::equals).orElse(given);
+        /** Another transfer with the id can be forgotten before this one is saved, so its other names decide nothing. */
+        private Name like(Name stored, Name given) {
+            return stored.equals(given) || Accounts.formerName(given).equals(Optional.of(stored)) ? stored : of(given);
         }
 
         private <T> CompletableFuture<Optional<T>> found(CompletableFuture<Read<T>> query) {

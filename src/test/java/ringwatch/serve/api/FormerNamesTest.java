@@ -90,6 +90,15 @@ class FormerNamesTest {
     }
 
     @Test
+    void anotherTransferWithItsIdDecidesNoNameSinceItMayBeForgottenBeforeTheSave() {
+        known.add(NUMBER);
+        payeeOfTransferTo(restored, "SHOP");
+        firsts.put(node.transfers().getLast().id(), node.transfers().getLast());
+
+        assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(NUMBER);
+    }
+
+    @Test
     void nothingIsSavedWhileTheNameCannotBeLookedUp() {
         isCutOff = true;
 
