@@ -31,3 +31,6 @@ The cost is that an account with no digit needs `--header-line` where it follows
 
 **What is left.** One bank lists the accounts `A1`, `Kunde` and `C2`, of the customers `C1`, `Konto` and `A2`. Another pastes a second table right below its first. Their files are equal byte for byte,
 so any rule misreads the second or refuses the first, and with it every account that is a word. `ImporterTest.savesNoAccountsOfSuchATableThatFollowsAtOnce` is expected to fail.
+
+**An empty cell passed for a word.** An independent tester (a model) of files had a blank line above each row, and one row with no account. Reading stopped, since an empty cell has no digit.
+An empty cell or a mark for none is now no evidence of a header. A footer below a blank line still stops the reading, as it has the bytes of a second table's title. Test: `RecordsTest.aRowWithNoAccountBelowABlankLineIsNoHeader`.

@@ -28,3 +28,6 @@ Tests: `RecordsTest.loneQuotesSwallowNoAccountThatReadsAsWords`, and `anAddressW
 
 **Files that quote every cell pass again.** An independent reviewer (a model) noted that valid files needed the option. A row whose first cell has quotes of its own comes from a writer that quotes, so it is trusted.
 Test: `RecordsTest.suchAnAddressIsOneCellIfItsWriterQuotesTheFirstCellToo`. Evidence from other rows was weighed and not built: two exports that were joined may come from two writers.
+
+**That exception is undone.** An independent tester (a model) of files used a writer that puts quotes around a cell with a comma and escapes nothing. 800 of 1,000 flags were swallowed, with exit status 0.
+Quotes around the first cell prove nothing about the others. Such an address needs `--quotes csv` again. `RecordsTest.loneQuotesSwallowNoRowThoughTheFirstCellHasQuotesOfItsOwn` replaces the test above.

@@ -31,12 +31,11 @@ final class CsvLines implements Closeable {
     /** Unicode keeps this out of all text. */
     private static final char NO_QUOTE = '\uFFFF';
 
-    /** One record. With a {@code problem}, its cells mean nothing. It {@code mayHideRows} if a cell holds a line break,
-     * unless its first cell is in quotes of its own: no writer that takes them for text puts them there. */
+    /** One record. With a {@code problem}, its cells mean nothing. It {@code runsOn} if a cell holds a line break. */
     record Line(
             long number,
             String[] cells,
-            boolean mayHideRows,
+            boolean runsOn,
             @Nullable String problem) {
         static Line refused(long number, String problem) {
             return new Line(number, new String[0], false, problem);
@@ -139,14 +138,12 @@ final class CsvLines implements Closeable {
         private long line;
         private int chars;
         private boolean runsOn;
-        private boolean quotesFirst;
 
         @Override
         protected void handleBegin(long startingLine) {
             line = startingLine;
             chars = 0;
             runsOn = false;
-            quotesFirst = false;
         }
 
         @Override
@@ -158,7 +155,6 @@ final class CsvLines implements Closeable {
             var text = new String(buffer, offset, length);
             if (quoted) {
                 runsOn |= text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0;
-                quotesFirst |= index == 0 && !runsOn;
             } else {
                 text = padded ? text.strip() : text;
                 text = text.equals("null") || text.equals("NULL") ? "" : text;
@@ -173,7 +169,7 @@ final class CsvLines implements Closeable {
 
         @Override
         protected Line buildRecord() {
-            return new Line(line, Arrays.copyOf(texts, getFieldCount()), runsOn && !quotesFirst, null);
+            return new Line(line, Arrays.copyOf(texts, getFieldCount()), runsOn, null);
         }
     }
 }

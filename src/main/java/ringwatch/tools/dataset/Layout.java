@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.NonValues;
 import ringwatch.tools.dataset.CsvLines.Line;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
 
@@ -118,7 +119,10 @@ final class Layout {
     private boolean turnsToWords(Line row, Line next) {
         return kind == FileKind.ACCOUNTS
                 && header.sources().getFirst().cells().stream().allMatch(cell -> digits(cell.in(next)) == 0)
-                && header.cells().anyMatch(cell -> digits(cell.in(row)) > 0 && digits(cell.in(next)) == 0);
+                && header.cells()
+                        .filter(cell -> digits(cell.in(row)) > 0)
+                        .map(cell -> cell.in(next))
+                        .anyMatch(text -> !text.isEmpty() && digits(text) == 0 && !NonValues.isNone(text));
     }
 
     /** No column is named so. */

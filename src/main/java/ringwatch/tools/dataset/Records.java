@@ -47,7 +47,7 @@ final class Records implements Closeable {
             var line = lines.next();
             if (line == null) {
                 return null;
-            } else if (line.mayHideRows() && !trustsQuotes && line.number() >= header.line() && refuseIfRows(line)) {
+            } else if (line.runsOn() && !trustsQuotes && line.number() >= header.line() && refuseIfRows(line)) {
                 last = null;
                 isRecounted = true;
                 hasStrayQuotes = true;

@@ -185,10 +185,18 @@ class RecordsTest {
     }
 
     @Test
-    void suchAnAddressIsOneCellIfItsWriterQuotesTheFirstCellToo() {
-        var text = "account,customer,street\n\"A\",\"c\",\"12 High St\nLeeds,LS1,UK\"\n";
+    void loneQuotesSwallowNoRowThoughTheFirstCellHasQuotesOfItsOwn() {
+        var text = "name,subject,flag,note\n\"Smith, John\",A,mule,\"urgent\n" + "N,B,mule,\n".repeat(20)
+                + "N,C,mule,TV 55\"\n";
 
-        assertThat(readUnchecked(FileKind.ACCOUNTS, text)).containsExactly("A");
+        assertThat(readUnchecked(FileKind.FLAGS, text)).hasSize(22);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {",C2", "NULL,C2", "NULL,NULL,x"})
+    void aRowWithNoAccountBelowABlankLineIsNoHeader(String row) {
+        assertThat(readUnchecked(FileKind.ACCOUNTS, "account,customer,note\nA1,C1,\n\n" + row + "\nA3,C3,\n"))
+                .hasSize(3);
     }
 
     @ParameterizedTest
