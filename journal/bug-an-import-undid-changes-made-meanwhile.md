@@ -28,3 +28,12 @@ On five nodes that shared six cores of an overloaded machine, in one run each, 5
 The repeated run now compares every row. With four questions to the shards in place of one it took 17.3 s.
 There are two new kinds of event, and 128 bytes in the ledger for each file. History and live transfers pay nothing.
 Where an earlier release began a file is unknown, so its remaining rows replace nothing without `--overwrite`. `generate` begins no file, and its rows have no condition.
+
+**A remaining row of an earlier release's import was dropped unsaid.** An independent tester (a model) of files resumed such an import, whose last flag the cluster had once had. It was counted as saved, with exit status 0.
+With no known beginning, any version in the past passed for this import's own. The remaining chunks now go under a digest of their own, so that every run knows which they are, and each of their last rows that is not in force is named.
+Naming all such rows of the file was weighed and not built: a finished import would then fail on each later change. `GET /v1/imports/{digest}` gives `began`, whose lack marks an earlier release's file.
+The cost is one more reading of such a file, and that a remaining row which was saved and changed later is named too. Test: `ImporterTest.aRemainingRowOfAnEarlierReleasesImportIsNamedInEveryRunThoughTheClusterOnceHadIt`.
+
+**`--overwrite` saved a superseded row.** The same tester had a run leave out a whole chunk, and an account's last row in another. `--overwrite` saved that chunk, and then took its own write for somebody else's and refused the last row.
+When it overwrites a known file, each row of a stale thing is now sent as its last. Leaving the earlier ones out would leave the chunk unsaved, for a later run to save. The cost is one more comparison of such a file.
+Test: `ImporterTest.overwritingEndsWithTheLastRowThoughAnEarlierRunLeftOutAWholeChunk`.

@@ -19,7 +19,9 @@ One that certainly was never saved is saved. One that may have been removed or f
 **Test.** `ImporterTest`.
 
 **Cost.** Such a file is read twice, with one request for each doubtful row. A file with `--decimal-mark` or `--date-order` is hashed twice.
-Doubtful identifiers and countries are not looked up, only named.
 
 **A row was said to clash with itself.** An independent tester (a model) of these fixes saw in the code that the look-up ignored an account's former name, so a saved row was named as a taken id.
 Either name now matches. Test: `ImporterTest.knowsItsOwnRowUnderAnAccountsFormerName`.
+
+**Rows in force were named as not in force.** An independent tester (a model) of files saw it for each doubtful identifier, since those and countries were not looked up, and for a row that the same run saved with `--overwrite`.
+`StoredRows` now asks which rows are in force, and a row that is to be overwritten is not named. Test: `ImporterTest.aRowInDoubtIsNotNamedIfItIsInForceOrOverwritten`.

@@ -46,7 +46,12 @@ final class ImportRoutes {
     }
 
     private CompletionStage<Reply> savedChunks(Call call) {
-        return call.read(imports().file(digest(call)), file -> numbers("chunks", file.chunks()));
+        return call.read(
+                imports().file(digest(call)),
+                file -> Reply.ok(json -> {
+                    write(json, "chunks", file.chunks());
+                    file.trail().ifPresent(trail -> json.writeNumberProperty("began", trail.began()));
+                }));
     }
 
     private CompletionStage<Reply> begin(Call call) {

@@ -12,7 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.wire.Codec;
@@ -60,8 +62,13 @@ public final class ChunkLoader {
     private record UnderWay(Prepared chunk, CompletableFuture<LeftOut> leftOut) {}
 
     private final RingwatchClient client;
+    private final String digest;
     private final String path;
     private final Set<Integer> savedEarlier;
+    private final boolean wasBegun;
+
+    /** The chunks that are saved under another digest. */
+    private final Set<Integer> inherited;
 
     /** A run that was cut short may not have heard the conflicts of its last chunks. Sending them again tells. */
     private final int askAgainFrom;
@@ -74,10 +81,31 @@ public final class ChunkLoader {
 
     /** Equal digests, SHA-256 in hex, must mean equal sequences of events. */
     public ChunkLoader(RingwatchClient client, String digest) {
+        this(client, digest, Set.of());
+    }
+
+    private ChunkLoader(RingwatchClient client, String digest, Set<Integer> inherited) {
         this.client = client;
+        this.digest = digest;
+        this.inherited = inherited;
         path = "/v1/imports/" + Call.encode(digest);
-        savedEarlier = Set.copyOf(numbers(client.get(path).join(), "chunks"));
+        var file = client.get(path).join();
+        savedEarlier = Stream.concat(inherited.stream(), numbers(file, "chunks").stream())
+                .collect(Collectors.toUnmodifiableSet());
+        wasBegun = file.json().has("began");
         askAgainFrom = savedEarlier.stream().max(Integer::compare).orElse(0) - MAX_AHEAD;
+    }
+
+    /**
+     * For reference data. If an earlier release saved chunks, the others go under a digest of their own, so that each later
+     * run can tell them apart.
+     */
+    ChunkLoader apartFromEarlierRelease() {
+        return wasBegun || savedEarlier.isEmpty() ? this : new ChunkLoader(client, digest + "-left", savedEarlier);
+    }
+
+    Set<Integer> savedByEarlierRelease() {
+        return inherited;
     }
 
     /** The position above which a run that starts now is to undo nothing. */
@@ -90,9 +118,15 @@ public final class ChunkLoader {
                 .asLong();
     }
 
-    /** From now on the cluster lets no row undo a change above a position: this one, or that of an earlier run. Gives which. */
+    /**
+     * From now on the cluster lets no row undo a change above a position: this one, or that of an earlier run. Gives which.
+     * Where an earlier release began is not known.
+     */
     long begin(long position) {
-        return post("/begin?position=" + position).json().required("began").asLong();
+        return post("/begin?position=" + (inherited.isEmpty() ? position : 0))
+                .json()
+                .required("began")
+                .asLong();
     }
 
     /** Once every chunk is saved. */
@@ -146,7 +180,7 @@ public final class ChunkLoader {
     }
 
     private boolean isSettled(int number) {
-        return savedEarlier.contains(number) && number < askAgainFrom;
+        return inherited.contains(number) || (savedEarlier.contains(number) && number < askAgainFrom);
     }
 
     private Prepared prepare(int number, Part part) {

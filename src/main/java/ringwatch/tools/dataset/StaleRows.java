@@ -3,6 +3,7 @@ package ringwatch.tools.dataset;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -64,10 +65,14 @@ final class StaleRows {
         };
     }
 
+    /** The indexes of those that the cluster picks out of one chunk. */
+    CompletableFuture<Set<Integer>> among(List<Event> rows) {
+        var call = Call.post(path, "application/octet-stream", CODEC.encode(new ImportChunk(rows)));
+        return client.call(call.asRepeatable()).thenApply(reply -> Set.copyOf(ChunkLoader.numbers(reply, "rows")));
+    }
+
     private CompletableFuture<Compared> compare(Parsed rows) {
-        var call = Call.post(path, "application/octet-stream", CODEC.encode(new ImportChunk(rows.events())));
-        return client.call(call.asRepeatable())
-                .thenApply(reply -> new Compared(rows, Set.copyOf(ChunkLoader.numbers(reply, "rows"))));
+        return among(rows.events()).thenApply(picked -> new Compared(rows, picked));
     }
 
     private void settleOldest() {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.Accounts;
 import ringwatch.base.input.Times;
@@ -42,12 +43,23 @@ final class StoredRows {
                 .gather(Gatherers.windowFixed(AT_ONCE))
                 .flatMap(some -> some.stream().map(this::ask).toList().stream().map(CompletableFuture::join))
                 .toList();
+        if (states.contains(State.UNKNOWN)) {
+            return withRowsInForce(events, states);
+        }
         // Asked last, so that it covers what was forgotten meanwhile.
         if (!states.contains(State.NEVER_SAVED) || !(events.getFirst() instanceof Event.History) || !hasForgotten()) {
             return states;
         }
         return states.stream()
                 .map(state -> state == State.NEVER_SAVED ? State.UNKNOWN : state)
+                .toList();
+    }
+
+    /** For reference data, of which a read of an account does not show all. */
+    private List<State> withRowsInForce(List<Event> events, List<State> states) {
+        var notInForce = StaleRows.notInForce(client).among(events).join();
+        return IntStream.range(0, states.size())
+                .mapToObj(i -> notInForce.contains(i) ? states.get(i) : State.SAVED)
                 .toList();
     }
 

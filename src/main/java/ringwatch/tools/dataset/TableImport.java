@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Gatherers;
@@ -51,7 +53,10 @@ final class TableImport {
     /** It is to overwrite what has been changed since an earlier run. */
     private final boolean savesAgain;
 
-    private Set<Event> stale = Set.of();
+    /** The lines that this run has named, if an earlier release began the file. */
+    private final Set<Long> named = new HashSet<>();
+
+    private Map<Event, StaleRows.LastRow> stale = Map.of();
     private Tally tally = new Tally(0, 0, 0);
 
     /**
@@ -71,11 +76,13 @@ final class TableImport {
         var digests = FileDigests.of(table);
         ownDigest = digests.own();
         var own = new ChunkLoader(client, ownDigest);
-        loader = Stream.concat(Stream.of(own), digests.others().stream().map(digest -> new ChunkLoader(client, digest)))
+        var furthest = Stream.concat(
+                        Stream.of(own), digests.others().stream().map(digest -> new ChunkLoader(client, digest)))
                 .max(Comparator.comparingInt(it -> it.savedEarlier().size()))
                 .orElseThrow();
-        isOwnReading = loader.equals(own);
+        isOwnReading = furthest.equals(own);
         hasVersions = table.kind() != FileKind.HISTORY;
+        loader = hasVersions ? furthest.apartFromEarlierRelease() : furthest;
         boolean isKnown = hasVersions
                 && (loader.begin(run.position) < run.position
                         || !loader.savedEarlier().isEmpty());
@@ -87,14 +94,16 @@ final class TableImport {
         var path = table.file().path();
         listener.started(path, Files.size(path));
         table.notes().forEach(listener::problem);
-        if (hasVersions && !run.overwrites) {
-            stale = find(loader.staleRows()).keySet();
+        if (hasVersions && (!run.overwrites || savesAgain)) {
+            stale = find(loader.staleRows());
         }
         var stopped = isOwnReading
                 ? pass(loader, (rows, _) -> loader.add(() -> part(parse(rows.stream()))))
                 : resume(loader, further(ownDigest + "-rest"));
         if (savesAgain && stopped.isEmpty()) {
             saveAgain(List.copyOf(find(StaleRows.notInForce(client)).values()));
+        } else if (!loader.savedByEarlierRelease().isEmpty() && stopped.isEmpty()) {
+            nameRemainingRowsNotInForce();
         }
         stopped.ifPresent(listener::problem);
         listener.finished(path, tally);
@@ -113,6 +122,26 @@ final class TableImport {
         // The reading that counts stops at the same place, and says why.
         var _ = read((rows, _) -> finder.add(() -> parse(rows.stream())));
         return finder.finish();
+    }
+
+    /** With no known beginning, a row that the cluster once had passes for saved. Only one in force certainly is. */
+    private void nameRemainingRowsNotInForce() throws IOException {
+        var finder = StaleRows.notInForce(client);
+        var chunkFromLine = new TreeMap<Long, Integer>();
+        var _ = read((rows, number) -> {
+            if (!rows.isEmpty() && !loader.savedByEarlierRelease().contains(number)) {
+                chunkFromLine.put(rows.getFirst().line(), number);
+                finder.add(() -> parse(rows.stream()));
+            }
+        });
+        for (var row : finder.finish().values()) {
+            if (!named.contains(row.line())) {
+                boolean isEarlier = loader.savedEarlier()
+                        .contains(chunkFromLine.floorEntry(row.line()).getValue());
+                listener.problem(table.file().at(row.line()) + STALE);
+                count(isEarlier ? 0 : -1, isEarlier ? -1 : 0, 1);
+            }
+        }
     }
 
     /** Under a name that no run has used, since the same rows may have been brought back before. */
@@ -159,7 +188,13 @@ final class TableImport {
                 case SAVED -> count(0, 1, 0);
                 case NEVER_SAVED -> missing.add(doubtful.events().get(i), line);
                 case ID_TAKEN -> missing.problems().put(line, ID_TAKEN);
-                case UNKNOWN -> missing.problems().put(line, UNKNOWN);
+                case UNKNOWN -> {
+                    if (savesAgain) {
+                        count(0, 1, 0);
+                    } else {
+                        missing.problems().put(line, UNKNOWN);
+                    }
+                }
             }
         }
         return missing;
@@ -218,10 +253,14 @@ final class TableImport {
         var fresh = new Parsed(all.problems());
         for (int i = 0; i < all.events().size(); i++) {
             var event = all.events().get(i);
-            if (!stale.isEmpty() && stale.contains(StaleRows.subjectOf(event))) {
-                fresh.problems().put(all.lines().get(i), STALE);
-            } else {
+            var last = stale.isEmpty() ? null : stale.get(StaleRows.subjectOf(event));
+            if (last == null) {
                 fresh.add(event, all.lines().get(i));
+            } else if (savesAgain) {
+                // The last row's chunk may be saved without it, and then would not follow this one.
+                fresh.add(last.event(), all.lines().get(i));
+            } else {
+                fresh.problems().put(all.lines().get(i), STALE);
             }
         }
         return part(fresh, savesAgain);
@@ -240,6 +279,9 @@ final class TableImport {
                 overtaken.forEach(index -> problems.put(chunk.lines().get(index), STALE));
             }
             problems.forEach((line, problem) -> listener.problem(table.file().at(line) + problem));
+            if (!loader.savedByEarlierRelease().isEmpty()) {
+                named.addAll(problems.keySet());
+            }
             int good = chunk.events().size() - loaded.conflicts().size() - overtaken.size();
             count(loaded.earlier() ? 0 : good, loaded.earlier() ? good : 0, problems.size());
             listener.progress(tally, readBytes);

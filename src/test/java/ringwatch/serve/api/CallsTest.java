@@ -152,7 +152,7 @@ class CallsTest {
 
         assertThat(put(chunk(new Event.HighRisk("IR", false))).ok())
                 .isEqualTo(tree("{'conflicts':[3],'overtaken':[]}"));
-        assertThat(admin.get("/v1/imports/abc").ok()).isEqualTo(tree("{'chunks':[0,2]}"));
+        assertThat(admin.get("/v1/imports/abc").ok()).isEqualTo(tree("{'chunks':[0,2],'began':5}"));
         assertThat(admin.send(
                                 "POST",
                                 "/v1/imports/abc/compare",

@@ -312,6 +312,48 @@ class ImporterTest {
     }
 
     @Test
+    void aRemainingRowOfAnEarlierReleasesImportIsNamedInEveryRunThoughTheClusterOnceHadIt() throws IOException {
+        var text = "subject,flag,remove\n" + "X,mule,\n".repeat(ChunkLoader.CHUNK_EVENTS) + "A,mule,\nB,mule,\n";
+        importedEarlier("flags.csv", text, "FLAGS ,[0, 1, 2]  ");
+        saved.addAll(List.of(mule("A", false), mule("A", true), mule("X", false), mule("X", true)));
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(problems).hasSize(2).allMatch(problem -> problem.contains("flags.csv:2002: "));
+        assertThat(tallies).containsExactly(new Tally(1, 2000, 1), new Tally(0, 2001, 1));
+        assertThat(saved).hasSize(5).endsWith(mule("B", false));
+        assertThat(load(ReadOptions.NONE, true)).isTrue();
+        assertThat(inForce(mule("A", false))).isEqualTo(mule("A", false));
+        assertThat(load(ReadOptions.NONE)).isTrue();
+    }
+
+    @Test
+    void overwritingEndsWithTheLastRowThoughAnEarlierRunLeftOutAWholeChunk() throws IOException {
+        var superseded = "A,mule,\n".repeat(ChunkLoader.CHUNK_EVENTS);
+        Files.writeString(dir.resolve("flags.csv"), "subject,flag,remove\n" + superseded + "A,mule,true\nB,mule,\n");
+        saved.addAll(List.of(mule("A", true), mule("A", false)));
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(load(ReadOptions.NONE, true)).isTrue();
+        assertThat(load(ReadOptions.NONE)).isTrue();
+
+        assertThat(inForce(mule("A", false))).isEqualTo(mule("A", true));
+    }
+
+    @Test
+    void aRowInDoubtIsNotNamedIfItIsInForceOrOverwritten() throws IOException {
+        importedEarlier("high_risk.csv", "country,remove\nIR,\nKP,\\N\n", "HIGH_RISK ,[0, 1]  ");
+        saved.addAll(List.of(new Event.HighRisk("IR", false), new Event.HighRisk("KP", false)));
+        assertThat(load(ReadOptions.NONE)).isTrue();
+        saved.add(new Event.HighRisk("KP", true));
+
+        assertThat(load(ReadOptions.NONE, true)).isTrue();
+
+        assertThat(tallies).containsExactly(new Tally(0, 2, 0), new Tally(1, 1, 0));
+    }
+
+    @Test
     void stopsAtTheHeaderOfAnotherKindOfFile() throws IOException {
         Files.writeString(dir.resolve("accounts.csv"), "account,customer\nA1,flag\n\nFlag,Subject\nmule,A1\n");
 
@@ -457,7 +499,10 @@ class ImporterTest {
                                     call,
                                     row -> !saved.contains(row) || !inForce(row).equals(row)) + "}");
         } else if (steps.length == 4) {
-            call.answer(200, "{\"chunks\":" + chunksOf(steps[3]) + "}");
+            call.answer(
+                    200,
+                    "{\"chunks\":" + chunksOf(steps[3])
+                            + (began.containsKey(steps[3]) ? ",\"began\":" + began.get(steps[3]) : "") + "}");
         } else {
             call.answer(200, serveFile(call, steps[3], steps[4]));
         }
