@@ -161,6 +161,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A short stall early in a load passed for a surge](bug-an-early-stall-passed-for-a-surge.md)
 - [During an import of flags, an analyst was told that a colleague had acted](bug-an-import-passed-for-a-colleague.md)
 - [A peer's old disk could vouch for files that were then deleted](bug-an-old-disk-vouched-for-a-copy.md)
+- [A hub's older sketch replaced a newer one, and `near_mule` was missed](bug-an-older-sketch-replaced-a-newer.md)
 - [An outage in which the log kept its leader counted as age](bug-an-outage-counted-as-age.md)
 - [An upgrade forgot that a node had been declared lost](bug-an-upgrade-forgot-a-lost-node.md)
 - [After the upgrade, `audit` called a sound cluster broken](bug-audit-after-an-upgrade.md)

@@ -37,6 +37,8 @@ public final class OneProcessReads implements Reads {
     private final List<Node> nodes;
     private final SplittableRandom random;
     private List<Runnable> waiting = new ArrayList<>();
+    private final List<Runnable> held = new ArrayList<>();
+    private String kindToHold = "";
     private long questions;
     private long quickQuestions;
     private long rounds;
@@ -58,7 +60,13 @@ public final class OneProcessReads implements Reads {
             var answer = served.answers()
                     .encode(served.handler().answer(shard, served.questions().decode(asked)));
             bytes += asked.length + answer.length;
-            then.accept((A) served.answers().decode(answer));
+            Runnable arrival = () -> then.accept((A) served.answers().decode(answer));
+            if (question.getClass().getSimpleName().equals(kindToHold)) {
+                kindToHold = "";
+                held.add(arrival);
+            } else {
+                arrival.run();
+            }
         });
     }
 
@@ -82,6 +90,16 @@ public final class OneProcessReads implements Reads {
             task.run();
         }
         return true;
+    }
+
+    /** Holds back the next answer to a kind of question, given by its simple name, so that later ones overtake it. */
+    public void holdOne(String kind) {
+        kindToHold = kind;
+    }
+
+    /** Lets one of the held answers into the next round. Returns whether there was any. */
+    public boolean releaseOne() {
+        return !held.isEmpty() && waiting.add(held.remove(random.nextInt(held.size())));
     }
 
     public long questions() {

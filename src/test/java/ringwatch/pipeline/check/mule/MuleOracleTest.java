@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Cutoff;
@@ -73,14 +75,29 @@ class MuleOracleTest {
         assertThat(found.get(Reason.NEAR_MULE)).isPositive();
     }
 
+    /** A few busy accounts are flagged and cleared over and over, while some reads take longer than all of that. */
+    @Test
+    void agreesWhileReadsOvertakeEachOther() {
+        var found = new EnumMap<Reason, Long>(Reason.class);
+        for (long seed = 0; seed < WORLDS; seed++) {
+            var world = new World(seed, found, 1 + (int) (seed % 3));
+            world.keptPositions = seed % 5 == 0 ? 50 : Long.MAX_VALUE;
+            world.run();
+        }
+        assertThat(found.get(Reason.NEAR_MULE)).isPositive();
+    }
+
     private record Node(MuleCheck check, MemoryDisk disk) {}
 
     private static final class World {
         private static final int MAX_ROUNDS = 100_000;
+        private static final List<String> SLOW_KINDS =
+                List.of("SketchPage", "SketchPage", "SketchPage", "MuleEdges", "MuleLeg", "Related", "Related");
 
         private final long seed;
         private final Map<Reason, Long> found;
         private final SplittableRandom random;
+        private final int suspects;
         private final int accounts;
         private final int transferPercent;
         private final int backgroundPercent;
@@ -91,13 +108,20 @@ class MuleOracleTest {
         private final List<Saved> log = new ArrayList<>();
         private final List<Subject> subjects = new ArrayList<>();
         private final List<Event> removals = new ArrayList<>();
+        private final Set<Name> flaggedSuspects = new HashSet<>();
         private long keptPositions = Long.MAX_VALUE;
         private int preparePercent;
         private int rowsSpared;
+        private int strangers;
         private int begun;
         private int ended;
 
         World(long seed, Map<Reason, Long> found) {
+            this(seed, found, 0);
+        }
+
+        World(long seed, Map<Reason, Long> found, int suspects) {
+            this.suspects = suspects;
             this.seed = seed;
             this.found = found;
             random = new SplittableRandom(seed);
@@ -109,14 +133,15 @@ class MuleOracleTest {
                     oneOf(1, 1_000),
                     oneOf(2, 8, 1_000),
                     oneOf(1, 3, 1_000),
-                    oneOf(1, 3, 100),
+                    suspects > 0 ? oneOf(1, 100, 100) : oneOf(1, 3, 100),
                     oneOf(2, 100),
                     oneOf(0, 30, 1_000),
-                    oneOf(0, 200, 100_000),
+                    suspects > 0 ? oneOf(200, 1 << 30, 1 << 30) : oneOf(0, 200, 100_000),
                     oneOf(300, 3_000, 1 << 20, 1 << 20),
-                    oneOf(0, 10, 1_000),
+                    oneOf(suspects > 0 && chance(70) ? 3 : 0, 10, 1_000),
                     oneOf(5, 9, 20));
-            graph = new OneProcessGraph(new Keys(seed, oneOf(1, 5), oneOf(4, 7, Long.SIZE)), seed);
+            graph = new OneProcessGraph(
+                    new Keys(seed, oneOf(1, 5), oneOf(suspects > 0 ? Long.SIZE : 4, 7, Long.SIZE)), seed);
         }
 
         long run() {
@@ -126,11 +151,14 @@ class MuleOracleTest {
                 if (preparePercent > 0 && chance(preparePercent)) {
                     prepare();
                 }
+                if (suspects > 0) {
+                    stirSuspects();
+                }
                 save(nextEvent());
                 if (chance(10)) {
                     anyNode().check.save();
                 }
-                if (chance(2)) {
+                if (chance(2) && (suspects == 0 || seed % 4 == 0)) {
                     restart(anyNode());
                 }
                 if (chance(50)) {
@@ -140,7 +168,12 @@ class MuleOracleTest {
                     runRound();
                 }
             }
+            for (int i = 0; i < strangers; i++) {
+                save(transfer(Name.of("F" + subjects.size()), Name.of("N" + i)));
+                announceAndJudge();
+            }
             for (int rounds = 0; rounds < MAX_ROUNDS && ended < begun; rounds++) {
+                graph.background().releaseOne();
                 runRound();
             }
             assertThat(ended).as("checks ended with seed %d", seed).isEqualTo(begun);
@@ -155,6 +188,50 @@ class MuleOracleTest {
             if (chance(20)) {
                 save(flag);
             }
+        }
+
+        private void stirSuspects() {
+            int number = random.nextInt(1 + random.nextInt(suspects));
+            var suspect = Name.of("S" + number);
+            // The first deals only with strangers, so that no other way to a mule hides a gap among its transfers.
+            boolean isApart = number == 0;
+            if (chance(flaggedSuspects.contains(suspect) ? 2 : 8)) {
+                graph.announce();
+                nodes.stream().filter(_ -> chance(80)).forEach(node -> node.check.prepare(List.of(suspect)));
+            } else if (chance(10)) {
+                boolean remove = !flaggedSuspects.add(suspect) && flaggedSuspects.remove(suspect);
+                save(new Event.Flagged(suspect, Flag.MULE, remove));
+                if (!remove) {
+                    shiftHolds();
+                }
+            } else if (chance(30)) {
+                save(transfer(isApart || chance(50) ? Name.of("N" + strangers++) : account(), suspect));
+            } else if (!isApart && chance(20)) {
+                save(new Event.Account(suspect, customer(), null, null));
+            } else if (strangers > 0 && chance(5)) {
+                save(new Event.Account(stranger(), customer(), null, null));
+            } else if (strangers > 0) {
+                save(transfer(Name.of("F" + subjects.size()), stranger()));
+                announceAndJudge();
+            }
+            if (chance(3)) {
+                shiftHolds();
+            }
+        }
+
+        private void shiftHolds() {
+            if (!graph.background().releaseOne() || chance(30)) {
+                graph.background().holdOne(SLOW_KINDS.get(random.nextInt(SLOW_KINDS.size())));
+            }
+        }
+
+        private Name stranger() {
+            return Name.of("N" + (strangers - 1 - random.nextInt(1 + random.nextInt(strangers))));
+        }
+
+        private Event transfer(Name payer, Name payee) {
+            return new Event.Live(
+                    new Transfer(Name.of("T" + subjects.size()), payer, payee, 100, random.nextInt(5), false, null));
         }
 
         private Node anyNode() {
@@ -241,8 +318,7 @@ class MuleOracleTest {
 
         private Event nextEvent() {
             if (chance(transferPercent)) {
-                return new Event.Live(new Transfer(
-                        Name.of("T" + subjects.size()), account(), account(), 100, random.nextInt(5), false, null));
+                return transfer(account(), account());
             } else if (!removals.isEmpty() && chance(15)) {
                 return removals.remove(random.nextInt(removals.size()));
             } else if (chance(5)) {

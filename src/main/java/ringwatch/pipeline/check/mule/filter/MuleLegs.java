@@ -22,12 +22,21 @@ public final class MuleLegs {
         public final Name name;
         public final long key;
         private final @Nullable Sketch sketch;
+
+        /** The sketch has every edge through this position, and perhaps no later one. */
+        private final long sketchedThrough;
+
         private final Map<Long, FarEnds> farEnds = new ConcurrentHashMap<>();
 
-        private Hub(Name name, long key, @Nullable Sketch sketch) {
+        private Hub(Name name, long key) {
+            this(name, key, null, -1);
+        }
+
+        private Hub(Name name, long key, @Nullable Sketch sketch, long sketchedThrough) {
             this.name = name;
             this.key = key;
             this.sketch = sketch;
+            this.sketchedThrough = sketchedThrough;
         }
 
         /** What searches have read of the names behind a key. */
@@ -75,7 +84,7 @@ public final class MuleLegs {
         this.log = graph.log;
         for (int entry = 0, end = log.end(); entry < end; entry = log.after(entry)) {
             if (log.kind(entry) == HUB) {
-                put(new Hub(log.name(entry, 0), log.key(entry), null));
+                put(new Hub(log.name(entry, 0), log.key(entry)));
                 graph.read(Level.MULE, log.name(entry, 0), context.notices().through);
             }
         }
@@ -158,7 +167,8 @@ public final class MuleLegs {
             }
             if (found.sketchWords() > 0) {
                 makeHub(mule, key);
-                fetch(stage, new Hub(mule, key, new Sketch(found.sketchWords())), log.number(entry));
+                long since = Math.min(log.number(entry), context.notices().through);
+                fetch(stage, new Hub(mule, key, new Sketch(found.sketchWords()), since));
             }
         });
     }
@@ -169,13 +179,13 @@ public final class MuleLegs {
                 .sum();
     }
 
-    private void fetch(LevelReads stage, Hub hub, long since) {
+    private void fetch(LevelReads stage, Hub hub) {
         var sketch = Objects.requireNonNull(hub.sketch);
         int pages = sketch.pages(context.limits());
         int[] missing = {pages};
         stage.slowDown();
         for (int page = 0; page < Math.min(pages, PAGES_AT_ONCE); page++) {
-            fetch(stage, hub, sketch, page, since, () -> {
+            fetch(stage, hub, sketch, page, () -> {
                 if (--missing[0] == 0) {
                     put(hub);
                 }
@@ -183,23 +193,18 @@ public final class MuleLegs {
         }
     }
 
-    private void fetch(LevelReads stage, Hub hub, Sketch sketch, int page, long since, Runnable done) {
+    private void fetch(LevelReads stage, Hub hub, Sketch sketch, int page, Runnable done) {
         stage.add(
                 keys.shard(hub.key),
                 lane -> new LoadQuestions.SketchPage(
-                        hub.key,
-                        sketch.words(),
-                        page,
-                        Math.min(since, context.notices().through),
-                        context.notices().through,
-                        lane),
+                        hub.key, sketch.words(), page, hub.sketchedThrough, context.notices().through, lane),
                 found -> {
                     if (found.words().length == 0) {
-                        fetch(stage, hub, sketch, page, since, done);
+                        fetch(stage, hub, sketch, page, done);
                     } else {
                         sketch.setPage(page, found.words(), context.limits());
                         if (page + PAGES_AT_ONCE < sketch.pages(context.limits())) {
-                            fetch(stage, hub, sketch, page + PAGES_AT_ONCE, since, done);
+                            fetch(stage, hub, sketch, page + PAGES_AT_ONCE, done);
                         }
                         done.run();
                     }
@@ -221,7 +226,7 @@ public final class MuleLegs {
     private void makeHub(Name mule, long key) {
         if (find(mule) == null) {
             log.add(HUB, key, 0, mule);
-            put(new Hub(mule, key, null));
+            put(new Hub(mule, key));
         }
     }
 
@@ -234,7 +239,12 @@ public final class MuleLegs {
         return null;
     }
 
+    /** Fetches end in any order, and an older sketch lacks the transfers that were made between two flags. */
     private void put(Hub hub) {
+        var known = find(hub.name);
+        if (known != null && known.sketchedThrough > hub.sketchedThrough) {
+            return;
+        }
         hubs = Stream.concat(hubs.stream().filter(other -> !other.name.equals(hub.name)), Stream.of(hub))
                 .toList();
     }
