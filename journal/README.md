@@ -119,6 +119,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](bug-a-cheap-ring-behind-hard-searches.md)
 - [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
 - [An action that kept a case as it was got 200, and was not saved](bug-a-correction-was-taken-for-a-resend.md)
+- [A feed's cursor from before a restore skipped items](bug-a-cursor-from-before-a-restore.md)
 - [A flagged hub stopped every check](bug-a-flagged-hub-stops-every-check.md)
 - [A clock that stepped back and forth made a retention forget early](bug-a-flapping-clock-forgot-early.md)
 - [A flipped bit in the list of seats spread to other members](bug-a-flipped-bit-in-the-seats.md)
@@ -135,17 +136,16 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A note's position vouched for changes that its author had not seen](bug-a-note-vouched-for-unseen-changes.md)
 - [A page from before a restore undid a colleague's confirmation](bug-a-page-from-before-a-restore.md)
 - [A payroll run whose payments share one time stalled everybody's checks](bug-a-payroll-run-at-one-instant.md)
-- [A feed's cursor from before a restore skipped items](bug-a-cursor-from-before-a-restore.md)
 - [A position from before a restore guarded nothing](bug-a-position-from-before-a-restore.md)
 - [A proposal that met its leader stepping down could end the node](bug-a-proposal-met-a-leader-stepping-down.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)
 - [A release that met a retention's cutoff paid a leg of confirmed fraud](bug-a-release-slipped-past-a-cutoff.md)
+- [A resend under a former name got 409 once its edges were forgotten](bug-a-resend-under-a-former-name.md)
 - [A closing that was sent again without `alerts_through` counted twice, or got 409](bug-a-resent-closing-counted-twice.md)
 - [The resend of a saved `unflag_mule` got 404](bug-a-resent-unflag-got-404.md)
 - [A restore brought back revoked tokens, and did not say so](bug-a-restore-revived-tokens-unsaid.md)
-- [A resumed import set things back](bug-a-resumed-import-set-things-back.md)
 - [A restored cluster refused banks for the checks that it had inherited](bug-a-restored-cluster-refused.md)
-- [An import undid changes that were made meanwhile](bug-an-import-undid-changes-made-meanwhile.md)
+- [A resumed import set things back](bug-a-resumed-import-set-things-back.md)
 - [A shorter retention needed room before it gave any](bug-a-retention-needed-room-first.md)
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
 - [A search that is itself too large (open)](bug-a-search-that-is-too-large.md)
@@ -160,10 +160,12 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
 - [A short stall early in a load passed for a surge](bug-an-early-stall-passed-for-a-surge.md)
 - [During an import of flags, an analyst was told that a colleague had acted](bug-an-import-passed-for-a-colleague.md)
+- [An import undid changes that were made meanwhile](bug-an-import-undid-changes-made-meanwhile.md)
 - [A peer's old disk could vouch for files that were then deleted](bug-an-old-disk-vouched-for-a-copy.md)
 - [A hub's older sketch replaced a newer one, and `near_mule` was missed](bug-an-older-sketch-replaced-a-newer.md)
 - [An outage in which the log kept its leader counted as age](bug-an-outage-counted-as-age.md)
 - [An upgrade forgot that a node had been declared lost](bug-an-upgrade-forgot-a-lost-node.md)
+- [An upgrade to HTTP/2 that expects `100 Continue` hangs (open)](bug-an-upgrade-that-expects-to-continue.md)
 - [After the upgrade, `audit` called a sound cluster broken](bug-audit-after-an-upgrade.md)
 - [One line with the payee `N/A` timed out the good lines of its request](bug-bad-line-timed-out-its-neighbours.md)
 - [One bank's malformed lines stalled a node's other banks](bug-bad-lines-stall-other-banks.md)
@@ -172,6 +174,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A caller with no token could end a node, or keep everybody out](bug-callers-with-no-token.md)
 - [While a shard stalled, casework denied a decision that the bank had been told](bug-casework-denied-a-timeout.md)
 - [A node that had much to catch up with ran out of heap at every start](bug-catching-up-ran-out-of-heap.md)
+- [Calls of the Java client that never ended, or not as documented](bug-client-calls-that-never-ended.md)
 - [The console paid from stale pages, and paid a case that was not on screen](bug-console-paid-from-stale-pages.md)
 - [The console said untrue things](bug-console-said-untrue-things.md)
 - [Disks that filled one after another ended three nodes](bug-dead-full-disks-did-not-count.md)
@@ -197,7 +200,6 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node that was given another's data folder dropped its shards](bug-mixed-up-folders-lost-shards.md)
 - [One bank's costly mule checks got all banks refused](bug-mule-checks-counted-against-nobody.md)
 - [A flag that a spreadsheet had rewritten landed on another account](bug-names-changed-by-spreadsheets.md)
-- [A resend under a former name got 409](bug-a-resend-under-a-former-name.md)
 - [Names that are wrongly one, and why they stay](bug-names-that-cannot-be-mended.md)
 - [A lost node's copies went nowhere, or where they did not fit](bug-no-room-for-a-third-copy.md)
 - [`nodes add` started a node that was declared lost](bug-nodes-add-started-a-lost-node.md)
@@ -214,8 +216,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A backup that no restore could load, and a rebuild that ended healthy nodes](bug-pages-from-unlike-copies.md)
 - [One ping for each change ended HTTP/2 sessions](bug-pings-ended-http2-sessions.md)
 - [Promises of time that still miss (open)](bug-promises-of-time-that-still-miss.md)
-- [Refusals outlast a stall of all writers (open)](bug-refusals-outlast-a-stall.md)
 - [The first payments to a large hub got other banks refused](bug-reading-a-hub-fills-the-check-loops.md)
+- [Refusals outlast a stall of all writers (open)](bug-refusals-outlast-a-stall.md)
 - [*Release anyway* counted above a later confirmation of fraud](bug-release-counted-above-a-confirmation.md)
 - [Removing all five members of the log never ended](bug-removing-all-members-never-ended.md)
 - [Two banks' floods kept a third bank's search from starting](bug-resting-searches-kept-their-leases.md)
@@ -234,9 +236,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`submit` ignored its options for NDJSON and XML](bug-submit-ignored-its-options.md)
 - [The answer to `take` vouched for a release that its author had not seen](bug-taking-a-case-vouches-for-a-release.md)
 - [Over a slow link the Java client took healthy nodes for frozen](bug-the-client-floods-a-slow-link.md)
-- [Calls of the Java client that never ended, or not as documented](bug-client-calls-that-never-ended.md)
-- [A broken connection overflowed the Java client's stack](bug-the-client-overflowed-its-stack.md)
 - [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
+- [A broken connection overflowed the Java client's stack](bug-the-client-overflowed-its-stack.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)
 - [Trails that met at one account were tried in pairs, in one step](bug-trails-joined-in-pairs.md)
 - [Payments between two accounts that often pay each other timed out other banks](bug-two-accounts-that-pay-each-other.md)

@@ -41,7 +41,7 @@ Here the disks can differ from those of the second run, since a member has time 
 | Each start is noted on the disks of those who vouch for it | The notes must follow every move of a seat, and be given back to every disk that heals |
 | **Each mark names the incarnations of the others that its writer last knew, and all four agree** | Built. It needs no command, and no order of stopping |
 
-**Fix.** Each start of a process is an incarnation with a random name. A member keeps in memory the last two incarnations that it has known of each other node (`Lineage`).
+**Fix.** Each start of a process is an incarnation with a random name. A member keeps in memory the last two incarnations that it has known of each other node (`Acquaintance`).
 On SIGTERM, if it has passed the guard and caught up, it closes its log and writes a note: its incarnation, its term and last entry, and what it knew (`Incarnations`).
 The next start reads the note and deletes it before it answers anyone. Four members pass if they name the same seats, each either counts or has a note that its log bears out,
 and for each note the other three have known that incarnation and since then none but the present one. So two members can also restart while a third is dead.

@@ -84,15 +84,39 @@ class FlaggedHubsTest {
     @ParameterizedTest
     @CsvSource({"HUB, FRIEND", "HOLDER0, PAL"})
     void aFlagUnderLoadRefusesNobodyAndMakesNoAlertLate(String mule, String nearIt) {
-        // The load is 70 percent of the capacity.
+        var sent = loadAround(nearIt, () -> {
+            stallLongWork();
+            cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of(mule), Flag.MULE, false)));
+            cluster.runFor(ofMillis(1_500));
+            stallLongWork();
+        });
+
+        assertThat(outcomesOf(sent)).noneMatch(FlaggedHubsTest::timedOut);
+        cluster.healAndCheck();
+    }
+
+    /** A flag waits 15 s at most. Here the reading takes a second longer, so checks wait for the neighbours. */
+    @ParameterizedTest
+    @CsvSource({"HUB, FRIEND", "HOLDER0, PAL"})
+    void norDoesOneWhoseNeighboursAreReadAfterIt(String mule, String nearIt) {
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(16)));
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of(mule), Flag.MULE, false)));
+        cluster.runFor(ofSeconds(13));
+
+        var sent = loadAround(nearIt, () -> cluster.runFor(ofMillis(50)));
+
+        assertThat(outcomesOf(sent)).anyMatch(FlaggedHubsTest::timedOut);
+        assertThat(outcomesOf(sent.subList(sent.size() * 5 / 7, sent.size()))).noneMatch(FlaggedHubsTest::timedOut);
+        cluster.healAndCheck();
+    }
+
+    /** The load is 70 percent of the capacity. None of it may be refused, and payments near the mule must alert in time. */
+    private List<Transfer> loadAround(String nearIt, Runnable flagging) {
         cluster.hosts.forEach(host -> host.checkNanos = Nanos.micros(700));
         var sent = new ArrayList<>(cluster.flood(1_600, ofSeconds(7)));
         cluster.runFor(ofSeconds(2));
 
-        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(1)));
-        cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of(mule), Flag.MULE, false)));
-        cluster.runFor(ofMillis(1_500));
-        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(1)));
+        flagging.run();
         var near = new ArrayList<Transfer>();
         for (int i = 0; i < 10; i++) {
             near.add(transfer("S" + transfers, nearIt));
@@ -105,9 +129,15 @@ class FlaggedHubsTest {
                 .allSatisfy(transfer -> assertThat(cluster.alertsFor(transfer)).hasSize(1));
         cluster.runFor(ofSeconds(1));
         assertThat(outcomesOf(sent)).hasSameSizeAs(sent).allMatch(Outcome.Decided.class::isInstance);
-        assertThat(outcomesOf(sent))
-                .noneMatch(outcome -> ((Outcome.Decided) outcome).row().timedOut());
-        cluster.healAndCheck();
+        return sent;
+    }
+
+    private void stallLongWork() {
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(1)));
+    }
+
+    private static boolean timedOut(Outcome outcome) {
+        return ((Outcome.Decided) outcome).row().timedOut();
     }
 
     /** As above, a stall stands for the reading at full size. The payees have transfers and links, but none near the flagged account. */

@@ -28,6 +28,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.KnownBug;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Alert;
@@ -167,6 +168,19 @@ class ConnectionsTest {
                         "POST /v1/transfers",
                         "Content-Length: 9000000000\r\nExpect: 100-continue\r\n\r\n")) {
             assertThat(Served.replies(socket).lines()).first().asString().contains("413");
+        }
+    }
+
+    @Test
+    @KnownBug("Without TLS, a request that asks for both an upgrade to HTTP/2 and 100-continue fails")
+    void saysContinueBeforeItUpgrades() throws IOException {
+        var upgrade = "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n";
+        try (var served = new Served();
+                var socket = Served.open(
+                        served.admin,
+                        "POST /v1/transfers",
+                        upgrade + "Content-Length: 2\r\nExpect: 100-continue\r\n\r\n")) {
+            assertThat(Served.replies(socket).readLine()).contains("100");
         }
     }
 

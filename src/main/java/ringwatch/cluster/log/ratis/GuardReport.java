@@ -17,7 +17,7 @@ record GuardReport(
         Place last,
         Seating seating,
         Landmark seen,
-        Lineage lineage,
+        Acquaintance acquaintance,
         boolean founder,
         boolean counts,
         boolean leads) {
@@ -29,7 +29,7 @@ record GuardReport(
                 Place.NOWHERE,
                 new Seating(-1, List.of(), List.of()),
                 context.witness().testify(),
-                Lineage.UNKNOWN,
+                Acquaintance.UNKNOWN,
                 context.founding().permitted(),
                 false,
                 false);

@@ -18,9 +18,10 @@ import ringwatch.base.config.ClusterConfig;
  * So the three must have left its term: they are <em>fenced</em> to a higher one, unless they already follow a leader
  * that has itself reported.
  *
- * <p>Four members also do if each counts or was stopped in order, and their {@link Lineage}s agree. A disk that was put back to a
+ * <p>Four members also do if each counts or was stopped in order, and their {@link Acquaintance}s agree. A disk that was put back to a
  * planned stop has had a later incarnation, which asked three other members before it passed. Two of those are among the four,
- * and at most one of the two has a bad disk as well. The other tells.
+ * and at most one of the two has a bad disk as well. The other tells. With members declared lost it may have asked fewer, but their
+ * disks do not come back.
  *
  * <p>Three of any five former members saw their seats begin to move, and at most two disks are bad at once. The third shows the
  * move in its log, or, if it has had a bad disk since, a {@link Landmark} beyond it. So only the newest seats can pass. A member
@@ -125,7 +126,7 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
     private static boolean allConfirm(List<GuardReport> heard, GuardReport member) {
         return heard.stream()
                 .filter(other -> other.node() != member.node())
-                .allMatch(other -> other.lineage().confirms(member.node(), member.lineage()));
+                .allMatch(other -> other.acquaintance().confirms(member.node(), member.acquaintance()));
     }
 
     private boolean restsOnTheOperatorsWord(List<Seat> seats) {

@@ -334,7 +334,7 @@ final class Inbox {
                         last,
                         Seating.of(division.getRaftConf()),
                         context.witness().testify(),
-                        context.incarnations().lineage(info.getCurrentTerm(), last),
+                        context.incarnations().acquaintance(info.getCurrentTerm(), last),
                         founder,
                         counts,
                         info.isLeader());

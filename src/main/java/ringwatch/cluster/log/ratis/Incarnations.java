@@ -11,10 +11,10 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import ringwatch.base.files.Folders;
 import ringwatch.base.wire.Sealed;
-import ringwatch.cluster.log.ratis.Lineage.Sighting;
+import ringwatch.cluster.log.ratis.Acquaintance.Sighting;
 
 /**
- * Keeps a member's {@link Lineage}. It is on disk only from a planned stop to the next start, which deletes it before it answers
+ * Keeps a member's {@link Acquaintance}. It is on disk only from a planned stop to the next start, which deletes it before it answers
  * anyone. So a disk that has it is either the newest, or a copy that was put back. Any thread may call.
  */
 final class Incarnations {
@@ -30,7 +30,7 @@ final class Incarnations {
 
     /** It names the log's end, since one file may be newer than the others. */
     record Farewell(long incarnation, long term, Place last, List<Sighting> sightings) {
-        static final Farewell NONE = new Farewell(Lineage.NOBODY, 0, Place.NOWHERE, List.of());
+        static final Farewell NONE = new Farewell(Acquaintance.NOBODY, 0, Place.NOWHERE, List.of());
     }
 
     Incarnations(Path file) throws IOException {
@@ -50,9 +50,10 @@ final class Incarnations {
         return present;
     }
 
-    synchronized Lineage lineage(long term, Place last) {
+    synchronized Acquaintance acquaintance(long term, Place last) {
         boolean isWhole = term >= found.term && !last.isBelow(found.last);
-        return new Lineage(present, isWhole ? found.incarnation : Lineage.NOBODY, List.copyOf(sightings.values()));
+        return new Acquaintance(
+                present, isWhole ? found.incarnation : Acquaintance.NOBODY, List.copyOf(sightings.values()));
     }
 
     /** Before the report is given. */
@@ -83,10 +84,10 @@ final class Incarnations {
         sightings.values().removeIf(seen -> {
             var report = reports.get(seen.node());
             return !resumed.contains(seen.node())
-                    && (report == null || report.lineage().present() != seen.last());
+                    && (report == null || report.acquaintance().present() != seen.last());
         });
         sightings.replaceAll((node, seen) ->
-                resumed.contains(node) ? seen : new Sighting(node, Lineage.NOBODY, seen.last(), seen.isSure()));
+                resumed.contains(node) ? seen : new Sighting(node, Acquaintance.NOBODY, seen.last(), seen.isSure()));
     }
 
     /** Under other seats a node can pass the guard without asking this member. */
@@ -97,13 +98,14 @@ final class Incarnations {
 
     /** Once this member answers nobody, and all that it has acknowledged is on disk. */
     void leave(long term, Place last) throws IOException {
-        var farewell = new Farewell(present, term, last, lineage(term, last).sightings());
+        var farewell =
+                new Farewell(present, term, last, acquaintance(term, last).sightings());
         LogFolder.replace(file, SEALED.seal(farewell));
         forceFolder();
     }
 
     private Sighting sighting(int node) {
-        return sightings.getOrDefault(node, new Sighting(node, Lineage.NOBODY, Lineage.NOBODY, false));
+        return sightings.getOrDefault(node, new Sighting(node, Acquaintance.NOBODY, Acquaintance.NOBODY, false));
     }
 
     private void forceFolder() throws IOException {

@@ -254,8 +254,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     /** Whether this member would confirm a planned stop of the other. */
     boolean knows(RatisLog other) {
-        var claim = new Lineage(Lineage.NOBODY, other.context.incarnations().present(), List.of());
-        return context.incarnations().lineage(0, Place.NOWHERE).confirms(other.context.node(), claim);
+        var claim = new Acquaintance(
+                Acquaintance.NOBODY, other.context.incarnations().present(), List.of());
+        return context.incarnations().acquaintance(0, Place.NOWHERE).confirms(other.context.node(), claim);
     }
 
     private void keep() {

@@ -96,7 +96,7 @@ class GuardRuleTest {
                 Place.NOWHERE,
                 SEATING,
                 new Landmark(NEW, seats(0, 1, 2, 3, 4, 5)),
-                Lineage.UNKNOWN,
+                Acquaintance.UNKNOWN,
                 false,
                 false,
                 false);
@@ -120,15 +120,16 @@ class GuardRuleTest {
     }
 
     private static GuardReport started(int node, Place last) {
-        return new GuardReport(node, last.term(), last, SEATING, Landmark.NONE, Lineage.UNKNOWN, false, false, false);
+        return new GuardReport(
+                node, last.term(), last, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, false, false);
     }
 
     private static GuardReport follower(int node, long term) {
-        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, Lineage.UNKNOWN, false, true, false);
+        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, true, false);
     }
 
     private static GuardReport leader(int node, long term) {
-        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, Lineage.UNKNOWN, false, true, true);
+        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, true, true);
     }
 
     private static List<Seat> seats(int... nodes) {

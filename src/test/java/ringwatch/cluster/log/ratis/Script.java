@@ -92,8 +92,9 @@ final class Script implements AutoCloseable {
 
     /** Who holds the seats, as the member's log has it. */
     List<Integer> seats() {
-        var report =
-                ((Message.Reported) call(new Message.Ask(0, Lineage.NOBODY)).join()).report();
+        var report = ((Message.Reported)
+                        call(new Message.Ask(0, Acquaintance.NOBODY)).join())
+                .report();
         return report.seating().current().stream().map(Seat::node).toList();
     }
 

@@ -7,9 +7,9 @@ import java.util.List;
  *
  * @param stopped the incarnation that left this disk at a planned stop, with all that it had acknowledged, or {@link #NOBODY}
  */
-record Lineage(long present, long stopped, List<Sighting> sightings) {
+record Acquaintance(long present, long stopped, List<Sighting> sightings) {
     static final long NOBODY = 0;
-    static final Lineage UNKNOWN = new Lineage(NOBODY, NOBODY, List.of());
+    static final Acquaintance UNKNOWN = new Acquaintance(NOBODY, NOBODY, List.of());
 
     /**
      * The last two incarnations of a node, with none between them that asked this member for a report.
@@ -25,7 +25,7 @@ record Lineage(long present, long stopped, List<Sighting> sightings) {
     }
 
     /** Whether this member has known a node's stopped incarnation, and since then none but its present one. */
-    boolean confirms(int node, Lineage claim) {
+    boolean confirms(int node, Acquaintance claim) {
         return claim.stopped != NOBODY
                 && sightings.stream()
                         .filter(seen -> seen.node == node)
