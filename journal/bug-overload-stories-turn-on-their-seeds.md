@@ -29,4 +29,4 @@ Copies must store the same facts, so one could hold only the timeouts of one ent
 
 The first fails on about half of all seeds, so any change of timing may well fail it on the committed one.
 
-**Test.** The first three have none of their own.
+**Test.** `TimePromisesTest.aStallOfASecondIsOverInFiveOnEverySeed` is the first on twelve seeds, marked as expected to fail. The second and third have none of their own.

@@ -99,15 +99,27 @@ class FlaggedHubsTest {
     @ParameterizedTest
     @CsvSource({"HUB, FRIEND", "HOLDER0, PAL"})
     void norDoesOneWhoseNeighboursAreReadAfterIt(String mule, String nearIt) {
-        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(16)));
-        cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of(mule), Flag.MULE, false)));
-        cluster.runFor(ofSeconds(13));
-
-        var sent = loadAround(nearIt, () -> cluster.runFor(ofMillis(50)));
+        var sent = loadAroundAFlagThatIsReadLate(mule, nearIt);
 
         assertThat(outcomesOf(sent)).anyMatch(FlaggedHubsTest::timedOut);
         assertThat(outcomesOf(sent.subList(sent.size() * 5 / 7, sent.size()))).noneMatch(FlaggedHubsTest::timedOut);
         cluster.healAndCheck();
+    }
+
+    @Test
+    @KnownBug("A mule's neighbours that were not read ahead time out other banks' transfers while they are read")
+    void neighboursThatAreReadLateTimeOutNobody() {
+        assertThat(outcomesOf(loadAroundAFlagThatIsReadLate("HUB", "FRIEND")).stream()
+                        .filter(FlaggedHubsTest::timedOut)
+                        .count())
+                .isZero();
+    }
+
+    private List<Transfer> loadAroundAFlagThatIsReadLate(String mule, String nearIt) {
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.seconds(16)));
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of(mule), Flag.MULE, false)));
+        cluster.runFor(ofSeconds(13));
+        return loadAround(nearIt, () -> cluster.runFor(ofMillis(50)));
     }
 
     /** The load is 70 percent of the capacity. None of it may be refused, and payments near the mule must alert in time. */

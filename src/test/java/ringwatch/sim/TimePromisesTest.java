@@ -84,6 +84,22 @@ class TimePromisesTest {
     }
 
     @Test
+    @KnownBug("Where writers are the limit, a stall of all for a second can bring refusals, or timeouts for over 5 s")
+    void aStallOfASecondIsOverInFiveOnEverySeed() {
+        for (int seed = 1; seed <= 12; seed++) {
+            var cluster = Bottleneck.WRITERS.cluster(seed);
+            var banks = new Banks(cluster);
+            banks.send(Bottleneck.WRITERS.percent(70), ofSeconds(2));
+
+            cluster.hosts.forEach(host -> cluster.faults.stall(host, "write", Nanos.seconds(1)));
+            banks.send(Bottleneck.WRITERS.percent(70), ofSeconds(7));
+
+            cluster.healAndCheck();
+            assertThat(banks.all().refused() + banks.between(8, 9).timeouts()).isZero();
+        }
+    }
+
+    @Test
     @KnownBug("Near capacity, refusals go on for seconds after a stall of all writers, fed by the resends")
     void refusalsEndWithinTwoSecondsOfAStallOfAllWriters() {
         var cluster = Bottleneck.WRITERS.cluster(17);
