@@ -61,3 +61,6 @@ some questions, but each of those accounts still needs one about its edges. [An 
 for hubs alone, asked about 29.
 
 Reading all hubs ahead, as 0.1.0 did, was not tried again. At full size that [caused an outage, and most hubs found no room](mules-in-memory.md).
+
+**A story that lost its point.** Once a flag waited for its reading, `aFlagUnderLoadRefusesNobodyAndMakesNoAlertLate` had to wait for the flag, and so no longer had checks waiting behind one.
+An independent tester (a model) of this fix noticed. `norDoesOneWhoseNeighboursAreReadAfterIt` has the old load and limits, with a reading that outlasts the flag's 15 s. Its 1,404 timeouts are the open bug in `neighboursThatAreReadLateTimeOutNobody`.

@@ -1,65 +1,23 @@
 package ringwatch.tools.dataset;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
-import java.util.Currency;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import ringwatch.KnownBug;
-import ringwatch.base.input.EventParser;
-import ringwatch.base.input.ImportChunk;
-import ringwatch.base.model.Digests;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
-import ringwatch.client.FakeNode;
-import ringwatch.client.RingwatchClient;
 import ringwatch.tools.dataset.Importer.Tally;
 import ringwatch.tools.dataset.ReadOptions.DateOrder;
 
-class ImporterTest {
-    private static final String HEADER = "id,payer,payee,amount,time,payee_country\n";
-    private static final String DUMP = HEADER + row("H1", "DE") + row("H2", "\\N") + row("H3", "\\N");
-    private static final String HISTORY_AS_READ = "HISTORY ,[0, 1, 2, 3, 4, -1, 5] ";
-
-    @TempDir
-    Path dir;
-
-    private final Map<String, Set<Integer>> chunks = new ConcurrentHashMap<>();
-    private final Map<String, String> readable = new ConcurrentHashMap<>();
-    private final List<Event> saved = new CopyOnWriteArrayList<>();
-    private final Map<String, Integer> began = new ConcurrentHashMap<>();
-    private final Map<Integer, String> savedBy = new ConcurrentHashMap<>();
-    private final List<Event> replaced = new CopyOnWriteArrayList<>();
-    private final FakeNode node = new FakeNode(this::serve);
-    private final List<String> problems = new ArrayList<>();
-    private final List<Tally> tallies = new ArrayList<>();
-    private volatile Runnable afterChunk = () -> {};
-    private volatile long forgottenThrough;
-    private volatile int lastChunkKept = Integer.MAX_VALUE;
-
-    @AfterEach
-    void stop() {
-        node.close();
-    }
-
+class ImporterTest extends ImportStory {
     @Test
     void savesTheRowsThatAnEarlierReleaseRefusedAndNoOthers() throws IOException {
         importedEarlier("history.csv", DUMP, HISTORY_AS_READ + " ");
@@ -380,171 +338,5 @@ class ImporterTest {
         load(ReadOptions.NONE);
 
         assertThat(saved).doesNotContain(new Event.Account(Name.of("C2"), Name.of("A2"), null, null));
-    }
-
-    private void loadFirstChunkOnly() throws IOException {
-        lastChunkKept = 0;
-        load(ReadOptions.NONE);
-        lastChunkKept = Integer.MAX_VALUE;
-        tallies.clear();
-    }
-
-    private static Event mule(String account, boolean remove) {
-        return new Event.Flagged(Name.of(account), Flag.MULE, remove);
-    }
-
-    private Event inForce(Event about) {
-        return saved.stream()
-                .filter(event -> StaleRows.subjectOf(event).equals(StaleRows.subjectOf(about)))
-                .toList()
-                .getLast();
-    }
-
-    private boolean isStale(String digest, Event row) {
-        var before = saved.stream()
-                .limit(began.get(digest))
-                .filter(event -> isOfOneThing(event, row))
-                .toList();
-        boolean wasReplaced = replaced.contains(row)
-                || (before.contains(row) && !before.getLast().equals(row));
-        return (wasReplaced || wasChangedByOthers(digest, row)) && !wasSavedSince(digest, row);
-    }
-
-    private boolean wasChangedByOthers(String digest, Event row) {
-        return began.containsKey(digest)
-                && IntStream.range(began.get(digest), saved.size())
-                        .anyMatch(i -> !digest.equals(savedBy.get(i)) && isOfOneThing(saved.get(i), row));
-    }
-
-    private boolean wasSavedSince(String digest, Event row) {
-        return saved.lastIndexOf(row) >= began.get(digest);
-    }
-
-    private static boolean isOfOneThing(Event one, Event other) {
-        return StaleRows.subjectOf(one).equals(StaleRows.subjectOf(other));
-    }
-
-    private static String row(String id, String rest) {
-        return id + ",A,B,5,2026-01-01T10:00:00Z," + rest + "\n";
-    }
-
-    /** The digest is made as both earlier releases made it. */
-    private void importedEarlier(String name, String text, String reading) throws IOException {
-        Files.writeString(dir.resolve(name), text);
-        var digest = Digests.sha256().digest(("import 1 " + reading + "\n" + text).getBytes(UTF_8));
-        chunksOf(HexFormat.of().formatHex(digest)).add(0);
-    }
-
-    private void isStored(String id, String amount) {
-        readable.put("/v1/transfers/" + id, transfer(amount));
-    }
-
-    private static String transfer(String amount) {
-        return """
-                {"payer":"A","payee":"B","amount":"%s","time":"2026-01-01T10:00:00.000000Z","payee_country":null}""".formatted(amount);
-    }
-
-    private List<String> savedIds() {
-        return saved.stream()
-                .map(event -> ((Event.History) event).transfer().id().toString())
-                .toList();
-    }
-
-    private Set<Integer> chunksOf(String digest) {
-        return chunks.computeIfAbsent(digest, _ -> ConcurrentHashMap.newKeySet());
-    }
-
-    private boolean load(ReadOptions options) throws IOException {
-        return load(options, false);
-    }
-
-    private boolean load(ReadOptions options, boolean overwrites) throws IOException {
-        var listener = new Importer.Listener() {
-            @Override
-            public void started(Path file, long bytes) {}
-
-            @Override
-            public void progress(Tally soFar, long readBytes) {}
-
-            @Override
-            public void problem(String message) {
-                problems.add(message);
-            }
-
-            @Override
-            public void finished(Path file, Tally tally) {
-                tallies.add(tally);
-            }
-        };
-        try (var client = new RingwatchClient(FakeNode.settings(node))) {
-            return new Importer(client, new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC), listener)
-                    .load(dir, options, overwrites);
-        }
-    }
-
-    private void serve(FakeNode.Seen call) {
-        var path = call.request().path();
-        var steps = path.split("/", -1);
-        if (path.equals("/v1/retention")) {
-            call.answer(200, "{\"records_forgotten_through\":" + forgottenThrough + "}");
-        } else if (!steps[2].equals("imports")) {
-            call.answer(readable.containsKey(path) ? 200 : 404, readable.getOrDefault(path, "{}"));
-        } else if (steps.length == 3 && call.body().length() == 0) {
-            call.answer(200, "{\"position\":" + saved.size() + "}");
-        } else if (steps.length == 3) {
-            call.answer(
-                    200,
-                    "{\"rows\":"
-                            + among(
-                                    call,
-                                    row -> !saved.contains(row) || !inForce(row).equals(row)) + "}");
-        } else if (steps.length == 4) {
-            call.answer(
-                    200,
-                    "{\"chunks\":" + chunksOf(steps[3])
-                            + (began.containsKey(steps[3]) ? ",\"began\":" + began.get(steps[3]) : "") + "}");
-        } else {
-            call.answer(200, serveFile(call, steps[3], steps[4]));
-        }
-    }
-
-    /** As {@link ringwatch.serve.query.Imports} has it, which the simulator tests. A position is an index among the saved. */
-    private String serveFile(FakeNode.Seen call, String digest, String step) {
-        return switch (step) {
-            case "begin" -> {
-                int position = chunksOf(digest).isEmpty()
-                        ? Integer.parseInt(call.request().getParam("position"))
-                        : 0;
-                yield "{\"began\":" + began.computeIfAbsent(digest, _ -> position) + "}";
-            }
-            case "compare" -> "{\"rows\":" + among(call, row -> isStale(digest, row)) + "}";
-            case "end" -> "{}";
-            default -> saveChunk(call, digest, Integer.parseInt(step));
-        };
-    }
-
-    private String saveChunk(FakeNode.Seen call, String digest, int number) {
-        var overtaken = among(call, row -> wasChangedByOthers(digest, row) && !wasSavedSince(digest, row));
-        if (number <= lastChunkKept && chunksOf(digest).add(number)) {
-            var rows = rowsOf(call).stream()
-                    .filter(row -> !wasChangedByOthers(digest, row))
-                    .toList();
-            IntStream.range(0, rows.size()).forEach(i -> savedBy.put(saved.size() + i, digest));
-            saved.addAll(rows);
-            afterChunk.run();
-        }
-        return "{\"conflicts\":[],\"overtaken\":" + overtaken + "}";
-    }
-
-    private static List<Integer> among(FakeNode.Seen call, Predicate<Event> test) {
-        var rows = rowsOf(call);
-        return IntStream.range(0, rows.size())
-                .filter(i -> test.test(rows.get(i)))
-                .boxed()
-                .toList();
-    }
-
-    private static List<Event> rowsOf(FakeNode.Seen call) {
-        return ImportChunk.decodeChecked(call.body().getBytes()).events();
     }
 }
