@@ -6,7 +6,9 @@ It then ended with `OutOfMemoryError` after 20 to 30 s, at each start, and had w
 **Cause.** The launcher gives a node as little as 256 MiB, but three bounds were fixed for 1 GiB and more: a checkpoint at 96 MiB of new edges, a wait at 288 MiB, and a backlog of at least 32 MiB of log.
 A node that catches up always has a full backlog, and a checkpoint queues behind it. At 11 bytes a row, that is 3 million more rows in the heap.
 
-**Fix.** All three are in proportion to a heap under 1 GiB. With 256 MiB, a real node then caught up with 4 million transfers.
+**Fix.** Under 1 GiB, all three are in proportion to the heap less 192 MiB. With 256 MiB, the backlog is 2.5 MiB.
+
+**A first fix that was too little.** They were in proportion to the whole heap. With 256 MiB a real node then caught up three times, and ran out of heap the fourth time. A node's other needs do not shrink with its heap.
 
 **A wrong guess that was a bug too.** The first run was across an upgrade, and the tester and we both blamed that. Then the control, with no upgrade, failed as well.
 But the cause that had been read from the code was there. A node took no checkpoint until its search for old names had ended, and that begins only when it has caught up. So all that it replayed stayed in the heap, whatever its size.

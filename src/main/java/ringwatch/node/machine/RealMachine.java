@@ -28,6 +28,10 @@ public final class RealMachine implements Machine, AutoCloseable {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int CORES_TO_SPARE = 4;
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    /** Set aside for what a node holds whatever its heap. Under 1 GiB, the bounds on what waits in memory follow the rest. */
+    private static final long FIXED_HEAP_BYTES = 192 << 20;
+
     private static final long FACT_BYTES = HEAP_BYTES / 4;
 
     private static final long RESERVED_FOR_FACTS_BYTES = Volume.RESERVE_BYTES / 4;
@@ -153,7 +157,8 @@ public final class RealMachine implements Machine, AutoCloseable {
     /** During an import, it carries the cluster through one writer's stall. */
     @Override
     public long maxBacklogBytes() {
-        return HEAP_BYTES / 32;
+        long spare = Math.max(0, HEAP_BYTES - FIXED_HEAP_BYTES);
+        return Math.max(1 << 20, Math.min(HEAP_BYTES / 32, spare / 26));
     }
 
     @Override
