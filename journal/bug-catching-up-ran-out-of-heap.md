@@ -3,12 +3,14 @@
 **Found by** an independent tester (a model) of the operator's tools, on five real nodes with heaps of 512 MiB. One was down while 6 million transfers were imported.
 It then ended with `OutOfMemoryError` after 20 to 30 s, at each start, and had written no checkpoint. The four that had taken the import were fine.
 
-**Cause.** The launcher gives a node as little as 256 MiB, but three bounds were fixed for 1 GiB and more: a checkpoint at 96 MiB of new edges, a wait at 288 MiB, and a backlog of at least 32 MiB of log.
+**Cause.** The launcher gave a node as little as 256 MiB, but three bounds were fixed for 1 GiB and more: a checkpoint at 96 MiB of new edges, a wait at 288 MiB, and a backlog of at least 32 MiB of log.
 A node that catches up always has a full backlog, and a checkpoint queues behind it. At 11 bytes a row, that is 3 million more rows in the heap.
 
-**Fix.** Under 1 GiB, all three are in proportion to the heap less 192 MiB. With 256 MiB, the backlog is 2.5 MiB.
+**Fix.** Under 1 GiB, all three are in proportion to the heap less 320 MiB, and the launcher gives at least 384 MiB, where the backlog is 2.9 MiB.
 
-**A first fix that was too little.** They were in proportion to the whole heap. With 256 MiB a real node then caught up three times, and ran out of heap the fourth time. A node's other needs do not shrink with its heap.
+**Two fixes that were too little.** First, they were in proportion to the whole heap. With 256 MiB a real node then caught up three times, and ran out of heap the fourth time. A node's other needs do not shrink with its heap.
+Then 192 MiB were set aside. Six of six runs passed, but the three whose collections we logged each needed full ones, and one had 255 of its 256 MiB in use. A node holds about 125 MiB before it replays anything.
+So the least heap rose too, and with it that of `SmallHeapIT`, which takes the launcher's.
 
 **A wrong guess that was a bug too.** The first run was across an upgrade, and the tester and we both blamed that. Then the control, with no upgrade, failed as well.
 But the cause that had been read from the code was there. A node took no checkpoint until its search for old names had ended, and that begins only when it has caught up. So all that it replayed stayed in the heap, whatever its size.

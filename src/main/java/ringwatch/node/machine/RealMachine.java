@@ -30,7 +30,7 @@ public final class RealMachine implements Machine, AutoCloseable {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     /** Set aside for what a node holds whatever its heap. Under 1 GiB, the bounds on what waits in memory follow the rest. */
-    private static final long FIXED_HEAP_BYTES = 192 << 20;
+    private static final long FIXED_HEAP_BYTES = 320 << 20;
 
     private static final long FACT_BYTES = HEAP_BYTES / 4;
 
@@ -158,7 +158,7 @@ public final class RealMachine implements Machine, AutoCloseable {
     @Override
     public long maxBacklogBytes() {
         long spare = Math.max(0, HEAP_BYTES - FIXED_HEAP_BYTES);
-        return Math.max(1 << 20, Math.min(HEAP_BYTES / 32, spare / 26));
+        return Math.max(1 << 20, Math.min(HEAP_BYTES / 32, spare / 22));
     }
 
     @Override

@@ -12,7 +12,7 @@ import ringwatch.base.config.ClusterFolder;
 
 /** The one place for a node's JVM flags. They depend on how many nodes share its machine. */
 public final class NodeJvm {
-    static final long MIN_HEAP_MIB = 256;
+    static final long MIN_HEAP_MIB = 384;
     private static final long MAX_HEAP_MIB = 8192;
     /** The graph lies off the heap, in mapped files, and needs most of the memory. */
     private static final int HEAP_SHARE_DIVISOR = 4;
