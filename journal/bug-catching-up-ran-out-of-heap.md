@@ -9,8 +9,8 @@ A node that catches up always has a full backlog, and a checkpoint queues behind
 **Fix.** Under 1 GiB, all three are in proportion to the heap less 320 MiB, and the launcher gives at least 384 MiB, where the backlog is 2.9 MiB.
 
 **Two fixes that were too little.** First, they were in proportion to the whole heap. With 256 MiB a real node then caught up three times, and ran out of heap the fourth time. A node's other needs do not shrink with its heap.
-Then 192 MiB were set aside. Six of six runs passed, but the three whose collections we logged each needed full ones, and one had 255 of its 256 MiB in use. A node holds about 125 MiB before it replays anything.
-So the least heap rose too, and with it that of `SmallHeapIT`, which takes the launcher's.
+Then 192 MiB were set aside. Six of six runs passed, but in the three whose collections we logged the collector ran out of room, and one had 255 of its 256 MiB in use. A node holds about 125 MiB before it replays anything.
+So the least heap rose too, and with it that of `SmallHeapIT`, which takes the launcher's. Three runs with 384 MiB had at most 296 in use after any collection, and the collector never ran out of room.
 
 **A wrong guess that was a bug too.** The first run was across an upgrade, and the tester and we both blamed that. Then the control, with no upgrade, failed as well.
 But the cause that had been read from the code was there. A node took no checkpoint until its search for old names had ended, and that begins only when it has caught up. So all that it replayed stayed in the heap, whatever its size.
