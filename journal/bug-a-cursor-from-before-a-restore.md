@@ -25,6 +25,9 @@ and the exporters' fingerprints guard them as before.
 before that restore and one with `812` from after it send the same request, and only one of them may be refused. Nor did that release note where the backup ended.
 Its next restore is guarded.
 
-**Tests.** `RestoredFeedsIT`, through two restores on real nodes, and `CursorsTest`.
+**A slip in the fix.** The refusal names the cursor from which to read on. For a feed that was empty in the backup it named `0`, which means the oldest item that is kept.
+Under a retention, a reader that took the advice would have missed forgotten items with no 410. An independent tester (a model) of this fix read that in the code. It now names `00`.
+
+**Tests.** `RestoredFeedsIT`, through two restores on real nodes, and `CursorsTest`. What no fix can reach is expected to fail in the first.
 
 **Cost.** On a restored cluster, a program that turns cursors into numbers, or gives a position as a cursor, fails until it keeps the text or adds `plain=true`.

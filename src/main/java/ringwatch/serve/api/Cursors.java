@@ -15,6 +15,9 @@ import ringwatch.base.input.BadInput;
 final class Cursors {
     private static final Pattern CURSOR = Pattern.compile("([0-9]{1,18})(-[0-9a-f]{8})?");
 
+    /** The cursor before a feed's first item. A plain 0 is where programs begin: at the oldest that is kept. */
+    static final String BEFORE_FIRST = "00";
+
     /** The numbers above {@code after} have this suffix, until the next stretch. */
     private record Stretch(long after, String suffix) {}
 
@@ -34,7 +37,7 @@ final class Cursors {
     }
 
     String text(long number) {
-        return number + suffixOf(number);
+        return number == 0 ? BEFORE_FIRST : number + suffixOf(number);
     }
 
     /** Refuses a cursor whose item this cluster does not have. */

@@ -16,9 +16,6 @@ final class Paging {
     private static final int BYTES_PER_ITEM = 128;
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
 
-    /** The {@code next} of a feed that has had no item yet. A plain 0 is where programs begin: at the oldest that is kept. */
-    private static final String BEFORE_FIRST = "00";
-
     /** Fetches one page. */
     @FunctionalInterface
     interface Feed<T> {
@@ -36,7 +33,7 @@ final class Paging {
         return call -> {
             var text = Objects.requireNonNullElse(call.query("after"), "0");
             var cursors = cursors(call);
-            long after = BEFORE_FIRST.equals(text) ? Results.BEFORE_FIRST : cursors.parse("after", text);
+            long after = Cursors.BEFORE_FIRST.equals(text) ? Results.BEFORE_FIRST : cursors.parse("after", text);
             int limit = limit(call);
             call.reserve((long) limit * BYTES_PER_ITEM);
             return call.read(
@@ -67,7 +64,7 @@ final class Paging {
         }
         return Reply.ok(json -> {
             Json.objects(json, "items", page.items(), view);
-            json.writeStringProperty("next", page.next() == 0 ? BEFORE_FIRST : cursors.text(page.next()));
+            json.writeStringProperty("next", cursors.text(page.next()));
         });
     }
 

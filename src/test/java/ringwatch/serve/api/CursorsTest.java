@@ -17,7 +17,7 @@ class CursorsTest {
         var cursors = after(AT_10, AT_20);
 
         assertThat(LongStream.of(0, 10, 11, 20, 21).mapToObj(cursors::text))
-                .containsExactly("0", "10", "11-aaaaaaaa", "20-aaaaaaaa", "21-bbbbbbbb");
+                .containsExactly("00", "10", "11-aaaaaaaa", "20-aaaaaaaa", "21-bbbbbbbb");
         assertThat(LongStream.range(0, 30)).allMatch(number -> cursors.parse("after", cursors.text(number)) == number);
     }
 
@@ -28,6 +28,13 @@ class CursorsTest {
         assertThatThrownBy(() -> cursors.parse("after", "11")).hasMessageEndingWith("cursor 10");
         assertThatThrownBy(() -> cursors.parse("after", "25")).hasMessageEndingWith("cursor 10");
         assertThatThrownBy(() -> cursors.parse("after", "21-aaaaaaaa")).hasMessageEndingWith("cursor 20-aaaaaaaa");
+    }
+
+    @Test
+    void afterABackupOfAnEmptyFeedTheCursorThatIsNamedLetsNoForgottenItemPassUnsaid() {
+        var cursors = after(new Lineage.Fork("aaaaaaaa", 0, 0, 0));
+
+        assertThatThrownBy(() -> cursors.parse("after", "3")).hasMessageEndingWith("cursor 00");
     }
 
     @Test

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.KnownBug;
+import ringwatch.base.config.Lineage;
 import ringwatch.client.Reply;
 import ringwatch.tools.cli.LocalCluster;
 import ringwatch.tools.cli.SteadyLoad;
@@ -56,6 +58,28 @@ class RestoredFeedsIT {
             assertThat(fourth.run("up", "--base-port", fourth.basePort(), "--restore", secondBackup)
                             .err())
                     .contains("The backup is damaged");
+        }
+    }
+
+    @Test
+    @KnownBug("A cluster that an earlier release restored takes a cursor from beyond its backup")
+    void aReaderIsToldAlsoWhereAnEarlierReleaseDidTheRestore() throws Exception {
+        var backup = scratch.resolve("backup");
+        Map<String, String> lost;
+        try (var first = up("first")) {
+            first.run("backup", backup).succeeded();
+            addToEveryFeed(first, "LOST");
+            lost = ends(first);
+        }
+        try (var second = up("second", "--restore", backup)) {
+            second.run("down").succeeded();
+            var folder = second.folder();
+            folder.complete(folder.config().withLineage(Lineage.NONE), false);
+            second.restart();
+            addToEveryFeed(second, "B");
+            addToEveryFeed(second, "C");
+
+            assertRefused(second, lost);
         }
     }
 
