@@ -13,6 +13,6 @@ so `/v1/me` also names the cluster, the console sends that name with every actio
 | Begin a restored cluster's positions far above the old ones | It would protect every program with no new field. But writers, notices and backups rely on positions having no gaps |
 | Reload the console when its heartbeat sees another cluster | An action can be sent before the next beat |
 
-**Tests.** `StaleViewsIT.aViewFromBeforeARestoreVouchesForNothing` and `ConsoleIT.aPageFromBeforeARestoreDoesNothing`.
+**Tests.** `StaleViewsIT.aViewFromBeforeARestoreVouchesForNothing` and `ConsoleStalePagesIT.aPageFromBeforeARestoreDoesNothing`.
 
 **Cost.** After a restore, each open tab must be reloaded once. A program that keeps a view across a restore, and does not send `cluster`, is protected only until the log has passed that view.

@@ -11,8 +11,8 @@
 
 A release also names its transfer's position, since under a retention the id on an old page may belong to another transfer.
 
-**Tests.** In `ConsoleIT`: `aTransfersOwnPageKnowsWhatColleaguesDidToItsCase`, `aCasesPageKnowsWhatColleaguesDidToItsTransfers`,
-`releasingAllNamesWhatItPaysAndEndsWithItsPage`, `aBulkActionWhoseAnswerIsLostCountsWhatItDid`, and the stall.
+**Tests.** In `ConsoleStalePagesIT`: `aTransfersOwnPageKnowsWhatColleaguesDidToItsCase`, `aCasesPageKnowsWhatColleaguesDidToItsTransfers`,
+and in `ConsoleIT`: `releasingAllNamesWhatItPaysAndEndsWithItsPage`, `aBulkActionWhoseAnswerIsLostCountsWhatItDid`, and the stall.
 
 **Cost.** The question before *Release all* reads the whole case first. A program that sends `seen` with a bulk action gets 409 in
 one more situation.

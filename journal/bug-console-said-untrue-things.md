@@ -1,6 +1,6 @@
 # The console said untrue things
 
-**Found by** an independent tester (a model) of the console, in Chromium on five real nodes. All tests are in `ConsoleIT` or `ConsoleFaultsIT`, unless another is named.
+**Found by** an independent tester (a model) of the console, in Chromium on five real nodes. All tests are in `ConsoleIT`, `ConsoleStalePagesIT` or `ConsoleFaultsIT`, unless another is named.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
@@ -30,13 +31,7 @@ class GatheredWritesTest {
     void aStreamHearsOfABrokenConnectionOnlyAFewTimesHoweverManyWritesFail() {
         try (var node = new FakeNode(call -> call.request().response().writeHead())) {
             var url = FakeNode.settings(node).nodes().getFirst();
-            var http = node.vertx
-                    .httpClientBuilder()
-                    .with(new HttpClientOptions()
-                            .setProtocolVersion(HttpVersion.HTTP_2)
-                            .setHttp2ClearTextUpgrade(false))
-                    .withConnectHandler(connection -> GatheredWrites.enable(connection.exceptionHandler(_ -> {})))
-                    .build();
+            var http = gatheringClient(node);
             var requests = Stream.generate(() -> http.request(HttpMethod.GET, url.getPort(), url.getHost(), "/v1")
                             .await())
                     .limit(200)
@@ -65,13 +60,7 @@ class GatheredWritesTest {
             throws InterruptedException {
         try (var node = new FakeNode(call -> call.answer(200, "{}"))) {
             var url = FakeNode.settings(node).nodes().getFirst();
-            var http = node.vertx
-                    .httpClientBuilder()
-                    .with(new HttpClientOptions()
-                            .setProtocolVersion(HttpVersion.HTTP_2)
-                            .setHttp2ClearTextUpgrade(false))
-                    .withConnectHandler(connection -> GatheredWrites.enable(connection.exceptionHandler(_ -> {})))
-                    .build();
+            var http = gatheringClient(node);
             var requests = Stream.generate(() -> http.request(HttpMethod.POST, url.getPort(), url.getHost(), "/v1")
                             .await()
                             .exceptionHandler(_ -> {}))
@@ -105,5 +94,15 @@ class GatheredWritesTest {
             closed.await();
             assertThat(Collections.max(depths)).isLessThan(300);
         }
+    }
+
+    private static HttpClient gatheringClient(FakeNode node) {
+        return node.vertx
+                .httpClientBuilder()
+                .with(new HttpClientOptions()
+                        .setProtocolVersion(HttpVersion.HTTP_2)
+                        .setHttp2ClearTextUpgrade(false))
+                .withConnectHandler(connection -> GatheredWrites.enable(connection.exceptionHandler(_ -> {})))
+                .build();
     }
 }
