@@ -251,7 +251,7 @@ final class Parts {
                                 leadership)),
                 lookup);
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
-        casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse), upgrade::idPrefixes);
+        casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
         queries = new Queries(
                 keys, inquiries, lookup, accounts, new ImportQueries(new RowHistory(keys, kept), inquiries));
         backtester = new Backtester(keys, stores.edges(), kept, storage.copies, inquiries, shards.background());

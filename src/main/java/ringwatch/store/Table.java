@@ -29,5 +29,7 @@ public enum Table {
     /** A position, to its change of the high-risk countries. */
     COUNTRIES,
     /** An account and the position of a transfer from it to itself, which makes no edge. */
-    SELF_PAYERS
+    SELF_PAYERS,
+    /** Keys alone, which {@link StrayIds} lays out: a digest of an id without its prefix, and its transfer's position. */
+    STRAY_IDS
 }

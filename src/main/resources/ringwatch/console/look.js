@@ -12,8 +12,8 @@ import { counted, expand, TIES } from "./web.js";
 export async function searchPage(visit) {
   const text = visit.query.get("q") ?? "";
   const answer = await call(`search?${new URLSearchParams({ q: text })}`);
-  /** @type {{ items: Thing[] }} */
-  const { items } = await answer.json();
+  /** @type {Listing<Thing>} */
+  const { items, complete } = await answer.json();
   const [first] = items;
   if (first && items.length === 1 && !visit.signal.aborted) location.replace(hrefOf(first.kind, first.id));
   const rows = table(items, { Kind: (thing) => thing.kind, Id: (thing) => link(thing.kind, thing.id) });
@@ -24,7 +24,7 @@ export async function searchPage(visit) {
   );
   return [
     heading(text, "Search"),
-    card("", first ? rows : none),
+    card("", first ? rows : none, !complete && el("p", "error", "More transfers end in this id. Give its prefix too.")),
     !first && unknownAccount(text, positionOf(answer), visit),
   ];
 }

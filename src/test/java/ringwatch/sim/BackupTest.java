@@ -36,7 +36,9 @@ class BackupTest {
 
         assertThat(facts(horizon)).isEqualTo(then);
         var now = facts(unbounded());
+        // Only an upgrade writes stray ids, and no page is served until it has.
         assertThat(Table.values())
+                .filteredOn(table -> table != Table.STRAY_IDS)
                 .allSatisfy(table -> assertThat(now.get(table))
                         .as("%s", table)
                         .hasSizeGreaterThan(then.get(table).size()));

@@ -16,6 +16,7 @@ import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.FactKey;
 import ringwatch.store.Facts;
+import ringwatch.store.StrayIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.reference.StoredEvents;
@@ -25,10 +26,6 @@ final class Findings {
     static final String FILE = "old-names";
 
     private static final int PAGE_EVENTS = 4096;
-
-    /** A bank's ids lie on all shards, and all shards' listings share one message. */
-    private static final int PREFIXES_OF_A_SHARD = 96;
-
     private static final Codec<Action> ACTION = Codec.of(Action.class);
 
     /** The format rises with each release that spells names anew, so that a node searches again. */
@@ -46,7 +43,7 @@ final class Findings {
     }
 
     /** One shard's list is whole. When it was made, the log was announced through this position. */
-    record Listing(int shard, int pages, long announcedThrough, List<IdPrefixes.Prefix> prefixes) {}
+    record Listing(int shard, int pages, long announcedThrough, boolean hasStrayIds) {}
 
     private record Index(Stage stage, List<Listing> listings) {}
 
@@ -101,7 +98,7 @@ final class Findings {
     }
 
     boolean isEmpty() {
-        return listings.values().stream().allMatch(listing -> listing.pages == 0);
+        return listings.values().stream().allMatch(listing -> listing.pages == 0 && !listing.hasStrayIds);
     }
 
     /** Where the announced position stood until the first node had upgraded. */
@@ -112,25 +109,16 @@ final class Findings {
                 .orElse(0);
     }
 
-    /** Those of the stored ids that are likeliest to be the names of banks. */
-    List<String> prefixes() {
-        var all = new IdPrefixes();
-        listings.values().forEach(listing -> listing.prefixes.forEach(all::add));
-        return all.weightiest(IdPrefixes.KEPT).stream()
-                .map(IdPrefixes.Prefix::text)
-                .toList();
-    }
-
     /** Its pages must be stored already. */
     void add(Listing listing) {
         listings.put(listing.shard, listing);
     }
 
     /** Lists one of this node's own shards. It counts once it is {@linkplain #add added}. From any thread. */
-    Listing search(Facts facts, int shard, long announcedThrough) {
+    Listing search(Facts facts, int shard, long announcedThrough, StrayIds strays) {
         var page = new ArrayList<Saved>();
-        var prefixes = new IdPrefixes();
         int[] pages = {0};
+        boolean[] hasStrayIds = {false};
         Runnable turn = () -> {
             store(shard, pages[0]++, PAGE.seal(new Page(page)));
             page.clear();
@@ -139,7 +127,7 @@ final class Findings {
             facts.scan(shard, table, FactKey.NONE, FactKey.NONE, (key, value) -> {
                 var found = eventOf(table, key, value);
                 if (found.isPresent() && found.get().event() instanceof Event.Payment payment) {
-                    prefixes.add(payment.transfer().id());
+                    hasStrayIds[0] |= strays.include(payment.transfer().id());
                 }
                 found.filter(saved -> !OldNames.respell(saved.event()).equals(saved.event()))
                         .ifPresent(page::add);
@@ -152,7 +140,7 @@ final class Findings {
         if (!page.isEmpty()) {
             turn.run();
         }
-        return new Listing(shard, pages[0], announcedThrough, prefixes.weightiest(PREFIXES_OF_A_SHARD));
+        return new Listing(shard, pages[0], announcedThrough, hasStrayIds[0]);
     }
 
     void store(int shard, int page, byte[] sealed) {
@@ -177,7 +165,7 @@ final class Findings {
 
     /** From now on this node tells others that there is nothing to respell. */
     void deletePages() {
-        listings.replaceAll((shard, listing) -> new Listing(shard, 0, listing.announcedThrough, listing.prefixes));
+        listings.replaceAll((shard, listing) -> new Listing(shard, 0, listing.announcedThrough, false));
         reach(Stage.DONE);
         disk.list().stream().filter(name -> name.startsWith(FILE + "-")).forEach(disk::delete);
     }

@@ -21,6 +21,7 @@ import ringwatch.node.upgrade.Findings.Listing;
 import ringwatch.node.upgrade.Findings.Stage;
 import ringwatch.pipeline.write.GraphWriter;
 import ringwatch.store.Disk;
+import ringwatch.store.StrayIds;
 
 /**
  * Gathers every shard's events with old names: it searches this node's own shards, and fetches the lists of the others.
@@ -110,7 +111,9 @@ final class NameSearch {
             return;
         }
         fetch = fetch != null && shards.contains(fetch.listing.shard()) ? null : fetch;
-        for (var listing : disk.readEach(shards, shard -> findings.search(stores.facts(), shard, announcedThrough))) {
+        var strays = new StrayIds(ledger.grants());
+        for (var listing :
+                disk.readEach(shards, shard -> findings.search(stores.facts(), shard, announcedThrough, strays))) {
             // A shard that moved away meanwhile was being erased.
             if (ledger.placement().shardsOf(mesh.self()).get(listing.shard())) {
                 findings.add(listing);

@@ -25,6 +25,7 @@ import ringwatch.store.FactStore;
 import ringwatch.store.FactStore.Fact;
 import ringwatch.store.Ref;
 import ringwatch.store.SelfPayers;
+import ringwatch.store.StrayIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.edges.RunEdgeStore;
@@ -33,7 +34,7 @@ import ringwatch.store.reference.ReferenceData;
 
 /**
  * Rewrites the stores of a node that is not running, as if the events that were found had always had today's names. Each
- * keeps its position. Every step can be repeated, so after a crash it all runs again.
+ * keeps its position. It also indexes the {@link StrayIds}. Every step can be repeated, so after a crash it all runs again.
  */
 public final class Respelling {
     private static final Logger LOG = LoggerFactory.getLogger(Respelling.class);
@@ -95,6 +96,7 @@ public final class Respelling {
         facts.flush();
         new MergedFlags(keys, whole::get, facts, findings.announcedThrough())
                 .keepWhatAnySpellingHad(pages, MERGED_AT_ONCE);
+        indexStrayIds();
         facts.flush();
         var edges = RunEdgeStore.open(disk, keys, checkpoint.manifest());
         whole.stream().forEach(shard -> rewriteEdges(new ShardEdit(edges, shard, ledger.announcedThrough()), shard));
@@ -104,6 +106,13 @@ public final class Respelling {
         edges.onCheckpointed();
         findings.reach(Stage.DONE);
         LOG.info("Respelt the names in {} events that an earlier release stored", events);
+    }
+
+    private void indexStrayIds() {
+        var strays = new StrayIds(ledger.grants());
+        findings.listings().stream()
+                .filter(listing -> listing.hasStrayIds() && whole.get(listing.shard()))
+                .forEach(listing -> strays.index(facts, listing.shard()));
     }
 
     private void rewriteFacts(List<Saved> page) {

@@ -1,7 +1,5 @@
 package ringwatch.node.upgrade;
 
-import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
@@ -44,7 +42,6 @@ public final class Upgrade {
     private final @Nullable Work work;
 
     private volatile boolean searching;
-    private volatile List<String> idPrefixes = List.of();
 
     public Upgrade(Node node, Function<String, Loop> loops, Mesh mesh, GraphWriter.Stores stores, Disk disk) {
         this.node = node;
@@ -54,15 +51,9 @@ public final class Upgrade {
         }
         var loop = loops.apply("upgrade");
         work = new Work(loop, new NameSearch(loop, mesh, node.ledger, stores, disk));
-        idPrefixes = work.search.findings().prefixes();
         searching = work.search.findings().stage() != Stage.DONE;
         // After a crash, a shard that was fetched from an upgraded copy would pass for one that never had old names.
         node.checkpointer.leaveOutFetchedShardsWhile(() -> searching);
-    }
-
-    /** What may be the names of banks whose tokens an earlier release revoked. Empty while that is not known. From any thread. */
-    public Optional<List<String>> idPrefixes() {
-        return searching ? Optional.empty() : Optional.of(idPrefixes);
     }
 
     /** On the front loop, once the ledger has caught up with the log. */
@@ -82,7 +73,6 @@ public final class Upgrade {
     }
 
     private void onListed(Work work, long index) {
-        idPrefixes = work.search.findings().prefixes();
         searching = false;
         if (work.search.findings().isEmpty()) {
             work.search.findings().reach(Stage.DONE);

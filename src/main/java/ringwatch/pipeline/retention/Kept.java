@@ -29,7 +29,7 @@ public final class Kept implements Facts {
     static long forgottenThrough(Table table, Cutoff cutoff) {
         return switch (table) {
             case SELF_PAYERS -> cutoff.edges();
-            case TRANSFERS, ROWS -> cutoff.records();
+            case TRANSFERS, ROWS, STRAY_IDS -> cutoff.records();
             case ROW_FEED, TIMEOUTS -> cutoff.rows();
             case ALERTS, CASE_ALERTS, CASE_FEED -> cutoff.alerts();
             case IDS, WORKLISTS, TRANSFER_ALERTS, REFERENCE, ACTIONS, COUNTRIES -> 0;

@@ -59,7 +59,7 @@ final class Sweep {
             case ALERTS ->
                 eraseResults(shard, table, alert -> AlertSink.alertIn(alert).position());
             case CASE_ALERTS -> eraseCasesAlerts(shard);
-            case SELF_PAYERS -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);
+            case SELF_PAYERS, STRAY_IDS -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);
             case WORKLISTS -> eraseEach(shard, table, key -> Indexes.listsAlertThrough(key, cutoff.alerts()));
             case REFERENCE, ACTIONS, COUNTRIES -> true;
         };

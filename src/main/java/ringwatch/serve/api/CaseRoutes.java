@@ -118,7 +118,7 @@ final class CaseRoutes {
         });
     }
 
-    private static <T> Json.Members listing(Listing<T> listing, Function<T, Json.Members> view) {
+    static <T> Json.Members listing(Listing<T> listing, Function<T, Json.Members> view) {
         return json -> {
             Json.objects(json, "items", listing.items(), view);
             json.writeBooleanProperty("complete", listing.complete());

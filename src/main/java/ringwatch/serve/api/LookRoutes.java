@@ -10,6 +10,7 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Name;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.Listing;
 import ringwatch.serve.casework.Surroundings;
 import ringwatch.serve.casework.Surroundings.Kind;
 import ringwatch.serve.casework.Surroundings.Thing;
@@ -36,16 +37,42 @@ final class LookRoutes {
 
     private CompletionStage<Reply> search(Call call) {
         var text = required(call, "q");
+        var forms = Stream.of(text, text.strip()).distinct().toList();
+        var parts = Stream.concat(
+                Stream.of(ofKnownNames(call, forms)), forms.stream().map(form -> strays(call, form)));
+        return parts.reduce((first, second) -> first.thenCombine(second, LookRoutes::joined))
+                .orElseThrow()
+                .thenApply(found -> Reply.ok(CaseRoutes.listing(found, LookRoutes::thing)));
+    }
+
+    private CompletionStage<Listing<Thing>> ofKnownNames(Call call, List<String> forms) {
         return call.read(
                         service.casework().banks(),
-                        banks -> Stream.of(text, text.strip())
+                        banks -> forms.stream()
                                 .flatMap(form -> candidates(form, banks))
                                 .distinct()
                                 .toList())
                 .thenCompose(candidates -> asStored(call, candidates))
-                .thenCompose(candidates -> call.read(
-                        service.casework().existing(candidates),
-                        found -> Reply.ok(json -> Json.objects(json, "items", found, LookRoutes::thing))));
+                .thenCompose(candidates ->
+                        call.read(service.casework().existing(candidates), found -> new Listing<>(found, true)));
+    }
+
+    private CompletionStage<Listing<Thing>> strays(Call call, String text) {
+        return call.read(
+                service.casework().strayIds(text),
+                ids -> new Listing<>(
+                        ids.items().stream()
+                                .map(id -> new Thing(Kind.TRANSFER, id))
+                                .toList(),
+                        ids.complete()));
+    }
+
+    private static Listing<Thing> joined(Listing<Thing> first, Listing<Thing> second) {
+        return new Listing<>(
+                Stream.concat(first.items().stream(), second.items().stream())
+                        .distinct()
+                        .toList(),
+                first.complete() && second.complete());
     }
 
     private CompletionStage<Reply> neighbours(Call call) {

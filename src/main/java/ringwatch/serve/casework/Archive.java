@@ -22,6 +22,7 @@ import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.pipeline.sink.UnnamedResolutions;
 import ringwatch.store.FactKey;
 import ringwatch.store.Facts;
+import ringwatch.store.StrayIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.reference.FlagState;
@@ -30,6 +31,9 @@ import ringwatch.store.reference.Span;
 
 /** Reads single things from this node's shards, and answers the questions that ask for one. Any thread may call. */
 final class Archive {
+    /** The hub's own messages can all have a transaction with the same number. */
+    private static final int STRAY_IDS_OF_A_SHARD = 16;
+
     @WireId(702)
     record HistoryOf(Action.Target target, Name subject) implements Question.Query<History> {}
 
@@ -37,6 +41,11 @@ final class Archive {
     record TransferNamed(Name id) implements Question.Query<MaybeTransfer> {}
 
     record MaybeTransfer(@Nullable TransferFile file) {}
+
+    @WireId(730)
+    record StrayIdsEndingIn(String rest) implements Question.Query<SomeIds> {}
+
+    record SomeIds(List<Name> ids, boolean complete) {}
 
     @WireId(704)
     record TransferAt(long position) implements Question.Query<TransferFile> {}
@@ -73,6 +82,10 @@ final class Archive {
             return account.mule().orNewer(account.exempt());
         });
         answers.serve(TransferAt.class, TransferFile.class, (shard, ask) -> transfer(shard, ask.position));
+        answers.serve(StrayIdsEndingIn.class, SomeIds.class, (shard, ask) -> {
+            var ids = StrayIds.endingIn(facts, shard, ask.rest, STRAY_IDS_OF_A_SHARD + 1);
+            return new SomeIds(ids.stream().limit(STRAY_IDS_OF_A_SHARD).toList(), ids.size() <= STRAY_IDS_OF_A_SHARD);
+        });
         answers.serve(TransferNamed.class, MaybeTransfer.class, (shard, ask) -> {
             var position = Transfers.positionOf(facts, shard, ask.id);
             return new MaybeTransfer(position.isEmpty() ? null : transfer(shard, position.getAsLong()));
@@ -89,6 +102,19 @@ final class Archive {
                         .map(MaybeTransfer::file)
                         .filter(Objects::nonNull)
                         .toList()));
+    }
+
+    /** The {@link StrayIds} that have this after their prefix. */
+    void askStrayIds(Reads reads, String rest, Consumer<Listing<Name>> then) {
+        reads.askEveryShard(
+                keys.shards(),
+                new StrayIdsEndingIn(rest),
+                found -> then.accept(new Listing<>(
+                        found.stream()
+                                .flatMap(some -> some.ids.stream())
+                                .sorted()
+                                .toList(),
+                        found.stream().allMatch(SomeIds::complete))));
     }
 
     void askHistories(Reads reads, Action.Target target, List<Name> subjects, Consumer<List<History>> then) {

@@ -2,11 +2,9 @@ package ringwatch.serve.casework;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
@@ -32,11 +30,8 @@ public final class Casework {
     private final Readers readers;
     private final Inquiries inquiries;
     private final Front front;
-    private final Supplier<Optional<List<String>>> oldPrefixes;
 
-    /** The prefixes of the ids that an earlier release stored are empty until the upgrade has found them. */
-    public Casework(Readers readers, Inquiries inquiries, Front front, Supplier<Optional<List<String>>> oldPrefixes) {
-        this.oldPrefixes = oldPrefixes;
+    public Casework(Readers readers, Inquiries inquiries, Front front) {
         this.readers = readers;
         this.inquiries = inquiries;
         this.front = front;
@@ -136,10 +131,6 @@ public final class Casework {
 
     /** All banks whose transfers a search must try. In this order, one whose token is revoked in between is among the former ones. */
     public CompletableFuture<Read<List<String>>> banks() {
-        var old = oldPrefixes.get();
-        if (old.isEmpty()) {
-            return CompletableFuture.completedFuture(new Read.Unavailable<>("This node is still being upgraded"));
-        }
         return next(
                 inquiries.ofLedger(Ledger::grants),
                 grants -> (_, reads, done) -> readers.archive.askHistories(
@@ -147,12 +138,15 @@ public final class Casework {
                             var present = grants.stream()
                                     .filter(grant -> grant.role() == Grant.Role.BANK)
                                     .map(Grant::name);
-                            done.accept(new Read.Found<>(
-                                    Stream.of(present, FormerBanks.namesIn(former.getFirst()), old.get().stream())
-                                            .flatMap(names -> names)
-                                            .distinct()
-                                            .toList()));
+                            done.accept(new Read.Found<>(Stream.concat(present, FormerBanks.namesIn(former.getFirst()))
+                                    .distinct()
+                                    .toList()));
                         }));
+    }
+
+    /** The transfers from before an upgrade whose ids have this after a prefix that was no bank's then. */
+    public CompletableFuture<Read<Listing<Name>>> strayIds(String rest) {
+        return inquiries.ofShards((_, reads, done) -> readers.archive.askStrayIds(reads, rest, found(done)));
     }
 
     /** Those of the candidates that exist, in the same order. */

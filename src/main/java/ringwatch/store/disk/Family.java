@@ -26,7 +26,7 @@ enum Family {
         return switch (table) {
             case IDS -> IDS;
             case TRANSFERS, ROWS, ROW_FEED, ALERTS, CASE_FEED, TRANSFER_ALERTS, TIMEOUTS, COUNTRIES -> PACKS;
-            case CASE_ALERTS, REFERENCE, ACTIONS, WORKLISTS, SELF_PAYERS -> LOOKUPS;
+            case CASE_ALERTS, REFERENCE, ACTIONS, WORKLISTS, SELF_PAYERS, STRAY_IDS -> LOOKUPS;
         };
     }
 

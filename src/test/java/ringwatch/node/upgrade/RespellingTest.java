@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,7 @@ import ringwatch.store.FactStore;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.MemoryFacts;
 import ringwatch.store.SelfPayers;
+import ringwatch.store.StrayIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.edges.RunEdgeStore;
@@ -80,7 +82,9 @@ class RespellingTest {
                             shards)
                     .writeTo(stored.disk, stored.facts);
             var findings = new Findings(stored.disk);
-            IntStream.of(shards).forEach(shard -> findings.add(findings.search(stored.facts, shard, announced)));
+            IntStream.of(shards)
+                    .forEach(shard ->
+                            findings.add(findings.search(stored.facts, shard, announced, new StrayIds(List.of()))));
             findings.reach(Findings.Stage.LISTED);
             return stored;
         }
@@ -163,6 +167,30 @@ class RespellingTest {
             node.upgrade(Long.MAX_VALUE);
 
             assertThat(node.contents()).as("after a crash at call %d", calls).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void aBankWhoseIdsAreThoseOfASmallMessageIsFoundAmongLargerOnesWhereverTheRewriteCrashes() {
+        var ids = IntStream.range(0, 512).mapToObj(n -> "MSG" + n / 2 + ":" + (n % 2 + 1));
+        var events = Stream.concat(ids, Stream.of("north:1"))
+                .<Event>map(
+                        id -> new Event.Live(new Transfer(Name.of(id), Name.of("A"), Name.of("B"), 1, 1, false, null)))
+                .toList();
+        var old = Stored.of(events);
+        assertThat(new Findings(old.disk).isEmpty()).isFalse();
+
+        boolean finished = false;
+        for (long calls = 0; !finished; calls++) {
+            var node = new Stored(old.disk.copy(), old.facts.copy());
+            finished = node.upgrade(calls);
+            node.upgrade(Long.MAX_VALUE);
+
+            assertThat(IntStream.range(0, KEYS.shards())
+                            .boxed()
+                            .flatMap(shard -> StrayIds.endingIn(node.facts, shard, "1", 1000).stream()))
+                    .hasSize(257)
+                    .contains(Name.of("north:1"));
         }
     }
 
