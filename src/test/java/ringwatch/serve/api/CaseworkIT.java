@@ -153,7 +153,7 @@ class CaseworkIT extends CaseworkStory {
         assertThat(neighbours("account", "n0").at("/groups/2/items/0/transfers").asInt())
                 .isEqualTo(41);
         assertThat(ana.get("/v1/search?q=%2B49-307").ok())
-                .isEqualTo(tree("{'items':[{'kind':'identifier','id':'phone:+49307'}]}"));
+                .isEqualTo(tree("{'items':[{'kind':'identifier','id':'phone:+49307'}],'complete':true}"));
         assertThat(neighbours("identifier", "phone:+49307")
                         .at("/groups/0/items/0/id")
                         .asString())
