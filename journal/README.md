@@ -238,6 +238,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Over a slow link the Java client took healthy nodes for frozen](bug-the-client-floods-a-slow-link.md)
 - [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
 - [A broken connection overflowed the Java client's stack](bug-the-client-overflowed-its-stack.md)
+- [After three nodes were killed, the log came back before the shards](bug-the-log-came-back-before-the-shards.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)
 - [Trails that met at one account were tried in pairs, in one step](bug-trails-joined-in-pairs.md)
 - [Payments between two accounts that often pay each other timed out other banks](bug-two-accounts-that-pay-each-other.md)

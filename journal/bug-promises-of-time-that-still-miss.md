@@ -19,7 +19,7 @@ So are [a bridged partition](bug-a-bridged-partition-timed-out.md) and most of [
 ## What did not show
 
 - **Timeouts for as long as a bridged partition lasts.** In 14 stories of five and eight nodes, with the leader, a follower or two nodes cut off, none came after the first second.
-- **Late alerts after three nodes were killed.** In six stories at 70 percent load, the last alert was read 1.9 to 3.9 s after the restart. One more story, with a quarter of the processors' speed during the start, had none late either.
+- **Late alerts after three nodes were killed.** In six stories at 70 percent load, the last alert was read 1.9 to 3.9 s after the restart. One more story, with a quarter of the processors' speed during the start, had none late either. It has since been [reproduced and mended](bug-the-log-came-back-before-the-shards.md).
 - **Refusals that never end.** At 95 percent load they ended within 5 s of the stall's end.
 
 ## Why refusals outlast a stall

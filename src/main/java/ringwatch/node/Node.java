@@ -10,6 +10,7 @@ import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.mesh.NodeStatus;
+import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.reads.FailureLog;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.ingest.Intake;
@@ -145,6 +146,8 @@ public final class Node implements Service {
         var last = status();
         if (placement().left().contains(parts.id)) {
             return last.withProblem("This node has left the cluster. Stop it");
+        } else if (last.ready() && parts.presence.awaitsShards()) {
+            return last.withProblem(Presence.AWAITS_SHARDS);
         }
         return last.ready() && !last.reachesEveryShard() && parts.presence.anyCanCheck()
                 ? last.withProblem("This node reaches no copy of some shard, while other nodes do")

@@ -1,5 +1,7 @@
 package ringwatch.cluster.mesh;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,9 @@ import ringwatch.cluster.ledger.Ledger;
  * <p>Owned by the front loop. The questions about peers may be asked from any thread.
  */
 public final class Presence {
+    /** What clients are told for as long as {@link #awaitsShards}. */
+    public static final String AWAITS_SHARDS = "No copy of some shard is in service yet";
+
     private static final long ROUTINE_NANOS = Nanos.millis(250);
     private static final long URGENT_NANOS = Nanos.millis(20);
 
@@ -63,6 +68,7 @@ public final class Presence {
     private final Leadership leadership;
     private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
     private volatile List<Member> introduced = List.of();
+    private volatile boolean awaitsShards = true;
 
     private long tickedNanos;
 
@@ -130,15 +136,29 @@ public final class Presence {
         return peers.keySet().stream().anyMatch(this::canCheck);
     }
 
-    /** Whether this node hears some copy of each, on a graph node. */
+    /** Whether this node hears some copy of each, on a graph node. One that is still loading or replaying answers nothing. */
     public boolean reachesEveryShard() {
-        int silent = 0;
-        for (var peer : peers.values()) {
-            silent += peer.silent ? 1 : 0;
+        var reached = new BitSet();
+        for (var member : members()) {
+            var peer = peer(member.id());
+            var status = peer.status;
+            if (member.holdsGraph() && !peer.silent && status != null) {
+                Arrays.stream(status.wholeShards()).forEach(reached::set);
+            }
         }
-        return silent == 0
-                || ledger.placement().copies().stream()
-                        .noneMatch(nodes -> nodes.stream().allMatch(node -> isSilent(node) || onlyKeepsLog(node)));
+        return reached.cardinality() == ledger.placement().copies().size();
+    }
+
+    /**
+     * Whether this node has been unready, and no node has reached every shard since. The log returns from an outage before the
+     * shards do, and a transfer that was saved in between would wait for its alerts for as long as they take to load.
+     */
+    public boolean awaitsShards() {
+        return awaitsShards;
+    }
+
+    private boolean anyReachesEveryShard() {
+        return statuses().anyMatch(status -> !isSilent(status.id()) && status.reachesEveryShard());
     }
 
     /** It is up, and its writer kept pace when it last spoke. */
@@ -224,6 +244,9 @@ public final class Presence {
         peer.heardNanos = loop.nowNanos();
         peer.unanswered = false;
         peer.silent = false;
+        if (status.id() == mesh.self() && (awaitsShards || !status.ready())) {
+            awaitsShards = !anyReachesEveryShard();
+        }
         leadership.hear(status.id(), status.term(), status.leader());
     }
 

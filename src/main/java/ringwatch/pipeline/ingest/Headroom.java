@@ -166,6 +166,8 @@ public final class Headroom {
             return HEAP_FULL;
         } else if (!own.ready()) {
             return own.problem();
+        } else if (presence.awaitsShards()) {
+            return Presence.AWAITS_SHARDS;
         }
         boolean isBehind = ledger.announcedThrough() < saved.at(nowNanos - Congestion.STALL_NANOS);
         return shortage(own, cause -> !cause.isEmpty()).orElse(isBehind ? "Every copy of some shard is behind" : null);
