@@ -165,7 +165,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A hub's older sketch replaced a newer one, and `near_mule` was missed](bug-an-older-sketch-replaced-a-newer.md)
 - [An outage in which the log kept its leader counted as age](bug-an-outage-counted-as-age.md)
 - [An upgrade forgot that a node had been declared lost](bug-an-upgrade-forgot-a-lost-node.md)
-- [An upgrade to HTTP/2 that expects `100 Continue` hangs (open)](bug-an-upgrade-that-expects-to-continue.md)
+- [An upgrade to HTTP/2 with a body hung](bug-an-upgrade-that-expects-to-continue.md)
 - [After the upgrade, `audit` called a sound cluster broken](bug-audit-after-an-upgrade.md)
 - [One line with the payee `N/A` timed out the good lines of its request](bug-bad-line-timed-out-its-neighbours.md)
 - [One bank's malformed lines stalled a node's other banks](bug-bad-lines-stall-other-banks.md)

@@ -46,11 +46,11 @@ The first queue took its clock from the finish of the last reply. On real nodes 
 
 **Cost.** One HTTP thread answers about 2,000 health checks a second, and serves the whole console about ten times a second. A bank that went on sending with a revoked token, on 600 connections, slowed `/metrics` from 0.05 s to 2 s and `/readyz` to 0.19 s, in one run.
 
-## Nor are their handshakes (open)
+## Nor were their handshakes
 
 **Found by** an independent tester (a model) of the fix above, in the code. A developer (a model) measured it on five real nodes, with 500 connections that each sent a TLS hello, hung up and dialled again.
 
-**Cause.** Every accepted connection goes at once to the thread that serves the banks. A flood of the two ports between nodes took up to 0.9 cores too, and hardly slowed the bank.
+**Cause.** Every accepted connection went at once to the thread that serves the banks. A flood of the two ports between nodes took up to 0.9 cores too, and hardly slowed the bank.
 
 **Tried, and taken out.** `Doorway` let in 2,000 strangers a second on each port. The others waited unread, their addresses took turns, and the address with most waiting lost its oldest first. That eased the slowdown:
 
@@ -74,13 +74,24 @@ But another independent tester (a model) connected and hung up 6,000 times a sec
 A connection used up the pace even if it was long closed, or had no handshake to make. And against a flood from many addresses, the one with most waiting was the bank's. We had foreseen only the first row.
 Being kept out is worse than being slowed. Pacing in the kernel's backlog would keep banks out too.
 
-| Worth trying | What it leaves |
-| --- | --- |
-| Charge only when a hello is read, and have no pace without TLS | A flood that sends hellos still uses it up |
-| Let addresses that have lately shown a token pass | Health checkers have none, and behind a proxy the flood passes too |
-| Take turns by /24 and /64 | A flood from many networks, or through the banks' proxy |
-| Do handshakes on threads of their own, with no pace | They still take cores |
+**Fix.** `Handshakes` takes each accepted connection to threads of its own, with no pace. Only when its first bytes are decrypted does the connection move to a thread that serves requests.
+Vert.x then takes it for a plain connection, and tells HTTP's version from those bytes.
 
-**Test.** `DoorwayTest.aFloodOfStrangersDoesNotAllReachTheBanksThreadAtOnce` is expected to fail. It shows the cause and measures no time, so a cure that acts after `Doorway` needs another. Any cure must also pass the second table's floods.
+Netty's executor for a handshake's delegated tasks is one switch in Vert.x, so we measured that too. It moves only a fifth of the work. The same flood, twice each, on five nodes that shared six cores of a busy machine:
 
-**Not covered.** Accepting and closing a connection, and reading a request that is then cancelled, take unpaced time too. A caller that holds a good token can fill the limit on connections.
+| | Before | Delegated tasks | Threads of their own |
+| --- | --- | --- | --- |
+| Handshakes a second | 9,000 and 8,000 | 6,000 and 6,100 | 7,100 and 7,600 |
+| Cores that the banks' thread took | 0.91 and 0.83 | 0.57 and 0.54 | 0.05 and 0.05 |
+| A bank's median without the flood | 41 and 41 ms | 53 and 49 ms | 42 and 48 ms |
+| With it | 78 and 83 ms | 98 and 113 ms | 50 and 53 ms |
+| A transfer on a new connection, with it | 209 and 219 ms | 216 and 220 ms | 261 and 264 ms |
+
+Under 6,000 connections a second that sent nothing, from the bank's address and from 60,000 others, none of 155 new connections was cut off.
+
+**Tests.** `HandshakesTest.handshakesTakeNoTurnOfTheThreadThatServesABank` holds that thread and makes 16 handshakes meanwhile. It replaces a test of `Doorway` that asked for a pace.
+The others there cover hang-ups during the move, silence after the handshake, and an upgrade.
+
+**Cost.** Up to four more threads, and one move for each connection. A flood still takes their cores, and a new connection waits behind it: nothing in a hello tells a bank from a stranger.
+
+**Not covered.** Closing a connection that has sent some bytes, or any without TLS, and reading a request that is then cancelled, take unpaced time too. A caller that holds a good token can fill the limit on connections.

@@ -41,7 +41,14 @@ public final class Doorway extends ChannelInboundHandlerAdapter {
 
     /** Closes at once. A close through the pipeline may first wait until all is written, which a stuck reader never allows. */
     public static void drop(Channel channel) {
-        channel.eventLoop().execute(() -> channel.unsafe().close(channel.voidPromise()));
+        channel.eventLoop().execute(() -> {
+            if (channel.eventLoop().inEventLoop()) {
+                channel.unsafe().close(channel.voidPromise());
+            } else {
+                // It has moved to another thread meanwhile.
+                drop(channel);
+            }
+        });
     }
 
     /** Its caller has shown who it is. */

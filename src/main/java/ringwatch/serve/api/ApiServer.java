@@ -7,8 +7,6 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -42,14 +40,16 @@ public final class ApiServer implements AutoCloseable {
     private static final int REQUEST_LINE_CHARS = 8192;
 
     private final Doorway doorway;
+    private final Optional<Handshakes> handshakes;
     private final Vertx vertx;
     private final Workers workers = new Workers(WORKERS);
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
-    private ApiServer(Limits limits) {
+    private ApiServer(Optional<Credentials> tls, Limits limits) {
+        handshakes = tls.map(credentials -> new Handshakes(credentials, EVENT_LOOPS, limits.idle()));
         doorway = new Doorway(limits.connections(), limits.strangers());
         vertx = Vertx.builder()
-                .withTransport(GuardedTransport.of(doorway))
+                .withTransport(GuardedTransport.of(doorway, handshakes))
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(EVENT_LOOPS)
                         .setFileSystemOptions(new FileSystemOptions()
@@ -74,7 +74,7 @@ public final class ApiServer implements AutoCloseable {
         var options = options(self, tls, limits);
         var routes = routes(config, service, metrics);
         var budget = new Budget(limits.memoryBytes());
-        var server = new ApiServer(limits);
+        var server = new ApiServer(tls, limits);
         var shared = new Listener.Shared(
                 routes,
                 new Authenticator(service),
@@ -130,6 +130,7 @@ public final class ApiServer implements AutoCloseable {
     @Override
     public void close() {
         doorway.close();
+        handshakes.ifPresent(Handshakes::close);
         vertx.close().toCompletionStage().toCompletableFuture().join();
         workers.close();
     }
@@ -167,12 +168,6 @@ public final class ApiServer implements AutoCloseable {
         options.getInitialSettings()
                 .setMaxConcurrentStreams(STREAMS_PER_CONNECTION)
                 .setMaxHeaderListSize(2L * REQUEST_LINE_CHARS);
-        tls.ifPresent(credentials -> options.setSsl(true)
-                .setSslEngineOptions(new OpenSSLEngineOptions())
-                .setUseAlpn(true)
-                .setKeyCertOptions(new PemKeyCertOptions()
-                        .setCertPath(credentials.certificate().toString())
-                        .setKeyPath(credentials.key().toString())));
         return options;
     }
 

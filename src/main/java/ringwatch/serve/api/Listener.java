@@ -126,7 +126,7 @@ final class Listener extends VerticleBase implements Executor {
                 .onComplete(_ -> request.connection().close());
     }
 
-    private static void onBrokenConnection(Throwable cause) {
+    static void onBrokenConnection(Throwable cause) {
         LOG.debug("A client's connection broke", cause);
     }
 }

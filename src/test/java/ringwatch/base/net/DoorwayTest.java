@@ -1,6 +1,5 @@
 package ringwatch.base.net;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.netty.channel.Channel;
@@ -8,9 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 
 class DoorwayTest {
     private final Doorway doorway = new Doorway(1, 1);
@@ -35,16 +32,5 @@ class DoorwayTest {
         portWithNoLoopYet.writeInbound(new NioSocketChannel());
 
         assertThatNoException().isThrownBy(() -> portWithNoLoopYet.writeInbound(new NioSocketChannel()));
-    }
-
-    @Test
-    @KnownBug("A flood of handshakes slows the thread that serves the banks")
-    void aFloodOfStrangersDoesNotAllReachTheBanksThreadAtOnce() {
-        int flood = 10_000;
-        var port = new EmbeddedChannel(new Doorway(flood, flood));
-
-        port.writeInbound(Stream.generate(EmbeddedChannel::new).limit(flood).toArray());
-
-        assertThat(port.inboundMessages().size()).isLessThan(flood);
     }
 }

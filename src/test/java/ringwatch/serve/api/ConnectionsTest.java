@@ -28,7 +28,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import ringwatch.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Alert;
@@ -49,11 +50,13 @@ class ConnectionsTest {
     private static final int BURST = 2000;
     private static final Duration LONG = Duration.ofMinutes(1);
 
+    static final String UPGRADE = "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n";
+
     private static Served served(long memoryBytes, int connections, Duration patience) {
         return new Served(new FakeService(), Optional.empty(), new Limits(memoryBytes, connections, patience, LONG));
     }
 
-    private static ClusterFolder withTls(Path dir) {
+    static ClusterFolder withTls(Path dir) {
         var folder = new ClusterFolder(dir);
         folder.create(new Blueprint(
                 Blueprint.loopbackHosts(5), 1, true, false, Blueprint.DEFAULT_CURRENCY, ZoneOffset.UTC, LONG));
@@ -172,15 +175,27 @@ class ConnectionsTest {
     }
 
     @Test
-    @KnownBug("Without TLS, a request that asks for both an upgrade to HTTP/2 and 100-continue fails")
     void saysContinueBeforeItUpgrades() throws IOException {
-        var upgrade = "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n";
         try (var served = new Served();
                 var socket = Served.open(
                         served.admin,
                         "POST /v1/transfers",
-                        upgrade + "Content-Length: 2\r\nExpect: 100-continue\r\n\r\n")) {
+                        UPGRADE + "Content-Length: 2\r\nExpect: 100-continue\r\n\r\n")) {
             assertThat(Served.replies(socket).readLine()).contains("100");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Content-Length: 2, 200 OK",
+        "Transfer-Encoding: chunked, 200 OK",
+        "Content-Length: 0, 101 Switching Protocols"
+    })
+    void upgradesOnlyARequestWithoutABody(String framing, String status) throws IOException {
+        var body = framing.endsWith("chunked") ? "0\r\n\r\n" : framing.endsWith("2") ? "{}" : "";
+        try (var served = new Served();
+                var socket = Served.open(served.admin, "GET /v1/me", UPGRADE + framing + "\r\n\r\n" + body)) {
+            assertThat(Served.replies(socket).readLine()).isEqualTo("HTTP/1.1 " + status);
         }
     }
 
@@ -252,7 +267,7 @@ class ConnectionsTest {
         }
     }
 
-    private static SSLContext trusting(Path authority) throws Exception {
+    static SSLContext trusting(Path authority) throws Exception {
         var store = KeyStore.getInstance(KeyStore.getDefaultType());
         store.load(null, null);
         store.setCertificateEntry(

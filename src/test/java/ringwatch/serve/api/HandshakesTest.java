@@ -1,0 +1,130 @@
+package ringwatch.serve.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static ringwatch.serve.api.Caller.transfer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
+
+/** Connections with TLS, up to their first request. */
+class HandshakesTest {
+    private static final int PATIENCE_MILLIS = 20_000;
+
+    private ClusterFolder folder;
+    private SSLSocketFactory sockets;
+
+    @BeforeEach
+    void createCredentials(@TempDir Path dir) throws Exception {
+        folder = ConnectionsTest.withTls(dir);
+        sockets = ConnectionsTest.trusting(folder.authority().orElseThrow()).getSocketFactory();
+    }
+
+    /** Connections go round the threads that serve requests, so some of these would meet the one that is held. */
+    @ParameterizedTest
+    @ValueSource(strings = {"TLSv1.3", "TLSv1.2"})
+    void handshakesTakeNoTurnOfTheThreadThatServesABank(String protocol) throws IOException {
+        var node = new HeldThread();
+        try (var served = new Served(node, folder.credentials(0), Limits.DEFAULT);
+                var bank = connect(served)) {
+            var body = transfer("T");
+            send(served, bank, "POST /v1/transfers", "Content-Length: " + body.length() + "\r\n\r\n" + body);
+            Served.await(node.holder::isDone);
+            try {
+                assertThat(node.holder.join()).contains("eventloop");
+                for (int stranger = 0; stranger < 16; stranger++) {
+                    try (var socket = connect(served)) {
+                        socket.setEnabledProtocols(new String[] {protocol});
+                        assertThatNoException().isThrownBy(socket::startHandshake);
+                    }
+                }
+            } finally {
+                node.released.complete(null);
+            }
+            assertThat(Served.replies(bank).readLine()).contains("200");
+        }
+    }
+
+    @Test
+    void callersThatHangUpWhileTheyChangeThreadsKeepNoPlace() throws IOException {
+        var limits = new Limits(64 << 20, 4, Duration.ofMinutes(1), Duration.ofMinutes(1));
+        try (var served = new Served(new FakeService(), folder.credentials(0), limits)) {
+            for (int caller = 0; caller < 100; caller++) {
+                try (var socket = connect(served)) {
+                    send(served, socket, "GET /v1/me", "\r\n");
+                } catch (IOException _) {
+                    // Its forerunners still had all the places.
+                }
+            }
+            Served.await(() -> isAnswered(served));
+        }
+    }
+
+    @Test
+    void aCallerThatSendsNothingAfterItsHandshakeIsIdle() throws IOException {
+        var limits = new Limits(64 << 20, 100, Duration.ofMinutes(1), Duration.ofSeconds(3));
+        try (var served = new Served(new FakeService(), folder.credentials(0), limits);
+                var socket = connect(served)) {
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void theUpgradeOfPlainConnectionsIsIgnored() throws IOException {
+        try (var served = new Served(new FakeService(), folder.credentials(0), Limits.DEFAULT);
+                var socket = connect(served)) {
+            send(served, socket, "GET /v1/me", ConnectionsTest.UPGRADE + "\r\n");
+            assertThat(Served.replies(socket).readLine()).isEqualTo("HTTP/1.1 200 OK");
+        }
+    }
+
+    private boolean isAnswered(Served served) {
+        try (var socket = connect(served)) {
+            send(served, socket, "GET /v1/me", "\r\n");
+            return "HTTP/1.1 200 OK".equals(Served.replies(socket).readLine());
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private SSLSocket connect(Served served) throws IOException {
+        var node = served.admin.node();
+        var socket = (SSLSocket) sockets.createSocket(node.getHost(), node.getPort());
+        socket.setSoTimeout(PATIENCE_MILLIS);
+        socket.setTcpNoDelay(true);
+        return socket;
+    }
+
+    private static void send(Served served, SSLSocket socket, String requestLine, String rest) throws IOException {
+        var head = requestLine + " HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer " + served.admin.token() + "\r\n";
+        socket.getOutputStream().write((head + rest).getBytes(UTF_8));
+    }
+
+    /** A node that keeps the thread which brings it a transfer. */
+    private static final class HeldThread extends FakeService {
+        final CompletableFuture<String> holder = new CompletableFuture<>();
+        final CompletableFuture<Void> released = new CompletableFuture<>();
+
+        @Override
+        public synchronized CompletableFuture<List<Outcome>> submit(
+                String sender, List<Transfer> transfers, long nanos) {
+            holder.complete(Thread.currentThread().getName());
+            released.join();
+            return super.submit(sender, transfers, nanos);
+        }
+    }
+}
