@@ -23,7 +23,7 @@ We first took the second index for too much machinery. Forgetting, fetching and 
 **Tests.** `StrayIdsTest`; `RespellingTest.aBankWhoseIdsAreThoseOfASmallMessageIsFoundAmongLargerOnesWhereverTheRewriteCrashes`, which has the ids that the tally failed on;
 and `OldNamesIT.searchFindsTheTransferOfABankThatTheSecondReleaseRevoked`, on a backup that `fd837d6` wrote. `BackupTest` leaves the new table out of those that its story must fill, since the simulator has no upgrade.
 
-On five real nodes, `fd837d6` stored 27,200 of the hub's own ids with 9,200 prefixes, and two of a bank that it then revoked. Search found both after the upgrade, with two nodes emptied, with two others killed, and after a restore.
+On five real nodes, `fd837d6` stored 27,200 of the hub's own ids with 9,200 prefixes, and two of a bank that it then revoked. Search found both after the upgrade, with two nodes emptied, with two others killed, and after a restore, and neither once a retention had forgotten them.
 
 **Cost.** A cluster with such ids reads those shards' transfers a second time at the upgrade and at a restore, and its nodes start again once. Each id takes a key of 24 bytes. Every search asks each shard one more question: 37 to 70 ms on those nodes, against 28 to 37 under `fd837d6`.
 The facts and backups have one more table.
