@@ -208,6 +208,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [In a stall, the resend of a transfer that 0.1.0 saved got 400](bug-old-resend-called-invalid.md)
 - [One clock that was ahead for a moment moved all later stamps](bug-one-clock-moved-all-stamps.md)
 - [One payment to a cleared mule stopped other banks for over a minute](bug-one-far-end-was-judged-for-each-edge.md)
+- [One node stayed open in an overload, and let in what the others refused](bug-one-node-stayed-open-in-an-overload.md)
 - [One `reopen` that reached two nodes at once counted twice](bug-one-reopen-counted-twice.md)
 - [Equal payments under one `TxId` all got `ACCP`, and a lone resend got `RJCT`](bug-one-txid-in-a-message.md)
 - [Only the edges' volume was watched, so a damaged node never healed](bug-only-the-edges-volume-was-watched.md)

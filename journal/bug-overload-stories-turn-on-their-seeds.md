@@ -29,4 +29,27 @@ Copies must store the same facts, so one could hold only the timeouts of one ent
 
 The first fails on about half of all seeds, so any change of timing may well fail it on the committed one.
 
+## Two of these lie mostly in the stories
+
+**The real store hardly has the first cause.** It appends a fact to a buffer, and another thread stores many under one key. The simulator charges the writer the same for every fact, so a timeout costs it a fifth more.
+`LiveFactBenchmark`, without alerts, on 3.6 million transfers, in three pairs of runs:
+
+| For each transfer | None times out | All do |
+| --- | ---: | ---: |
+| The writing thread, µs | 3.26, 3.32, 3.52 | 3.28, 3.49, 3.55 |
+| RocksDB's threads and the sorting one, µs | 2.44 to 2.59 | 2.40 to 2.53 |
+| Bytes | 99.9 | 106.0 |
+
+That is 1 to 6 percent, before the writer's work on edges. With the fact priced at a third, a half or two thirds of another, the twelve seeds all pass. `refusalsEndWithinTwoSeconds…` still fails at each price.
+
+| Cure in the product | Why it was not built |
+| --- | --- |
+| Store a timeout's row in the index in place of the feed, or one mark for a block of rows | After an upgrade, copies replay from different checkpoints, and would hold different facts. A rebuild that takes pages from two could lose a row, or an item of the queue |
+| Write the index on another thread | The real store does. It would change only what the simulator sees |
+
+**The creeping load with slow checks** failed on 5 of 12 further seeds, with 0.11 to 0.22 percent timeouts. Since checks begin by deadline, that cluster decides about 3,150 a second, and the story still takes 2,800 for its capacity.
+So in the traced run refusals began at 4.2 s, and the timeouts that begin them fell into the span from 4 s on, which is meant to come after. Scaled to 3,150, it passed on all 13 seeds.
+
+**The load a fifth above the capacity** had [one more cause](bug-one-node-stayed-open-in-an-overload.md), which is mended.
+
 **Test.** `TimePromisesTest.aStallOfASecondIsOverInFiveOnEverySeed` is the first on twelve seeds, marked as expected to fail. The second and third have none of their own.

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,6 +52,29 @@ class OverloadAtItsEdgesTest {
         cluster.healAndCheck();
         assertThat(banks.between(7, 12).inTime()).isGreaterThan(5L * bottleneck.percent(87));
         assertThat(banks.between(7, 12).timeoutShare()).isLessThan(0.001);
+    }
+
+    /** As when a balancer takes a node back. With so slight an excess, its share of the requests is no surge. */
+    @Test
+    void aNodeThatWasSentNothingDuringAnOverloadDoesNotLetInWhatTheOthersRefuse() {
+        long timeouts = 0;
+        long inTime = 0;
+        for (int seed = 1; seed <= 6; seed++) {
+            var cluster = Bottleneck.WRITERS.cluster(seed);
+            var banks = new Banks(cluster);
+            banks.linesPerRequest = 20;
+            banks.nodes = cluster.hosts.subList(0, 4);
+            banks.send(Bottleneck.WRITERS.percent(70), ofSeconds(2));
+            banks.send(Bottleneck.WRITERS.percent(115), ofSeconds(5));
+
+            banks.nodes = cluster.hosts;
+            banks.send(Bottleneck.WRITERS.percent(115), ofSeconds(2));
+
+            cluster.healAndCheck();
+            timeouts += banks.between(7, 9).timeouts();
+            inTime += banks.between(7, 9).inTime();
+        }
+        assertThat(timeouts).isLessThan(inTime / 100);
     }
 
     @ParameterizedTest

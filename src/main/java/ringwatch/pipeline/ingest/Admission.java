@@ -74,6 +74,12 @@ public final class Admission {
     /** Some request has been refused in this period. */
     private volatile boolean refused;
 
+    /** The window has refused one in this period. */
+    private volatile boolean windowRefused;
+
+    /** Some node has reported that in this period. */
+    private boolean someWindowRefused;
+
     /** This node has heard of no transfer that was decided in time. */
     private volatile boolean isUntried = true;
 
@@ -121,7 +127,7 @@ public final class Admission {
         }
         boolean fits = (all == 0 ? 0 : all + transfers / 2) < sender.windowPart * limit;
         if (!fits) {
-            onRefused();
+            onWindowRefused();
         }
         return fits;
     }
@@ -130,9 +136,16 @@ public final class Admission {
     int roomFor(Sender sender, int transfers) {
         int lines = isRationing(sender) ? Math.clamp(limit, 1, transfers) : transfers;
         if (lines < transfers) {
-            onRefused();
+            onWindowRefused();
         }
         return hasRoomFor(sender, lines) ? lines : 0;
+    }
+
+    private void onWindowRefused() {
+        onRefused();
+        if (!windowRefused) {
+            windowRefused = true;
+        }
     }
 
     private void onRefused() {
@@ -296,6 +309,8 @@ public final class Admission {
         bound = (int) Math.min(MAX_UNDER_WAY, LEAST_BOUND + PERIODS_IN_BOUND * mostInTime);
         inTime = 0;
         refused = false;
+        windowRefused = false;
+        someWindowRefused = false;
     }
 
     private boolean isOverload(long nowNanos) {
@@ -303,7 +318,13 @@ public final class Admission {
         boolean isSevere = delay.isLong() && (congestion.isBackedUp() || delay.harm() >= SEVERE_HARM);
         return (isSevere && (isSurge(nowNanos) || shares.isGivingDear()))
                 || (delay.isLong() && congestion.stands())
-                || (refused && congestion.isBackedUp());
+                || (refused && congestion.isBackedUp())
+                || isOverloadElsewhere();
+    }
+
+    /** Other windows keep the queues too short for this node to find the overload. Left open, it would take all that they refuse. */
+    private boolean isOverloadElsewhere() {
+        return someWindowRefused && delay.isLong();
     }
 
     private void steer(long nowNanos) {
@@ -314,7 +335,7 @@ public final class Admission {
             window.growTo(leastWindow());
         }
         shares.divide(nowNanos);
-        rationsUntilNanos = refused ? nowNanos + CALM_NANOS : rationsUntilNanos;
+        rationsUntilNanos = refused || isOverloadElsewhere() ? nowNanos + CALM_NANOS : rationsUntilNanos;
         limit = rationsUntilNanos - nowNanos > 0 ? room() : OPEN;
     }
 
@@ -328,7 +349,8 @@ public final class Admission {
     }
 
     private void report(long nowNanos) {
-        var load = new Load(delay.own(), answers.summary(), inTime, squares.getAndSet(0), shares.takeDemands());
+        var load = new Load(
+                delay.own(), answers.summary(), inTime, squares.getAndSet(0), shares.takeDemands(), windowRefused);
         lastOffered = load.offered();
         hear(self, load, nowNanos);
         if (reportsUntilNanos - nowNanos > 0) {
@@ -340,6 +362,7 @@ public final class Admission {
         delay.hear(from, load);
         shares.hear(load);
         congestion.hear(load);
+        someWindowRefused |= load.windowRefused();
         if (isUntried && load.inTime() > 0) {
             isUntried = false;
         }

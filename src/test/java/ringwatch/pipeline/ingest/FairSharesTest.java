@@ -34,7 +34,7 @@ class FairSharesTest {
         for (int i = 0; i < count; i++) {
             nowNanos += Admission.PERIOD_NANOS;
             var demands = List.of(new Load.Demand("calm", 15, 15), costly);
-            shares.hear(new Load(QueueDelay.Waits.NONE, new AnswerTimes().summary(), 15, 0, demands));
+            shares.hear(new Load(QueueDelay.Waits.NONE, new AnswerTimes().summary(), 15, 0, demands, false));
             shares.findDear(Map.of("costly", hardSearches), isRationing, nowNanos);
             shares.fade(Admission.PERIOD_NANOS, isRationing);
             shares.divide(nowNanos);

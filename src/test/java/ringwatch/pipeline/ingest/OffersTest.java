@@ -42,7 +42,7 @@ class OffersTest {
         for (int i = 0; i < count; i++) {
             nowNanos += Admission.PERIOD_NANOS;
             var demands = List.of(new Load.Demand("bank", each, each));
-            offers.hear(new Load(QueueDelay.Waits.NONE, new AnswerTimes().summary(), each, each, demands));
+            offers.hear(new Load(QueueDelay.Waits.NONE, new AnswerTimes().summary(), each, each, demands, false));
             offers.endPeriod(nowNanos);
         }
     }
