@@ -26,14 +26,6 @@ import ringwatch.serve.query.Read;
 final class Exchange {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
-    /** Roughly what the objects of a request, and of each piece of its body, take. */
-    private static final int REQUEST_BYTES = 4096;
-
-    private static final int PIECE_BYTES = 128;
-
-    /** So much of the headers is part of {@link #REQUEST_BYTES}. Each takes as much as a piece, beside its text. */
-    private static final int USUAL_HEADER_BYTES = 2048;
-
     /** All who need no token share one worker's queue. No token has this name. */
     private static final String ANYONE = ":anyone";
 
@@ -47,9 +39,7 @@ final class Exchange {
     private final Listener.Shared shared;
     private final HttpServerRequest request;
     private final Body body;
-    private final long requestBytes;
-    private Budget.Lease memory;
-    private boolean hasShare;
+    private final RequestMemory memory;
     private Stage stage = Stage.READING;
     private long stageBeganNanos = System.nanoTime();
     private String routeName = "none";
@@ -68,8 +58,7 @@ final class Exchange {
         this.shared = shared;
         this.request = request;
         this.body = new Body(BodyType.of(request.getHeader(HttpHeaders.CONTENT_TYPE)));
-        this.requestBytes = bytesOf(request);
-        this.memory = shared.budget().lease("", Budget.Lane.READS);
+        this.memory = new RequestMemory(shared.budget(), request);
     }
 
     void begin() {
@@ -102,7 +91,7 @@ final class Exchange {
     /** None of these calls takes a body, and each either answers at once or goes to the workers itself. */
     private void handleForAnyone(Routes.Route route) {
         enter(Stage.HANDLING);
-        listener.overflow.hold(this, requestBytes);
+        listener.overflow.hold(this, memory.requestBytes);
         var workers = shared.workers().of(ANYONE);
         try {
             route.handler()
@@ -112,7 +101,7 @@ final class Exchange {
                             null,
                             body,
                             stageBeganNanos,
-                            memory,
+                            memory.lease(),
                             workers,
                             workers,
                             this::isWaiting,
@@ -126,7 +115,7 @@ final class Exchange {
 
     /** Scrapes and health checks are never refused. */
     private Reply rationed(Reply reply) {
-        boolean isFile = reply.body().length > REQUEST_BYTES && !routeName.equals(NodeRoutes.METRICS);
+        boolean isFile = reply.body().length > RequestMemory.REQUEST_BYTES && !routeName.equals(NodeRoutes.METRICS);
         return isFile && !Strangers.mayFetch(channel(), reply.body().length)
                 ? Problem.unavailable("this connection has fetched too many files")
                         .reply()
@@ -142,9 +131,9 @@ final class Exchange {
             admit(route, grant);
             return;
         }
-        // The body is read meanwhile, at the cost of all unknown tokens. Paused, it would queue where nothing counts
-        // it.
-        claim(requestBytes);
+        // The body is read meanwhile, at the cost of all unknown tokens.
+        // Paused, it would queue where nothing counts it.
+        claim(memory.requestBytes);
         request.handler(this::onPiece);
         request.endHandler(_ -> endedUnidentified = true);
         var _ = shared.authenticator()
@@ -172,11 +161,7 @@ final class Exchange {
         body.type().checkSize(length);
         boolean small = declared == null ? body.type() == BodyType.JSON : length <= Body.SMALL_BYTES;
         var lane = isRead() ? Budget.Lane.READS : small ? Budget.Lane.SMALL_WRITES : Budget.Lane.LARGE_WRITES;
-        long bytes = Math.max(requestBytes, memory.bytes());
-        memory.resize(0);
-        memory = shared.budget().lease(grant.name(), lane);
-        hasShare = true;
-        claim(bytes);
+        requireRoom(memory.tryMoveTo(grant.name(), lane));
         if (endedUnidentified) {
             handle(route, grant);
             return;
@@ -191,7 +176,7 @@ final class Exchange {
 
     private void onPiece(Buffer piece) {
         whileReading(() -> {
-            claim(PIECE_BYTES + (long) piece.length());
+            claim(RequestMemory.bytesOf(piece));
             body.add(piece);
         });
     }
@@ -230,7 +215,7 @@ final class Exchange {
                 grant,
                 body,
                 stageBeganNanos,
-                memory,
+                memory.lease(),
                 isLight ? listener : workers,
                 workers,
                 this::isWaiting,
@@ -249,8 +234,8 @@ final class Exchange {
             } else if (isRead()) {
                 // The query brought this node up to date, so a revocation that it had missed shows now.
                 checkNotRevoked();
-                memory.resize(0);
-                claim(requestBytes + (reply == null ? 0 : reply.body().length));
+                memory.release();
+                claim(memory.requestBytes + (reply == null ? 0 : reply.body().length));
             }
             send(reply != null ? reply : replyTo(failure));
         } catch (Problem e) {
@@ -262,7 +247,7 @@ final class Exchange {
         shared.metrics().onReply(routeName, reply.status(), stage == Stage.HANDLING, stageBeganNanos);
         enter(Stage.REPLYING);
         body.discard();
-        holdUntilSent(requestBytes + reply.body().length);
+        holdUntilSent(memory.requestBytes + reply.body().length);
         // A proxy's connection may carry banks' bodies too, which a pause would hold up.
         boolean isKnown = shared.doorway().knows(channel());
         if (!request.isEnded()) {
@@ -272,13 +257,13 @@ final class Exchange {
         if (trustedTokenHash != null || (isKnown && reply.status() == 429)) {
             write(reply);
         } else {
-            inTurn(requestBytes + reply.body().length, () -> write(reply));
+            inTurn(memory.requestBytes + reply.body().length, () -> write(reply));
         }
     }
 
     private void discardInTurn(Buffer piece) {
         request.pause();
-        inTurn(PIECE_BYTES + (long) piece.length(), request::resume);
+        inTurn(RequestMemory.bytesOf(piece), request::resume);
     }
 
     private void inTurn(long bytes, Runnable work) {
@@ -303,10 +288,7 @@ final class Exchange {
     }
 
     private void holdUntilSent(long bytes) {
-        if (hasShare && bytes <= memory.bytes()) {
-            memory.resize(bytes);
-        } else if (!hasShare || !memory.tryGrow(bytes - memory.bytes())) {
-            memory.resize(0);
+        if (!memory.tryHold(bytes)) {
             listener.overflow.hold(this, bytes);
         }
     }
@@ -339,7 +321,7 @@ final class Exchange {
 
     private void finish() {
         isFinished = true;
-        memory.resize(0);
+        memory.release();
         listener.forget(this);
     }
 
@@ -380,7 +362,11 @@ final class Exchange {
     }
 
     private void claim(long bytes) {
-        if (!memory.tryGrow(bytes)) {
+        requireRoom(memory.tryGrow(bytes));
+    }
+
+    private void requireRoom(boolean hasRoom) {
+        if (!hasRoom) {
             throw notNow("it holds too much of this token's requests and replies");
         }
     }
@@ -392,15 +378,6 @@ final class Exchange {
     private void enter(Stage next) {
         stage = next;
         stageBeganNanos = System.nanoTime();
-    }
-
-    private static long bytesOf(HttpServerRequest request) {
-        long headerBytes = String.valueOf(request.uri()).length();
-        for (var header : request.headers()) {
-            headerBytes +=
-                    PIECE_BYTES + header.getKey().length() + header.getValue().length();
-        }
-        return REQUEST_BYTES + Math.max(0, headerBytes - USUAL_HEADER_BYTES);
     }
 
     private Channel channel() {
