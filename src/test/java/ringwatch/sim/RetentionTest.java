@@ -71,6 +71,24 @@ class RetentionTest {
     }
 
     @Test
+    void aNodeThatWasCutOffForLongerDoesNotSaveAgainWhatItWasGivenBefore() {
+        cluster.retain(new Retention(8_000_000, 8_000_000));
+        var transfer = cluster.world.harmless();
+        var away = cluster.followers().getFirst();
+        var mend = cluster.faults.cutOff(List.of(away), cluster.hosts, Faults.Way.BOTH);
+        assertThat(cluster.submit(away, transfer)).isInstanceOf(Outcome.Unknown.class);
+        cluster.decide(cluster.leader(), transfer);
+        cluster.runFor(ofSeconds(12));
+
+        mend.run();
+        cluster.runUntilCalm();
+        cluster.decide(away, cluster.world.harmless());
+
+        assertThat(cluster.witness.usesSince(0, transfer.id())).hasSize(1);
+        cluster.healAndCheck();
+    }
+
+    @Test
     void aCheckThatIsStillOwedFindsItsLegsHoweverLateItRuns() {
         var ring = cluster.openRing(4);
         cluster.runFor(ofSeconds(1));

@@ -41,20 +41,39 @@ public final class Outbox {
 
     private static final long LONGEST_TRIP_NANOS = Nanos.seconds(1);
 
+    /**
+     * So long after their deadline, transfers leave no more. Their senders have had 504, and may have sent them again
+     * elsewhere. A copy that came after a retention had forgotten those would be saved a second time.
+     */
+    private static final long TRANSFERS_LIFE_NANOS = Nanos.seconds(5);
+
     /** Hears of each batch of live transfers that this start of the node sends, and so will own. */
     public interface Owner {
-        /** What it returns gets the first transfer's position, once they are saved. */
-        LongConsumer onSent(List<Transfer> transfers, long deadlineNanos);
+        Fate onSent(List<Transfer> transfers, long deadlineNanos);
     }
 
-    /** {@code then} gets all the events that were saved with it, and the index of its first. */
+    /** One of the two is run. The first gets the first transfer's position. */
+    public record Fate(LongConsumer onSaved, Runnable onLapsed) {}
+
+    /**
+     * @param then gets all the events that were saved with it, and the index of its first
+     * @param deadlineNanos null unless it has live transfers
+     */
     private record Sent(
             BatchId id,
             byte[] bytes,
             boolean isChunk,
             long sentNanos,
+            @Nullable Long deadlineNanos,
             ObjIntConsumer<SavedEvents> then,
-            Runnable onLapsed) {}
+            Runnable onLapsed) {
+        /** An empty batch keeps its place in the order. The log takes whichever of the two it gets first. */
+        byte[] bytesAt(long nowNanos) {
+            return deadlineNanos != null && nowNanos - deadlineNanos >= TRANSFERS_LIFE_NANOS
+                    ? Proposal.CODEC.encode(new Proposal.Transfers(id, List.of()))
+                    : bytes;
+        }
+    }
 
     private final Loop loop;
     private final Uplink uplink;
@@ -63,7 +82,7 @@ public final class Outbox {
     private final List<Runnable> sources = new ArrayList<>();
     private final ArrayDeque<Sent> unsaved = new ArrayDeque<>();
     private final ArrayDeque<Sent> unsent = new ArrayDeque<>();
-    private Owner owner = (_, _) -> _ -> {};
+    private Owner owner = (_, _) -> new Fate(_ -> {}, () -> {});
     private List<Runnable> barriers = new ArrayList<>();
     private boolean isGathering;
     private long sequence;
@@ -99,15 +118,17 @@ public final class Outbox {
         uplink.wake();
     }
 
-    /** They time out at the deadline. {@code then} gets the position of the first, and the others follow it. */
+    /** They time out at the deadline. {@code then} gets the position of the first, and the others follow it. It is not run if they lapse. */
     public void sendTransfers(List<Transfer> transfers, long deadlineNanos, LongConsumer then) {
         var id = new BatchId(sender, ++sequence);
-        var onSaved = owner.onSent(transfers, deadlineNanos).andThen(then);
+        var fate = owner.onSent(transfers, deadlineNanos);
+        var onSaved = fate.onSaved.andThen(then);
         send(
                 id,
                 new Proposal.Transfers(id, transfers),
+                deadlineNanos,
                 (events, from) -> onSaved.accept(events.firstPosition() + from),
-                () -> {});
+                fate.onLapsed);
     }
 
     /** For any events but live transfers. {@code then} gets them as they were saved. */
@@ -115,23 +136,28 @@ public final class Outbox {
             @Nullable Chunk chunk, List<Event> events, Proviso proviso, Consumer<List<Saved>> then, Runnable onLapsed) {
         var id = new BatchId(sender, ++sequence);
         var batch = new Proposal.Provided(new Proposal.Batch(id, chunk, events), proviso);
-        send(id, batch, (saved, _) -> then.accept(saved), onLapsed);
+        send(id, batch, null, (saved, _) -> then.accept(saved), onLapsed);
     }
 
     /** It comes back as a {@link Change.Turn}, which must be passed to {@link #onLapsed}. */
     public void sendTurn(long ticket, Wishes wishes) {
         var id = new BatchId(sender, ++sequence);
-        send(id, new Proposal.Turn(id, ticket, wishes), (_, _) -> {}, () -> {});
+        send(id, new Proposal.Turn(id, ticket, wishes), null, (_, _) -> {}, () -> {});
     }
 
     public boolean isOwn(long batchSender) {
         return batchSender == sender;
     }
 
-    private void send(BatchId id, Proposal batch, ObjIntConsumer<SavedEvents> then, Runnable onLapsed) {
+    private void send(
+            BatchId id,
+            Proposal batch,
+            @Nullable Long deadlineNanos,
+            ObjIntConsumer<SavedEvents> then,
+            Runnable onLapsed) {
         var bytes = Proposal.CODEC.encode(batch);
         boolean isChunk = batch instanceof Proposal.Provided(var events, var _) && events.chunk() != null;
-        var sent = new Sent(id, bytes, isChunk, loop.nowNanos(), then, onLapsed);
+        var sent = new Sent(id, bytes, isChunk, loop.nowNanos(), deadlineNanos, then, onLapsed);
         if (unsaved.isEmpty()) {
             resend.restart(sent.sentNanos, uplink.route());
         }
@@ -152,7 +178,12 @@ public final class Outbox {
     public void onAccepted(Change.Accepted accepted) {
         for (int i = 0, from = 0; i < accepted.sizes().length; from += accepted.sizes()[i++]) {
             if (accepted.senders()[i] == sender) {
-                takeBack(accepted.sequences()[i]).then.accept(accepted.events(), from);
+                var sent = takeBack(accepted.sequences()[i]);
+                if (sent.deadlineNanos != null && accepted.sizes()[i] == 0) {
+                    sent.onLapsed.run();
+                } else {
+                    sent.then.accept(accepted.events(), from);
+                }
             }
         }
     }
@@ -240,11 +271,11 @@ public final class Outbox {
             var waiting = barriers;
             barriers = new ArrayList<>();
             var id = new BatchId(sender, ++sequence);
-            send(id, new Proposal.Transfers(id, List.of()), (_, _) -> waiting.forEach(Runnable::run), () -> {});
+            send(id, new Proposal.Transfers(id, List.of()), null, (_, _) -> waiting.forEach(Runnable::run), () -> {});
         }
         isGathering = false;
         for (var sent = unsent.poll(); sent != null; sent = unsent.poll()) {
-            uplink.offer(sent.bytes);
+            uplink.offer(sent.bytesAt(loop.nowNanos()));
         }
     }
 }

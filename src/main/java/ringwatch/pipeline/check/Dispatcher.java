@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Reason;
@@ -70,12 +69,12 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     }
 
     @Override
-    public LongConsumer onSent(List<Transfer> transfers, long deadlineNanos) {
+    public Outbox.Fate onSent(List<Transfer> transfers, long deadlineNanos) {
         long sentNanos = loop.nowNanos();
         int size = transfers.size();
-        return headStarts
-                .onSent(transfers, deadlineNanos)
-                .andThen(first -> onSaved(first, size, sentNanos, deadlineNanos));
+        var early = headStarts.onSent(transfers, deadlineNanos);
+        return new Outbox.Fate(
+                early.onSaved().andThen(first -> onSaved(first, size, sentNanos, deadlineNanos)), early.onLapsed());
     }
 
     private void onSaved(long firstPosition, int transfers, long sentNanos, long deadlineNanos) {

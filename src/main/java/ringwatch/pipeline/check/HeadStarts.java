@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
@@ -13,6 +12,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.uplink.Outbox;
 
 /**
  * Gives this node's own transfers a {@link HeadStart} as they leave for the log, so that their searches use the two trips
@@ -64,15 +64,15 @@ public final class HeadStarts {
         }
     }
 
-    /** For a batch that leaves now. What it returns takes the first position, once the batch is saved. */
-    LongConsumer onSent(List<Transfer> transfers, long deadlineNanos) {
+    /** For a batch that leaves now. */
+    Outbox.Fate onSent(List<Transfer> transfers, long deadlineNanos) {
         int size = transfers.size();
         if (transfers.stream().anyMatch(Transfer::stamped)) {
             // Their times are not known yet.
-            return first -> place(begin(savedAt(first, size), deadlineNanos), first);
+            return new Outbox.Fate(first -> place(begin(savedAt(first, size), deadlineNanos), first), () -> {});
         }
         var lots = begin(transfers, deadlineNanos);
-        return first -> place(lots, first);
+        return new Outbox.Fate(first -> place(lots, first), () -> lots.forEach(this::drop));
     }
 
     /** Comes before the notice's checks are given out. */
@@ -136,18 +136,23 @@ public final class HeadStarts {
 
     private void place(List<Lot> lots, long firstPosition) {
         for (var lot : lots) {
-            unsaved -= lot.runs.size();
             long base = lot.runs.getFirst().atBase.position();
             long first = firstPosition + lot.offset;
             if (!tail.reaches(base)) {
-                lot.runs.forEach(run -> run.job.callOff());
+                drop(lot);
                 continue;
             }
+            unsaved -= lot.runs.size();
             for (int i = 0; i < lot.runs.size(); i++) {
                 saved.put(first + i, lot.runs.get(i));
             }
             lot.runs.getFirst().loop.onSaved(lot.runs, first, tail.above(base));
         }
+    }
+
+    private void drop(Lot lot) {
+        unsaved -= lot.runs.size();
+        lot.runs.forEach(run -> run.job.callOff());
     }
 
     private @Nullable Base base() {
