@@ -220,7 +220,7 @@ final class Parts {
         checkpointer.alsoSave(mules::save);
 
         upgrade = new Upgrade(
-                new Upgrade.Node(front, ledger, presence, storage.queue, writer, checkpointer),
+                new Upgrade.Node(config.id(), front, ledger, presence, storage.queue, writer, checkpointer),
                 machine::loop,
                 mesh,
                 stores,

@@ -39,7 +39,7 @@ class UpgradeCheckpointsTest {
     }
 
     private void search(Runnable start) {
-        Respelling.prepare(late.drive.disk);
+        Respelling.prepare(late.config, late.drive.disk);
         start.run();
         hub.runFor(ofSeconds(10));
         assertThat(late.isReady()).isFalse();

@@ -160,7 +160,7 @@ public final class NodeProcess {
     private void respell(GraphFolder graph) {
         // Its runs are only mapped, since the machine is about to copy them all.
         var disk = new FolderDisk(graph.edges(), 0);
-        if (Respelling.prepare(disk)) {
+        if (Respelling.prepare(config, disk)) {
             try (var facts = GraphFiles.openFacts(graph, Runtime.getRuntime().maxMemory() / 4)) {
                 Respelling.run(config, self.id(), disk, facts);
             }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import ringwatch.base.input.OldNames;
@@ -45,7 +46,8 @@ final class Findings {
     /** One shard's list is whole. When it was made, the log was announced through this position. */
     record Listing(int shard, int pages, long announcedThrough, boolean hasStrayIds) {}
 
-    private record Index(Stage stage, List<Listing> listings) {}
+    /** A backup may be unpacked over the folder of a cluster whose upgrade was done. */
+    private record Index(String cluster, Stage stage, List<Listing> listings) {}
 
     private record EarlierListing(int shard, int pages, long announcedThrough) {}
 
@@ -53,15 +55,18 @@ final class Findings {
 
     private record Page(List<Saved> events) {}
 
+    private final String cluster;
     private final Disk disk;
     private final TreeMap<Integer, Listing> listings = new TreeMap<>();
     private Stage stage = Stage.SEARCHING;
 
-    Findings(Disk disk) {
+    Findings(UUID clusterId, Disk disk) {
+        this.cluster = clusterId.toString();
         this.disk = disk;
         disk.read(FILE)
                 .filter(bytes -> !isOfEarlierUpgrade(bytes))
                 .map(bytes -> INDEX.open(bytes).orElseThrow(() -> damaged(FILE)))
+                .filter(index -> index.cluster.equals(cluster))
                 .ifPresent(index -> {
                     stage = index.stage;
                     index.listings.forEach(listing -> listings.put(listing.shard, listing));
@@ -86,7 +91,7 @@ final class Findings {
     /** Also makes the listings durable. */
     void reach(Stage next) {
         stage = next;
-        disk.replace(FILE, INDEX.seal(new Index(stage, listings())));
+        disk.replace(FILE, INDEX.seal(new Index(cluster, stage, listings())));
     }
 
     List<Listing> listings() {

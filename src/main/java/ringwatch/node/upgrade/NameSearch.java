@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,13 +69,13 @@ final class NameSearch {
     private @Nullable Fetch fetch;
     private @Nullable Runnable whenListed;
 
-    NameSearch(Loop loop, Mesh mesh, Ledger ledger, GraphWriter.Stores stores, Disk disk) {
+    NameSearch(UUID cluster, Loop loop, Mesh mesh, Ledger ledger, GraphWriter.Stores stores, Disk disk) {
         this.loop = loop;
         this.mesh = mesh;
         this.ledger = ledger;
         this.stores = stores;
         this.disk = disk;
-        this.findings = new Findings(disk);
+        this.findings = new Findings(cluster, disk);
         mesh.listen(ListingsWanted.class, loop, (from, _) -> mesh.send(from, new Listings(findings.listings())));
         mesh.listen(Listings.class, loop, this::onListings);
         mesh.listen(

@@ -55,7 +55,7 @@ public final class Respelling {
         this.keys = new Keys(config.keySeed(), config.shards());
         this.disk = disk;
         this.facts = facts;
-        this.findings = new Findings(disk);
+        this.findings = new Findings(config.id(), disk);
         this.checkpoint = Checkpoint.open(disk, facts, config, node);
         this.ledger = checkpoint.ledger();
         this.whole = checkpoint.whole();
@@ -65,8 +65,8 @@ public final class Respelling {
      * Before each start of a node whose cluster may hold old names. Returns whether to {@link #run} first. What a node keeps
      * only for speed may know accounts by their old keys, so that goes.
      */
-    public static boolean prepare(Disk disk) {
-        var findings = new Findings(disk);
+    public static boolean prepare(ClusterConfig config, Disk disk) {
+        var findings = new Findings(config.id(), disk);
         if (findings.stage() != Stage.DONE) {
             disk.list().stream()
                     .filter(name ->

@@ -1,5 +1,6 @@
 package ringwatch.node.upgrade;
 
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
@@ -27,6 +28,7 @@ public final class Upgrade {
 
     /** What it needs of the node. The loop owns the ledger and the presence. */
     public record Node(
+            UUID cluster,
             Loop front,
             Ledger ledger,
             Presence presence,
@@ -50,7 +52,7 @@ public final class Upgrade {
             return;
         }
         var loop = loops.apply("upgrade");
-        work = new Work(loop, new NameSearch(loop, mesh, node.ledger, stores, disk));
+        work = new Work(loop, new NameSearch(node.cluster, loop, mesh, node.ledger, stores, disk));
         searching = work.search.findings().stage() != Stage.DONE;
         // After a crash, a shard that was fetched from an upgraded copy would pass for one that never had old names.
         node.checkpointer.leaveOutFetchedShardsWhile(() -> searching);

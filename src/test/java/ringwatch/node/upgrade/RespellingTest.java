@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -81,7 +82,7 @@ class RespellingTest {
                             edges.freeze().get(),
                             shards)
                     .writeTo(stored.disk, stored.facts);
-            var findings = new Findings(stored.disk);
+            var findings = new Findings(CONFIG.id(), stored.disk);
             IntStream.of(shards)
                     .forEach(shard ->
                             findings.add(findings.search(stored.facts, shard, announced, new StrayIds(List.of()))));
@@ -94,7 +95,7 @@ class RespellingTest {
             long[] left = {calls};
             try {
                 var failing = failing(Disk.class, disk, left);
-                if (Respelling.prepare(failing)) {
+                if (Respelling.prepare(CONFIG, failing)) {
                     Respelling.run(CONFIG, 0, failing, failing(FactStore.class, facts, left));
                 }
                 return true;
@@ -178,7 +179,7 @@ class RespellingTest {
                         id -> new Event.Live(new Transfer(Name.of(id), Name.of("A"), Name.of("B"), 1, 1, false, null)))
                 .toList();
         var old = Stored.of(events);
-        assertThat(new Findings(old.disk).isEmpty()).isFalse();
+        assertThat(new Findings(CONFIG.id(), old.disk).isEmpty()).isFalse();
 
         boolean finished = false;
         for (long calls = 0; !finished; calls++) {
@@ -223,12 +224,22 @@ class RespellingTest {
         var disk = new MemoryDisk();
 
         disk.replace(Findings.FILE, earlier.seal(new Index(Findings.Stage.LISTED, listings)));
-        assertThatThrownBy(() -> Respelling.prepare(disk)).hasMessageContaining("with that release");
+        assertThatThrownBy(() -> Respelling.prepare(CONFIG, disk)).hasMessageContaining("with that release");
         disk.replace(Findings.FILE, earlier.seal(new Index(Findings.Stage.DONE, listings)));
-        assertThat(Respelling.prepare(disk)).isFalse();
+        assertThat(Respelling.prepare(CONFIG, disk)).isFalse();
 
-        assertThat(new Findings(disk).stage()).isEqualTo(Findings.Stage.SEARCHING);
-        assertThat(new Findings(disk).listings()).isEmpty();
+        assertThat(new Findings(CONFIG.id(), disk).stage()).isEqualTo(Findings.Stage.SEARCHING);
+        assertThat(new Findings(CONFIG.id(), disk).listings()).isEmpty();
+    }
+
+    @Test
+    void aNodeSearchesThoughItsFolderSaysThatAnotherClustersUpgradeIsDone() {
+        var disk = new MemoryDisk();
+        new Findings(new UUID(7, 7), disk).reach(Findings.Stage.DONE);
+
+        assertThat(Respelling.prepare(CONFIG, disk)).isFalse();
+
+        assertThat(new Findings(CONFIG.id(), disk).stage()).isEqualTo(Findings.Stage.SEARCHING);
     }
 
     private static Event event(Random random, long number) {
