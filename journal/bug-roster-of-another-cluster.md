@@ -8,6 +8,9 @@
 
 **Fix.** It names its cluster, and another's is ignored. One from an earlier release still lists the members, but shuts nobody out.
 
-**Tests.** The two about rosters in `ClusterFolderTest`.
+An independent tester (a model) of the operator's tools then restored onto hosts that had an earlier release's file, and node 2 again did not start.
+A file that names no cluster is now ignored too, unless an earlier release created this cluster.
+
+**Tests.** The three about rosters in `ClusterFolderTest`.
 
 **Cost.** After an upgrade, a node with an empty disk learns of earlier removals only from the log, until a `nodes` command has renewed the file.

@@ -85,6 +85,11 @@ public record ClusterConfig(
         return !Boolean.TRUE.equals(currentNamesOnly);
     }
 
+    /** Whether an earlier release created the cluster. */
+    boolean isOfEarlierRelease() {
+        return currentNamesOnly == null;
+    }
+
     public List<Member> firstSeats() {
         return members.subList(0, LOG_SEATS);
     }

@@ -85,7 +85,6 @@ public final class ClusterFolder {
 
     /** Comes last, so that a crash leaves either a whole cluster or none. */
     public void complete(ClusterConfig config, boolean tls) {
-        // A backup does not say which release stored its names.
         write(new ConfigFile.Settings(tls, config));
     }
 
@@ -106,12 +105,14 @@ public final class ClusterFolder {
         return roster().map(ConfigFile.Roster::members).orElseGet(() -> config().members());
     }
 
-    /** A host that served another cluster may still have that one's. */
+    /** A host that served another cluster may still have that one's. Only an earlier release wrote one that names no cluster. */
     private Optional<ConfigFile.Roster> roster() {
         return Optional.of(rosterFile())
                 .filter(Files::exists)
                 .map(file -> ConfigFile.read(file, ConfigFile.Roster.class))
-                .filter(roster -> roster.cluster() == null || config().id().equals(roster.cluster()));
+                .filter(roster -> roster.cluster() == null
+                        ? config().isOfEarlierRelease()
+                        : config().id().equals(roster.cluster()));
     }
 
     public Member member(int id) {

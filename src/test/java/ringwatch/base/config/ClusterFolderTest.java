@@ -59,13 +59,25 @@ class ClusterFolderTest {
 
     @Test
     void aRosterThatNamesNoClusterListsTheMembersButShutsNobodyOut() throws IOException {
+        var members = new ClusterFolder(dir).create(spread("EUR")).members().subList(1, 8);
+        var settings = dir.resolve("cluster.json");
+        Files.writeString(settings, Files.readString(settings).replaceFirst("(currentNamesOnly\"\\s*:\\s*)true", "$1null"));
         var folder = new ClusterFolder(dir);
-        var members = folder.create(spread("EUR")).members().subList(1, 8);
 
         Files.write(dir.resolve("nodes.json"), ConfigFile.encode(Map.of("members", members)));
 
         assertThat(folder.members()).isEqualTo(members);
         assertThat(folder.left()).isEmpty();
+    }
+
+    @Test
+    void suchARosterIsAnotherClustersIfThisReleaseCreatedTheCluster() throws IOException {
+        var folder = new ClusterFolder(dir);
+        var members = folder.create(spread("EUR")).members();
+
+        Files.write(dir.resolve("nodes.json"), ConfigFile.encode(Map.of("members", members.subList(1, 8))));
+
+        assertThat(folder.members()).isEqualTo(members);
     }
 
     /** Only root can write as one user for another. For anyone else, the service's user is herself. */
