@@ -26,7 +26,10 @@ before that restore and one with `812` from after it send the same request, and 
 Its next restore is guarded.
 
 **A slip in the fix.** The refusal names the cursor from which to read on. For a feed that was empty in the backup it named `0`, which means the oldest item that is kept.
-Under a retention, a reader that took the advice would have missed forgotten items with no 410. An independent tester (a model) of this fix read that in the code. It now names `00`.
+Under a retention, a reader that took the advice would have missed forgotten items with no 410. An independent tester (a model) of this fix read that in the code, and one of the operator's tools showed it on real nodes. It now names `00`.
+
+**A second slip.** That tester backed a restored cluster up with the command of `fd837d6`, which knows no `lineage`. It succeeded. After its restore a good cursor got 400, and a lost one skipped five rows.
+A restored cluster now gives its snapshot only to a caller that says `with_lineage=true`. So a job with the old command fails there, and names the cure.
 
 **Tests.** `RestoredFeedsIT`, through two restores on real nodes, and `CursorsTest`. What no fix can reach is expected to fail in the first.
 

@@ -35,6 +35,10 @@ final class BackupRoutes {
     }
 
     private CompletionStage<Reply> snapshot(Call call) {
+        if (!lineage.equals(Lineage.NONE) && !"true".equals(call.query("with_lineage"))) {
+            throw new BadInput(
+                    "with_lineage: the backup of a restored cluster needs its lineage. Use this release's backup command");
+        }
         return call.read(service.controls().snapshot(), found -> Reply.ok(BINARY, Snapshot.SEALED.seal(found)));
     }
 

@@ -44,6 +44,7 @@ class RestoredFeedsIT {
             assertFollowedBy(second, kept, 2);
             afterRestore = ends(second);
             assertFollowedBy(second, afterRestore, 0);
+            assertThat(second.client().get("/v1/backup").join().problem()).contains("this release's backup command");
             second.run("backup", secondBackup).succeeded();
         }
         try (var third = up("third", "--restore", secondBackup)) {
