@@ -120,6 +120,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
 - [An action that kept a case as it was got 200, and was not saved](bug-a-correction-was-taken-for-a-resend.md)
 - [A feed's cursor from before a restore skipped items](bug-a-cursor-from-before-a-restore.md)
+- [A node that had been cut off saved a transfer a second time](bug-a-cut-off-node-saved-a-transfer-again.md)
 - [A flagged hub stopped every check](bug-a-flagged-hub-stops-every-check.md)
 - [A clock that stepped back and forth made a retention forget early](bug-a-flapping-clock-forgot-early.md)
 - [A flipped bit in the list of seats spread to other members](bug-a-flipped-bit-in-the-seats.md)
@@ -143,6 +144,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A resend under a former name got 409 once its edges were forgotten](bug-a-resend-under-a-former-name.md)
 - [A closing that was sent again without `alerts_through` counted twice, or got 409](bug-a-resent-closing-counted-twice.md)
 - [The resend of a saved `unflag_mule` got 404](bug-a-resent-unflag-got-404.md)
+- [A restore that was unpacked over old data folders never respelt its names](bug-a-restore-over-old-folders-never-respelt.md)
 - [A restore brought back revoked tokens, and did not say so](bug-a-restore-revived-tokens-unsaid.md)
 - [A restored cluster refused banks for the checks that it had inherited](bug-a-restored-cluster-refused.md)
 - [A resumed import set things back](bug-a-resumed-import-set-things-back.md)
@@ -189,6 +191,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node whose disk hung stayed ready, and pinned the log](bug-hung-disk-pinned-the-log.md)
 - [A member whose log volume hung stayed ready, and kept its seat](bug-hung-log-volume-kept-its-seat.md)
 - [After an upgrade, `import` called unsaved rows saved, and known files new](bug-import-counts-across-an-upgrade.md)
+- [Joined empty values linked strangers, and quotes became part of an account](bug-joined-empty-values-and-quoted-names.md)
 - [*Release all clean* paid legs of a confirmed ring, and a mule's own payments](bug-known-fraud-was-called-clean.md)
 - [One local number in 97 was taken for an IBAN](bug-local-numbers-taken-for-ibans.md)
 - [Two lone quotes swallowed the rows between them](bug-lone-quotes-swallow-rows.md)

@@ -34,8 +34,9 @@ public final class Names {
     private static final Pattern TRUNK_ZERO =
             Pattern.compile("^(phone:\\+(?!" + OWN_ZERO + ")(?>" + COUNTRY_CODE + "))0(?=[1-9])");
 
-    /** What a form is filled with, and what a device reports in place of its id. */
-    private static final Pattern ZEROS = Pattern.compile("phone:\\+?0*|\\w+:(?:0[ .:-]?){4}[0 .:-]*");
+    /** What a form is filled with, also after a country's code, and what a device reports in place of its id. */
+    private static final Pattern ZEROS =
+            Pattern.compile("phone:(?:\\+(?>[17]|" + COUNTRY_CODE + ")?)?0*|\\w+:(?:0[ .:-]?){4}[0 .:-]*");
 
     private Names() {}
 

@@ -1,6 +1,7 @@
 package ringwatch.base.input;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,7 +27,13 @@ public final class NonValues {
     private static final Pattern SPREADSHEET_ERROR =
             Pattern.compile("#(?:\\p{L}/\\p{L}|[¡¿]?[\\p{L}._]+(?:/0)?[!?]|#{2,})");
 
-    private static final Pattern FILLER = Pattern.compile("[\\p{Pd}._*?/#\\u2026\\u2212\\h]+");
+    private static final Pattern FILLER = Pattern.compile("[\\p{P}\\p{Punct}\\u2212\\h]+");
+
+    /** What stands between and around the parts of a joined value, from the loosest to the tightest. */
+    private static final List<Pattern> JOINTS = Stream.of("[,;|\"'()\\[\\]{}<>]+", "\\h+", "\\p{P}+")
+            .map(Pattern::compile)
+            .toList();
+
     private static final int MAX_MARK_CHARS = 24;
 
     private NonValues() {}
@@ -94,6 +101,21 @@ public final class NonValues {
 
     /** Where a value is often missing, more words mean that, such as R's bare {@code NA}. Elsewhere it is Namibia. */
     public static boolean isNoDetail(String text) {
+        return isOneWordForNoDetail(text)
+                || (!text.isEmpty() && text.chars().noneMatch(Character::isDigit) && isJoinedFromNothing(text, JOINTS));
+    }
+
+    /** Such as {@code nan, nan} or {@code (not set)}. */
+    private static boolean isJoinedFromNothing(String text, List<Pattern> joints) {
+        return !joints.isEmpty()
+                && joints.getFirst()
+                        .splitAsStream(text)
+                        .allMatch(part -> part.isEmpty()
+                                || isOneWordForNoDetail(part)
+                                || isJoinedFromNothing(part, joints.subList(1, joints.size())));
+    }
+
+    private static boolean isOneWordForNoDetail(String text) {
         return isNone(text)
                 || isAmong(NO_DETAILS, text)
                 || NO_DETAILS_AS_WRITTEN.contains(unpadded(text))

@@ -2,6 +2,7 @@ package ringwatch.tools.dataset;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import ringwatch.base.input.BadInput;
@@ -23,7 +24,13 @@ final class NameCells {
                     Pattern.compile("\\+?\\d+[.,]0+|\\d{1,3}(?:,\\d{3}){1,20}(?:\\.0+)?"),
                     "its digits alone: a spreadsheet or a data frame has written it as a number, and may have changed them."
                             + " Export the column as text"),
-            new Change(Pattern.compile("b'.*'"), "the name alone: Python has written it as bytes"));
+            new Change(Pattern.compile("b'.*'"), "the name alone: Python has written it as bytes"),
+            new Change(
+                    Pattern.compile(
+                            "\"[^\"]+\"|'[^']+'|[\u201c\u201e\u2018\u00ab][^\u201c\u201e\u2018\u00ab]+[\u201c\u201d\u2019\u00bb]"),
+                    "the name alone, with no quotes around it, or no space before them"));
+
+    private static final Set<String> ACCOUNTS = Set.of("payer", "payee", "account", "subject");
 
     private NameCells() {}
 
@@ -35,6 +42,8 @@ final class NameCells {
     static void requireUnchanged(String column, String cell) {
         if (column.equals("customer") && isPadded(cell)) {
             throw new BadInput(column, cell, "no spaces around it, with which it would be another customer");
+        } else if (ACCOUNTS.contains(column) && isMissingInR(NonValues.unpadded(cell))) {
+            throw Names.unnamed(column, cell);
         } else if (!mayBeChanged(cell)) {
             return;
         }
@@ -72,8 +81,19 @@ final class NameCells {
         return NonValues.unpadded(cell).length() < cell.length() && !NonValues.isNoDetail(cell);
     }
 
+    /** As the first part of a name it may be Namibia. */
+    private static boolean isMissingInR(String cell) {
+        return cell.equals("NA") || cell.endsWith(":NA");
+    }
+
     /** Spares nearly every row the patterns. */
     private static boolean mayBeChanged(String cell) {
-        return cell.indexOf('\'') >= 0 || cell.indexOf('"') >= 0 || cell.indexOf(',') >= 0 || cell.contains(".0");
+        for (int i = 0; i < cell.length(); i++) {
+            char c = cell.charAt(i);
+            if (c == '\'' || c == '"' || c == ',' || c > '~') {
+                return true;
+            }
+        }
+        return cell.contains(".0");
     }
 }

@@ -168,7 +168,16 @@ class NamesTest {
                 "phone:0",
                 "phone:+00 000",
                 "device:00000000-0000-0000-0000-000000000000",
-                "address:keine Angabe"
+                "address:keine Angabe",
+                "address:, ,",
+                "address:nan, nan nan",
+                "address:N/A, N/A",
+                "address:None-None",
+                "address:(not set)",
+                "device:[]",
+                "device:''",
+                "phone:+49",
+                "phone:+1 000-000-0000"
             })
     void anIdentifierThatIsOnlyAFillerIsRefusedButCanBeTakenAway(String filler) {
         var parts = filler.split(":", 2);
@@ -177,6 +186,20 @@ class NamesTest {
         assertThat(parser.identifier(row("kind", parts[0], "value", parts[1], "remove", "true"))
                         .remove())
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "address:nan, Leeds",
+                "address:Na Kampe",
+                "address:nan 7",
+                "email:nan@null.org",
+                "phone:+491000000",
+                "phone:+18000000000"
+            })
+    void oneThatHasAPartOfItsOwnLinks(String identifier) {
+        assertThat(Names.identifier("id", identifier)).isEqualToIgnoringCase(identifier);
     }
 
     @Test

@@ -38,6 +38,9 @@ class NameCellsTest {
                 "BANK:001:92397884.0",
                 "BANK:1.0:92397884",
                 "b'A7'",
+                " \"M1\"",
+                "'M1'",
+                "\u201cM1\u201d",
                 "'DE89370400440532013000",
                 "phone:4917012345.0"
             })
@@ -51,7 +54,14 @@ class NameCellsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"O'BRIEN", "'T-HOOFT", "12.34.56.700", "4711.01", "=1+1", "A.0"})
+    @ValueSource(strings = {"NA", "BANK:NA"})
+    void whatRWritesForAMissingAccountIsNone(String name) {
+        assertThatThrownBy(() -> parser.flag(row(FileKind.FLAGS, "subject;flag\n" + name + ";mule", Map.of())))
+                .hasMessageContaining("a mark for none");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NA:7", "ANNA", "O'BRIEN", "'T-HOOFT", "12.34.56.700", "4711.01", "=1+1", "A.0"})
     void otherNamesStayAsTheyAre(String name) throws IOException {
         assertThat(parser.flag(row(FileKind.FLAGS, "subject;flag\n" + name + ";mule", Map.of()))
                         .subject())
