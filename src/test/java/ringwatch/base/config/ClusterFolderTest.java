@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.model.Digests;
 import ringwatch.base.model.Member;
+import tools.jackson.databind.node.ObjectNode;
 
 class ClusterFolderTest {
     private static final List<String> HOSTS = List.of("a.example", "127.0.0.2", "c", "d", "e", "c", "d", "e");
@@ -60,8 +61,10 @@ class ClusterFolderTest {
     @Test
     void aRosterThatNamesNoClusterListsTheMembersButShutsNobodyOut() throws IOException {
         var members = new ClusterFolder(dir).create(spread("EUR")).members().subList(1, 8);
-        var settings = dir.resolve("cluster.json");
-        Files.writeString(settings, Files.readString(settings).replaceFirst("(currentNamesOnly\"\\s*:\\s*)true", "$1null"));
+        var file = dir.resolve("cluster.json");
+        var earlier = ConfigFile.read(file, ObjectNode.class);
+        earlier.withObject("cluster").remove("currentNamesOnly");
+        Files.write(file, ConfigFile.encode(earlier));
         var folder = new ClusterFolder(dir);
 
         Files.write(dir.resolve("nodes.json"), ConfigFile.encode(Map.of("members", members)));
