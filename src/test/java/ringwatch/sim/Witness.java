@@ -2,11 +2,13 @@ package ringwatch.sim;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -52,6 +54,9 @@ final class Witness {
     record Owed(String alertId, long savedAtNanos) {}
 
     final Oracle oracle = new Oracle();
+
+    /** The ids of transfers that the story knows to have no reason, where the oracle would take minutes to find none. */
+    final Set<Name> knownHarmless = new HashSet<>();
 
     /** Resends included, in the order of their positions. */
     final List<Saved> saved = new ArrayList<>();
@@ -185,9 +190,9 @@ final class Witness {
             resends.add(event.position());
         } else {
             oracle.add(event);
-            boolean live = payment instanceof Event.Live;
-            var reasons = live ? oracle.reasons(event.position()) : List.<Reason>of();
             var id = payment.transfer().id();
+            boolean live = payment instanceof Event.Live;
+            var reasons = live && !knownHarmless.contains(id) ? oracle.reasons(event.position()) : List.<Reason>of();
             var first = new First(event.position(), payment, reasons, scheduler.now());
             firsts.put(id, first);
             usesById.computeIfAbsent(id, _ -> new ArrayList<>()).add(first);

@@ -48,10 +48,8 @@ class HardSearchesIT {
             flood = bank("flood");
             other = bank("other");
 
-            cross("A", "B", 100, 500);
-            allChecksEndInTime();
-            cross("C", "D", 1000, 500);
-            allChecksEndInTime();
+            crossUntilProved("A", "B", 100);
+            crossUntilProved("C", "D", 1000);
 
             // From now on no region is closed, though only a payment to D0 can close a ring.
             importHistory(scratch.resolve("back"), Stream.of(row("D0", "C0", 50, DAY.minusSeconds(1))));
@@ -72,10 +70,32 @@ class HardSearchesIT {
         }
     }
 
-    private void allChecksEndInTime() throws InterruptedException {
-        var due = Instant.now().plus(ALERT_DUE);
-        cluster.await("all checks to end", () -> LocalCluster.metric(cluster.client(), "ringwatch_owed_checks") == 0);
-        assertThat(Instant.now()).isBefore(due);
+    /**
+     * Each node makes its own proof, once it has a hard search. Whether that comes before the sender's quota is reached depends on
+     * the machine, so {@code DenseGroupsTest} holds that, and the five seconds.
+     */
+    private void crossUntilProved(String from, String to, int accounts) throws InterruptedException {
+        assertThat(hardAmong(from, to, accounts, 500)).isPositive();
+        for (int rounds = 1; hardAmong(from, to, accounts, 200) > 0; rounds++) {
+            assertThat(rounds).as("rounds in which some node had no proof").isLessThan(NODES);
+        }
+        assertThat(senders()).noneMatch(NodeReport.HardChecks::overQuota);
+    }
+
+    /** Gets so many payments saved and checked, and returns how many of their searches proved hard. */
+    private double hardAmong(String from, String to, int accounts, long payments) throws InterruptedException {
+        double before = sumOverNodes("ringwatch_hard_checks_total");
+        for (long left = payments; left > 0; ) {
+            left -= offer(from, to, accounts, left);
+        }
+        cluster.await("all checks to end", () -> sumOverNodes("ringwatch_owed_checks") == 0);
+        return sumOverNodes("ringwatch_hard_checks_total") - before;
+    }
+
+    private double sumOverNodes(String series) {
+        return IntStream.range(0, NODES)
+                .mapToDouble(node -> LocalCluster.metric(cluster.clientOf(node), series))
+                .sum();
     }
 
     private void othersAreServed() throws InterruptedException {
@@ -96,21 +116,12 @@ class HardSearchesIT {
         var flag = "{\"subject\":\"MULE%d\",\"flag\":\"mule\"}".formatted(sent++);
         assertThat(cluster.clientOf(0).post("/v1/flags", flag).join().status()).isEqualTo(200);
         assertThat(senders()).isNotEmpty().allMatch(hard -> hard.sender().equals("flood"));
-        assertThat(IntStream.range(0, NODES)
-                        .mapToDouble(node -> LocalCluster.metric(
-                                cluster.clientOf(node), "ringwatch_unfinished_hard_checks{sender=\"flood\"}"))
-                        .sum())
+        assertThat(sumOverNodes("ringwatch_unfinished_hard_checks{sender=\"flood\"}"))
                 .isPositive();
     }
 
     private Stream<NodeReport.HardChecks> senders() {
         return cluster.status().stream().flatMap(node -> node.hardChecks().stream());
-    }
-
-    private void cross(String from, String to, int accounts, long payments) throws InterruptedException {
-        for (long left = payments; left > 0; left -= offer(from, to, accounts, left)) {
-            assertThat(senders()).noneMatch(NodeReport.HardChecks::overQuota);
-        }
     }
 
     /** Sends two hundred a second, and returns how many were saved. */
