@@ -32,7 +32,7 @@ The slowest alert went from 5.8 s to 0.4 s. No answer was wrong. At a load of ab
 
 **What is left.** Those timeouts are spread over the seconds in which the nodes read holders, and the nodes then used 5 of their 6 shared cores. We take it for a want of cores, and had no quiet machine to show that.
 The bank that paid the holders, 17 times a second, was refused for its quota for about 30 s once the hub was flagged, before and after. Each such payee has all 100,000 holders tested, and the former mule had left them all in the filter.
-Each now costs one move in place of about eight, and counts toward a new filter. That did not end the refusals. A mule that is given a wide identifier after its flag is not read ahead.
+Each now costs one move in place of about eight, and counts toward a new filter. That did not end the refusals. A mule that is given a wide identifier after its flag [is now read ahead too](bug-a-mule-was-given-a-wide-identifier.md).
 
 **Cost.** A mule is unflagged while its request waits, which is some tens of milliseconds for an ordinary one. Two new messages. No stored format changes.
 

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
@@ -169,6 +170,46 @@ class FlaggedHubsTest {
 
         assertThat(banks.all().timeouts() + banks.all().refused()).isZero();
         cluster.healAndCheck();
+    }
+
+    /** Its customer is given the wide identifier, or it passes to a customer who has that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoesALinkThatAMuleGainsAfterItsFlag(boolean isRow) {
+        var banks = banksThatPayShops();
+        save(null, List.of(new Event.Account(Name.of("M"), Name.of("runner"), null, null)));
+        flag("M", true);
+        banks.begin(Banks.ALL, 300, ofSeconds(3));
+        cluster.runFor(ofSeconds(1));
+
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.millis(300)));
+        Event link = isRow
+                ? new Event.Account(Name.of("M"), Name.of("owner0"), null, null)
+                : new Event.Identifier(Name.of("runner"), Name.of("device:kiosk"), false);
+        cluster.clients.save(cluster.leader(), null, List.of(link));
+        cluster.runFor(ofSeconds(1));
+        assertEachNodeFinds("PAL", Reason.NEAR_MULE);
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(banks.all().timeouts() + banks.all().refused()).isZero();
+        cluster.healAndCheck();
+    }
+
+    /** The live traffic, for whose sake the first chunk waits, ends meanwhile. */
+    @Test
+    void noChunkOvertakesOneThatWaitsForItsReading() {
+        cluster.decide(cluster.leader(), transfer("S", "T"));
+        cluster.runFor(ofMillis(800));
+        stallLongWork();
+
+        for (boolean remove : List.of(false, true)) {
+            var flag = new Event.Flagged(Name.of("HUB"), Flag.MULE, remove);
+            cluster.clients.save(cluster.leader(), new Chunk("hubs", chunks++), List.of(flag));
+            cluster.runFor(ofMillis(20));
+        }
+        cluster.runUntil("both are saved", cluster.clients::areIdle);
+
+        assertEachNodeFinds("HUB");
     }
 
     @Test

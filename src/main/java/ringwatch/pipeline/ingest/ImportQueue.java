@@ -56,6 +56,7 @@ final class ImportQueue {
 
         long sentNanos;
         long firstPosition;
+        boolean isSent;
         boolean isSaved;
 
         Load(Chunk chunk, Amendment rows, CompletableFuture<Receipt> result, long cameNanos) {
@@ -171,6 +172,7 @@ final class ImportQueue {
     private void send(Load load) {
         if (underWay.contains(load)) {
             load.sentNanos = loop.nowNanos();
+            load.isSent = true;
             amendments.load(load.chunk, load.rows, saved -> onSaved(load, saved), receipt -> finish(load, receipt));
         }
     }
@@ -188,9 +190,11 @@ final class ImportQueue {
         return headroom.statuses().noneMatch(status -> status.ready() && status.writerLagNanos() > LIVE_LAG_NANOS);
     }
 
+    /** A chunk that still waits for the reading of mules' neighbours must not be overtaken. */
     private boolean keepsUp() {
         long now = loop.nowNanos();
         return underWay.size() < MAX_UNDER_WAY
+                && underWay.stream().allMatch(load -> load.isSent)
                 && outbox.unsavedBytes()
                         < UNSAVED_BYTES_OF_ALL / ledger.placement().members().size()
                 && underWay.stream()

@@ -11,15 +11,14 @@ import java.util.function.Supplier;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
-import ringwatch.base.model.Flag;
-import ringwatch.base.model.Name;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Transport;
 
 /**
- * Has every node that checks read the neighbours of a new mule before its flag is saved. Once it is saved, every check waits for
- * what is still unread, since any payee may be near. So the flag's own request waits instead.
+ * Has every node that checks read the neighbours of a new mule before its flag is saved, and likewise those that a row or an
+ * identifier is about to give to an old one. Once that is saved, every check waits for what is still unread, since any payee may be
+ * near. So the change's own request waits instead.
  *
  * <p>It changes nothing but who waits. Owned by the front loop.
  */
@@ -30,7 +29,7 @@ public final class ComingFlags {
     private static final long REPEAT_NANOS = Nanos.millis(500);
 
     @WireId(530)
-    record Expect(long number, List<Name> mules) {}
+    record Expect(long number, List<Event> events) {}
 
     @WireId(531)
     record Prepared(long number) {}
@@ -60,7 +59,7 @@ public final class ComingFlags {
     private final Map<Long, Wait> waits = new LinkedHashMap<>();
 
     // All that other nodes ask during one reading go into the next.
-    private final Map<Asker, List<Name>> queued = new LinkedHashMap<>();
+    private final Map<Asker, List<Event>> queued = new LinkedHashMap<>();
     private final List<Asker> served = new ArrayList<>();
 
     /** It starts from the clock, so that an answer to an earlier process fits no request of this one. */
@@ -77,20 +76,13 @@ public final class ComingFlags {
         mesh.listen(Prepared.class, loop, this::onPrepared);
     }
 
-    /** Goes on when the events may be saved, which is at once unless they flag a mule. */
+    /** Goes on when the events may be saved, which is at once unless they bring a mule neighbours. */
     public void prepare(List<Event> events, Runnable then) {
-        var mules = new ArrayList<Name>(0);
-        for (var event : events) {
-            if (event instanceof Event.Flagged(Name subject, Flag flag, boolean remove)
-                    && flag == Flag.MULE
-                    && !remove) {
-                mules.add(subject);
-            }
-        }
-        if (mules.isEmpty()) {
+        var coming = events.stream().filter(check::bringsNeighbours).toList();
+        if (coming.isEmpty()) {
             then.run();
         } else {
-            var wait = new Wait(new Expect(++lastNumber, mules), then, loop.nowNanos());
+            var wait = new Wait(new Expect(++lastNumber, coming), then, loop.nowNanos());
             waits.put(lastNumber, wait);
             ask(wait);
         }
@@ -134,7 +126,7 @@ public final class ComingFlags {
     private void onExpect(int from, Expect message) {
         var asker = new Asker(from, message.number);
         if (!served.contains(asker)) {
-            queued.put(asker, message.mules);
+            queued.put(asker, message.events);
             serve();
         }
     }

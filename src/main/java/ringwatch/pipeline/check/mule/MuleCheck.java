@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
-import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Answers;
@@ -91,9 +91,14 @@ public final class MuleCheck implements Check {
         return filters.isWarm();
     }
 
-    /** Begins to read the neighbours of accounts that are about to be flagged. It changes nothing but speed. */
-    void prepare(List<Name> mules) {
-        filters.prepare(mules);
+    /** Whether the event is worth {@linkplain #prepare preparing}. */
+    boolean bringsNeighbours(Event event) {
+        return filters.bringsNeighbours(event);
+    }
+
+    /** Begins to read the neighbours that events are about to give to mules. It changes nothing but speed. */
+    void prepare(List<Event> events) {
+        filters.prepare(events);
     }
 
     boolean isPreparing() {

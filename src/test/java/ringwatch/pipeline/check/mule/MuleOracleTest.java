@@ -75,6 +75,19 @@ class MuleOracleTest {
         assertThat(found.get(Reason.NEAR_MULE)).isPositive();
     }
 
+    /** And so do the rows and identifiers that mules are given. */
+    @Test
+    void agreesWhileLinksArePrepared() {
+        var found = new EnumMap<Reason, Long>(Reason.class);
+        for (long seed = 0; seed < WORLDS; seed++) {
+            var world = new World(seed, found);
+            world.preparePercent = seed % 2 == 0 ? 0 : 4;
+            world.linkPercent = seed % 3 == 0 ? 4 : 15;
+            world.run();
+        }
+        assertThat(found.get(Reason.NEAR_MULE)).isPositive();
+    }
+
     /** A few busy accounts are flagged and cleared over and over, while some reads take longer than all of that. */
     @Test
     void agreesWhileReadsOvertakeEachOther() {
@@ -111,6 +124,7 @@ class MuleOracleTest {
         private final Set<Name> flaggedSuspects = new HashSet<>();
         private long keptPositions = Long.MAX_VALUE;
         private int preparePercent;
+        private int linkPercent;
         private int rowsSpared;
         private int strangers;
         private int begun;
@@ -151,6 +165,9 @@ class MuleOracleTest {
                 if (preparePercent > 0 && chance(preparePercent)) {
                     prepare();
                 }
+                if (linkPercent > 0 && chance(linkPercent)) {
+                    prepareLinks();
+                }
                 if (suspects > 0) {
                     stirSuspects();
                 }
@@ -181,12 +198,27 @@ class MuleOracleTest {
         }
 
         private void prepare() {
-            var mules = List.of(account(), account());
-            nodes.stream().filter(_ -> chance(80)).forEach(node -> node.check.prepare(mules));
-            var flag = new Event.Flagged(mules.getFirst(), Flag.MULE, false);
+            var flag = new Event.Flagged(account(), Flag.MULE, false);
+            var flags = List.<Event>of(flag, new Event.Flagged(account(), Flag.MULE, false));
+            nodes.stream().filter(_ -> chance(80)).forEach(node -> node.check.prepare(flags));
             removals.addAll(List.of(flag, new Event.Flagged(flag.subject(), Flag.MULE, true)));
             if (chance(20)) {
                 save(flag);
+            }
+        }
+
+        private void prepareLinks() {
+            var links = List.<Event>of(
+                    new Event.Account(account(), customer(), null, null),
+                    new Event.Identifier(customer(), identifier(), false),
+                    new Event.Identifier(customer(), identifier(), false));
+            nodes.stream().filter(_ -> chance(80)).forEach(node -> node.check.prepare(links));
+            for (var link : links) {
+                if (chance(20)) {
+                    save(link);
+                } else {
+                    removals.add(link);
+                }
             }
         }
 
@@ -197,7 +229,8 @@ class MuleOracleTest {
             boolean isApart = number == 0;
             if (chance(flaggedSuspects.contains(suspect) ? 2 : 8)) {
                 graph.announce();
-                nodes.stream().filter(_ -> chance(80)).forEach(node -> node.check.prepare(List.of(suspect)));
+                var flag = new Event.Flagged(suspect, Flag.MULE, false);
+                nodes.stream().filter(_ -> chance(80)).forEach(node -> node.check.prepare(List.of(flag)));
             } else if (chance(10)) {
                 boolean remove = !flaggedSuspects.add(suspect) && flaggedSuspects.remove(suspect);
                 save(new Event.Flagged(suspect, Flag.MULE, remove));

@@ -88,6 +88,10 @@ abstract class MuleStory {
         graph.save(new Event.Flagged(Name.of(subject), flag, false));
     }
 
+    void prepareFlag(String mule) {
+        check.prepare(List.of(new Event.Flagged(Name.of(mule), Flag.MULE, false)));
+    }
+
     static List<Name> names(String... texts) {
         return List.of(texts).stream().map(Name::of).toList();
     }

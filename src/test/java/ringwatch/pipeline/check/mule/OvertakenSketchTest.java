@@ -33,7 +33,7 @@ final class OvertakenSketchTest extends MuleStory {
 
         clearAndPay();
         graph.announce();
-        check.prepare(names("HUB"));
+        prepareFlag("HUB");
         graph.settle();
         flag("HUB", Flag.MULE);
         assertThat(graph.background().releaseOne()).isTrue();

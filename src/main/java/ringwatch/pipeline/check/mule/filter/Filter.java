@@ -3,8 +3,9 @@ package ringwatch.pipeline.check.mule.filter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
@@ -46,8 +47,8 @@ public final class Filter {
     /** Each change makes a new one. */
     private volatile Map<Name, LinkGraph> wide = Map.of();
 
-    /** The accounts that were prepared and are not flagged yet, each with the count of notices when it was last asked for, oldest first. */
-    private final SequencedMap<Name, Long> expected = new LinkedHashMap<>();
+    private final Expected<Name> expected = new Expected<>();
+    private final Expected<LinkGraph.Link> expectedLinks = new Expected<>();
 
     private long soundBytes;
     private long staleBytes;
@@ -120,16 +121,34 @@ public final class Filter {
         }
     }
 
-    /** Begins to read the neighbours of accounts that are about to be flagged. No check waits for that until they are. */
-    void prepare(List<Name> accounts) {
-        var unread = accounts.stream()
-                .filter(account -> !context.table().isMule(account, context.notices().through))
-                .filter(account -> expected.putLast(account, context.notices().count) == null)
+    /** The link by which the event would lead on from a mule, if any. */
+    LinkGraph.@Nullable Link linkOf(Event event) {
+        var link = LinkGraph.Link.towardsNeighbours(event);
+        return link != null && graph.spreads(link.level(), link.name()) ? link : null;
+    }
+
+    /** Begins to read the neighbours that events are about to give to mules, new or old. No check waits for that until they are saved. */
+    void prepare(List<Event> events) {
+        var links = events.stream()
+                .flatMap(event -> Stream.ofNullable(linkOf(event)))
+                .filter(link -> expectedLinks.add(link, context.notices().count, graph.log.end()))
                 .toList();
-        if (!unread.isEmpty()) {
+        var unread = events.stream()
+                .flatMap(event -> Stream.ofNullable(muleOf(event)))
+                .filter(account -> !context.table().isMule(account, context.notices().through))
+                .filter(account -> expected.add(account, context.notices().count, graph.log.end()))
+                .toList();
+        if (!unread.isEmpty() || !links.isEmpty()) {
             unread.forEach(this::count);
-            graph.prepare(unread);
+            graph.prepare(unread, links);
         }
+    }
+
+    /** The account that the event flags as a mule, if any. */
+    static @Nullable Name muleOf(Event event) {
+        return event instanceof Event.Flagged(Name mule, Flag flag, boolean remove) && flag == Flag.MULE && !remove
+                ? mule
+                : null;
     }
 
     /** The account table has taken the event already. */
@@ -138,13 +157,13 @@ public final class Filter {
         switch (saved.event()) {
             case Event.Payment payment -> {
                 var leg = Leg.of(payment.transfer(), position);
-                legs.follow(leg.payer(), leg.payee(), leg, expected::containsKey);
-                legs.follow(leg.payee(), leg.payer(), leg, expected::containsKey);
+                legs.follow(leg.payer(), leg.payee(), leg, expected::has);
+                legs.follow(leg.payee(), leg.payer(), leg, expected::has);
             }
             case Event.Flagged(Name mule, Flag flag, boolean remove)
             when flag == Flag.MULE -> {
                 boolean wasMule = context.table().isMule(mule, position - 1);
-                if (!remove && expected.remove(mule) != null) {
+                if (!remove && expected.remove(mule)) {
                     graph.need(mule);
                 } else if (!remove && !wasMule) {
                     readMule(mule, position);
@@ -154,6 +173,7 @@ public final class Filter {
             }
             case Event.Forgot _ -> lastRemoval = position;
             default -> {
+                var _ = expectedLinks.remove(LinkGraph.Link.towardsNeighbours(saved.event()));
                 lastRemoval = graph.follow(saved) ? position : lastRemoval;
                 if (!wide.isEmpty()) {
                     wide.values().forEach(holders -> holders.follow(saved));
@@ -165,8 +185,7 @@ public final class Filter {
     void advance() {
         long longAgo = context.notices().count
                 - (long) IDLE_SPANS_EXPECTED * context.limits().idleNotices();
-        while (!expected.isEmpty() && expected.firstEntry().getValue() < longAgo) {
-            expected.pollFirstEntry();
+        while (expected.removeOneBefore(longAgo) || expectedLinks.removeOneBefore(longAgo)) {
             onMuleGone(context.notices().through);
         }
         graph.advance();
@@ -179,9 +198,13 @@ public final class Filter {
         wasComplete = isComplete();
     }
 
-    /** The floor of a filter that is worth building in its place, or -1. All growth since the first removal is suspect. */
+    /**
+     * The floor of a filter that is worth building in its place, or -1. All growth since the first removal is suspect, but not yet that
+     * for a change which is still to be saved: the new filter would lack it.
+     */
     long betterFloor() {
-        long waste = graph.log.end() - soundBytes + staleBytes + BYTES_FOR_A_QUESTION * misled.sum();
+        int end = Math.min(expected.endBefore(graph.log.end()), expectedLinks.endBefore(graph.log.end()));
+        long waste = end - soundBytes + staleBytes + BYTES_FOR_A_QUESTION * misled.sum();
         boolean isWorth = lastRemoval > graph.floor
                 && wasComplete
                 && waste > soundBytes / 2 + context.limits().slackBytes();

@@ -138,8 +138,18 @@ public final class Filters {
     }
 
     /** See {@link Filter#prepare}. What is left of an earlier preparation holds checks up from now on. */
-    public void prepare(List<Name> mules) {
-        notices.change(() -> Stream.of(filters).forEach(filter -> filter.prepare(mules)));
+    public void prepare(List<Event> events) {
+        notices.change(() -> Stream.of(filters).forEach(filter -> filter.prepare(events)));
+    }
+
+    /** Whether checks would have to wait for reads if the event were saved unprepared, as far as this node knows the mules. */
+    public boolean bringsNeighbours(Event event) {
+        for (var filter : filters) {
+            if (filter.linkOf(event) != null) {
+                return true;
+            }
+        }
+        return Filter.muleOf(event) != null;
     }
 
     public synchronized boolean isPreparing() {

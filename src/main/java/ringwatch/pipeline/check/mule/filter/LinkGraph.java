@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.mule.filter;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,21 @@ public final class LinkGraph {
 
     /** What all graphs of a node share. */
     record Context(Keys keys, Thresholds limits, Notices notices, AccountTable table, ReadAhead prefetch) {}
+
+    /** A name at a level, and a relative that an event gives it. */
+    record Link(Level level, Name name, Name relative) {
+        /** A mule's customer, or an identifier of that customer, if the event would give one. Either can bring a crowd of neighbours. */
+        static @Nullable Link towardsNeighbours(Event event) {
+            return switch (event) {
+                case Event.Account row
+                when row.customer() != null ->
+                    new Link(Level.MULE, row.account(), Objects.requireNonNull(row.customer()));
+                case Event.Identifier given
+                when !given.remove() -> new Link(Level.MULE_CUSTOMER, given.customer(), given.identifier());
+                default -> null;
+            };
+        }
+    }
 
     /** An entry's kind is its level, and its names are its own and then the inner one, if any. */
     public final EntryLog log;
@@ -124,14 +140,15 @@ public final class LinkGraph {
         read(needed, level, name, since);
     }
 
-    /** Has roots read that no check needs yet. They follow the events from now on. */
-    void prepare(List<Name> roots) {
+    /** Has roots read, and the far ends of links, that no check needs yet. They follow the events from now on. */
+    void prepare(List<Name> roots, List<Link> links) {
         if (preparation != null) {
             preparation.handOverFrom(first);
         }
         var ahead = new Preparation(needed, via -> newStage(via, log.end()));
         preparation = ahead;
         roots.forEach(root -> read(ahead, first, root, context.notices.through));
+        links.forEach(coming -> link(ahead, coming.level, coming.name, coming.relative));
         advance();
     }
 
@@ -291,7 +308,7 @@ public final class LinkGraph {
         }
     }
 
-    private boolean spreads(Level level, Name name) {
+    boolean spreads(Level level, Name name) {
         return level.compareTo(last) < 0 && has(level, keys.key(name), name);
     }
 

@@ -7,7 +7,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Reads the neighbours of accounts that are about to be flagged into a graph, without holding any of its levels back. No check
+ * Reads the neighbours that coming flags and links would give to mules into a graph, without holding any of its levels back. No check
  * needs them yet. The reads beyond the neighbours are only queued. Used under the lock.
  *
  * <p>A name is read only when it first enters. So if anything else comes to a name that entered here, such as the flag or
