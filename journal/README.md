@@ -132,6 +132,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Under a retention, a leg of confirmed fraud outlived its alert and could be released](bug-a-leg-outlived-its-confirmed-alert.md)
 - [A log that could not be read was deleted, and so was the copy of a damaged one](bug-a-log-that-was-out-of-reach-was-deleted.md)
 - [A mule that was cleared and flagged anew was paid, with no objection](bug-a-mule-flagged-anew-was-paid.md)
+- [A mule that was given a wide identifier timed out other banks](bug-a-mule-was-given-a-wide-identifier.md)
 - [Under `ring_skips_exempt`, a search started again for each exempt account](bug-a-new-start-for-each-exempt-account.md)
 - [A node that the log had outrun gave up its data without looking for another copy](bug-a-node-gave-up-its-last-copy.md)
 - [A note's position vouched for changes that its author had not seen](bug-a-note-vouched-for-unseen-changes.md)
@@ -157,6 +158,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A cluster that started under load timed out hundreds of transfers](bug-a-start-under-load-timed-out.md)
 - [A start of all nodes waits for a dead member (mended for planned stops)](bug-a-start-waits-for-a-dead-member.md)
 - [The chunks of a stopped import landed above the next import](bug-a-stopped-import-undid-the-next.md)
+- [`HardSearchesIT` failed on a busy machine](bug-a-test-of-hard-searches-turned-on-noise.md)
 - [A very large search waited for two other banks' to end](bug-a-very-large-search-waited-for-two-others.md)
 - [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
 - [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
@@ -200,6 +202,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A command whose output could not be written exited 0](bug-lost-output-passed-for-success.md)
 - [An upgrade with a million respelt phones ran out of heap](bug-many-phones-ended-the-upgrade.md)
 - [Marks for none still linked strangers](bug-marks-for-none-that-linked.md)
+- [Searches of middling size are charged to nobody (open)](bug-middling-searches-are-charged-to-nobody.md)
 - [A node that was given another's data folder dropped its shards](bug-mixed-up-folders-lost-shards.md)
 - [One bank's costly mule checks got all banks refused](bug-mule-checks-counted-against-nobody.md)
 - [A flag that a spreadsheet had rewritten landed on another account](bug-names-changed-by-spreadsheets.md)

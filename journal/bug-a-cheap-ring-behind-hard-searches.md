@@ -51,3 +51,15 @@ Whichever one an order brings that far last may be the ring, so its alert can ta
 | A cap of 150 unchecked transfers for each sender and node | Only that bounds N, since a search is not known to be hard before its transfer is saved. But a bank that sends 2,000 plain transfers a second to a node would be refused at every pause of 75 ms |
 
 None of these three was built.
+
+### Tried: short trials
+
+While the sender was refused, half of the cheap level's work went to trials of 16,384 units, one for each waiting search. One that used its trial up went back to its place. The table has the work done when the ring was found, of which 10 million units is 5 s:
+
+| The ring | As it is | With trials |
+| --- | ---: | ---: |
+| Takes 10,634 units, and comes last behind 200, as in the test | 14.1 million | 6.2 million |
+| The same behind 600 | Over 22 million | 17.0 million |
+| Needs more than a trial, and comes in the middle of 200 | 7.9 million | 13.5 million |
+
+That would meet the test's limit, and make a ring late that is in time today. We took it out.

@@ -29,4 +29,4 @@ The work is about a hundredth of what it was, and still grows with the pair's hi
 A search between 2,048 and 65,536 units counts against its sender only while many run at once (`HardSearchesTest.aStreamOfSearchesThatEachFitIsChargedToItsSender`, expected to fail).
 
 A fixed rate of such work for each sender cannot tell harm from ordinary use. The pair's bank took 0.4 million units a second of each node. By the figures of `SearchBenchmark`, ordinary traffic of 3,000 checks a second takes more.
-Not tried: let each of a sender's checks earn 2,048 units, and call its searches hard once they have spent more. That puts a count on every transfer's way, and needs a quiet machine to show that it times nothing out.
+Letting each of a sender's checks earn 2,048 units, and calling its searches hard once they have spent more, [made real nodes worse](bug-middling-searches-are-charged-to-nobody.md).
