@@ -18,3 +18,5 @@ A refused second payment that is sent alone looks just like a resend of the firs
 
 **The fix rejected a saved payment.** An independent tester (a model) of these fixes sent an invalid transaction and then a valid one with its `TxId`. The second was saved, and got 409 when the message came again,
 because the invalid one had claimed the id. Now only a valid one does, so `submit` parses each transaction of a message too. Test: `Pacs008ReaderTest.anInvalidTransactionLeavesItsIdToTheNext`.
+
+The mark "no resend" was [later replaced](bug-a-mark-for-no-resend.md).

@@ -106,8 +106,7 @@ public final class EventParser {
             case "same" -> offsetMicros == 0 ? null : new Resend(-offsetMicros, offsetMicros);
             case "any_offset" -> new Resend(-offsetMicros, Math.max(0, LAST_OFFSET_MICROS - offsetMicros));
             case "any" -> Resend.AT_ANY_TIME;
-            case "never" -> Resend.NEVER;
-            default -> throw new BadInput(RESEND_TIME, String.valueOf(text), "same, any_offset, any or never");
+            default -> throw new BadInput(RESEND_TIME, String.valueOf(text), "same, any_offset or any");
         };
     }
 

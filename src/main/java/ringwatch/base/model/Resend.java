@@ -9,9 +9,6 @@ package ringwatch.base.model;
 public record Resend(long fromMicros, long toMicros) {
     public static final Resend AT_ANY_TIME = new Resend(Long.MIN_VALUE, Long.MAX_VALUE);
 
-    /** For one that is known to be another payment than any earlier with its id. */
-    public static final Resend NEVER = new Resend(0, -1);
-
     boolean allows(long laterMicros) {
         return laterMicros >= fromMicros && laterMicros <= toMicros;
     }

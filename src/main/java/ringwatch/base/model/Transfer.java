@@ -93,7 +93,7 @@ public record Transfer(
 
     private boolean hasTimeOf(Transfer first) {
         if (stamped) {
-            return first.stamped && !Resend.NEVER.equals(resend);
+            return first.stamped;
         }
         return resend == null ? timeMicros == first.timeMicros : resend.allows(first.timeMicros - timeMicros);
     }

@@ -42,10 +42,8 @@ final class RequestRows<T> {
         return batch;
     }
 
-    /** Returns whether the row is good. */
-    boolean add(Fields row) {
+    void add(Fields row) {
         add(row, () -> row);
-        return lines.getLast().fault() == null;
     }
 
     /** Those of the good rows, in order. */

@@ -146,11 +146,11 @@ final class TransferRoutes {
     }
 
     /** Adds the message's transactions to the batch, and returns the way to answer them with a pacs.002. */
-    private static Function<List<Outcome>, Reply> readXml(byte[] message, RequestRows<Transfer> batch) {
+    private Function<List<Outcome>, Reply> readXml(byte[] message, RequestRows<Transfer> batch) {
         var transactions = new ArrayList<Transaction>();
-        int version = Pacs008Reader.read(new ByteArrayInputStream(message), transaction -> {
+        int version = Pacs008Reader.read(new ByteArrayInputStream(message), parser, transaction -> {
             transactions.add(transaction);
-            return batch.add(transaction);
+            batch.add(transaction);
         });
         return outcomes -> {
             var id = UUID.randomUUID().toString().replace("-", "");

@@ -8,17 +8,15 @@ import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.exc.WstxLazyException;
 import com.ctc.wstx.stax.WstxInputFactory;
 import java.io.InputStream;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import org.codehaus.stax2.XMLInputFactory2;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.EventParser;
 
-/** Reads one pacs.008 of any version, in any envelope and under any prefix, without holding more than a transaction and the ids. */
+/** Reads one pacs.008 of any version, in any envelope and under any prefix, without holding more than a transaction and its {@link Twins}. */
 public final class Pacs008Reader {
     private static final String MESSAGE = "FIToFICstmrCdtTrf";
     private static final Pattern VERSION = Pattern.compile("pacs\\.008\\.001\\.(\\d\\d)");
@@ -27,16 +25,15 @@ public final class Pacs008Reader {
     private static final XMLInputFactory FACTORY = factory();
 
     private final XmlEvents xml;
-    private final Predicate<Transaction> each;
-
-    /** The end-to-end id of the first valid transaction with each id. */
-    private final Map<String, String> firsts = new HashMap<>();
+    private final Twins twins;
+    private final Consumer<Transaction> each;
 
     private int version;
     private int transactions;
 
-    private Pacs008Reader(XmlEvents xml, Predicate<Transaction> each) {
+    private Pacs008Reader(XmlEvents xml, EventParser parser, Consumer<Transaction> each) {
         this.xml = xml;
+        this.twins = new Twins(parser);
         this.each = each;
     }
 
@@ -44,13 +41,14 @@ public final class Pacs008Reader {
      * Hands over the transactions in order. A later part of the document may still turn out bad, so act on them only
      * after this returns.
      *
-     * @param each says whether the transaction is valid. One that is not leaves its id to a later one
+     * @param parser says which transactions are equal, however they are spelled
      * @return the version that the message's namespace names, such as 8 for pacs.008.001.08, which is also the default
      * @throws BadInput if the document is not well formed, or does not hold exactly one message with a transaction
      */
-    public static int read(InputStream document, Predicate<Transaction> each) {
+    public static int read(InputStream document, EventParser parser, Consumer<Transaction> each) {
         try {
-            return new Pacs008Reader(new XmlEvents(FACTORY.createXMLStreamReader(document)), each).readEnvelope();
+            return new Pacs008Reader(new XmlEvents(FACTORY.createXMLStreamReader(document)), parser, each)
+                    .readEnvelope();
         } catch (XMLStreamException | WstxLazyException e) {
             throw new BadInput("XML: " + String.valueOf(e.getMessage()).replace('\n', ' '));
         }
@@ -84,21 +82,10 @@ public final class Pacs008Reader {
             }
             switch (xml.getLocalName()) {
                 case "GrpHdr" -> header = readHeader();
-                case "CdtTrfTxInf" -> handOver(header, Parts.read(xml));
+                case "CdtTrfTxInf" ->
+                    each.accept(twins.toldApart(new Transaction(header, Parts.read(xml), ++transactions, 0)));
                 default -> xml.skipElement();
             }
-        }
-    }
-
-    /** A {@code TxId} may be a shop's fixed code. A UETR is one payment's, so with the same end-to-end id it is only repeated. */
-    private void handOver(Parts header, Parts parts) {
-        var uetr = parts.firstValue(Part.UETR);
-        var id = uetr != null ? uetr : parts.firstValue(Part.TRANSACTION_ID);
-        var endToEnd = Objects.requireNonNullElse(parts.firstValue(Part.END_TO_END_ID), "");
-        var first = id == null ? null : firsts.get(id);
-        boolean reusesId = first != null && (uetr == null || !first.equals(endToEnd));
-        if (each.test(new Transaction(header, parts, ++transactions, reusesId)) && id != null) {
-            firsts.putIfAbsent(id, endToEnd);
         }
     }
 

@@ -37,14 +37,21 @@ public final class Transaction implements Fields {
     private final Parts header;
     private final Parts parts;
     private final int number;
-    private final boolean reusesId;
+    private final int earlierTwins;
 
-    /** It {@code reusesId} if another payment had its id earlier in the message. */
-    Transaction(Parts header, Parts parts, int number, boolean reusesId) {
+    Transaction(Parts header, Parts parts, int number, int earlierTwins) {
         this.header = header;
         this.parts = parts;
         this.number = number;
-        this.reusesId = reusesId;
+        this.earlierTwins = earlierTwins;
+    }
+
+    Transaction afterTwins(int count) {
+        return new Transaction(header, parts, number, count);
+    }
+
+    boolean isNamedByTxId() {
+        return parts.get(Part.UETR) == null && parts.get(Part.TRANSACTION_ID) != null;
     }
 
     @Override
@@ -82,19 +89,19 @@ public final class Transaction implements Fields {
 
     /** With an id of its own, a transaction may be sent again without its neighbours, and so at another place. */
     private @Nullable String resendTime() {
-        if (reusesId) {
-            return "never";
-        } else if (hasOwnTime()) {
+        if (hasOwnTime()) {
             return null;
         }
-        return parts.get(Part.UETR) != null ? "any" : parts.get(Part.TRANSACTION_ID) != null ? "any_offset" : null;
+        return parts.get(Part.UETR) != null ? "any" : isNamedByTxId() ? "any_offset" : null;
     }
 
-    /** A {@code TxId} may be a shop's fixed code. No resend changes the end-to-end id, while it may well have a new {@code MsgId}. */
+    /** No resend changes the end-to-end id, while it may well have a new {@code MsgId}. No value begins with a space, so a twin's key is no other's. */
     private @Nullable String resendKey() {
-        return parts.get(Part.UETR) == null && parts.get(Part.TRANSACTION_ID) != null
-                ? either(parts.firstValue(Part.END_TO_END_ID), "NOTPROVIDED")
-                : null;
+        if (parts.get(Part.UETR) == null && parts.get(Part.TRANSACTION_ID) == null) {
+            return null;
+        }
+        var endToEnd = either(parts.firstValue(Part.END_TO_END_ID), "NOTPROVIDED");
+        return earlierTwins == 0 ? endToEnd : " " + earlierTwins + " " + endToEnd;
     }
 
     private boolean hasOwnTime() {

@@ -140,26 +140,17 @@ final class TransferReader {
     /** A message is read to its end first, because one that is not well formed is refused whole. */
     private void readMessage() throws IOException {
         try (var in = file.open()) {
-            Pacs008Reader.read(in, _ -> false);
+            Pacs008Reader.read(in, parser, _ -> {});
         } catch (BadInput e) {
             throw new BadInput(file.path() + ": " + e.getMessage());
         }
         var numbers = new AtomicLong();
         try (var in = file.open()) {
-            Pacs008Reader.read(in, fields -> {
-                each.accept(entry(file.path() + ": transaction " + numbers.incrementAndGet() + ": ", fields));
-                return isValid(fields);
-            });
-        }
-    }
-
-    /** An invalid one is sent all the same: the cluster words the refusal, and may know it from an earlier release. */
-    private boolean isValid(Fields row) {
-        try {
-            parser.transfer(row);
-            return true;
-        } catch (BadInput _) {
-            return false;
+            Pacs008Reader.read(
+                    in,
+                    parser,
+                    fields -> each.accept(
+                            entry(file.path() + ": transaction " + numbers.incrementAndGet() + ": ", fields)));
         }
     }
 

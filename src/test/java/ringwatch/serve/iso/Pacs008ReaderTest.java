@@ -27,13 +27,23 @@ import ringwatch.base.wire.Codec;
 import ringwatch.store.Transfers;
 
 class Pacs008ReaderTest {
+    private static final EventParser PARSER = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
     private static final String MESSAGE = document("M", transaction("T1", "12.50"));
 
     private static List<Transfer> read(String xml) {
-        var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
-        var transfers = new ArrayList<Transfer>();
-        Pacs008Reader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), row -> transfers.add(parser.transfer(row)));
-        return transfers;
+        return transactions(xml).stream().map(PARSER::transfer).toList();
+    }
+
+    private static List<Transfer> readValid(String xml) {
+        return transactions(xml).stream()
+                .flatMap(row -> PARSER.transferWithAnyNames(row, "").stream())
+                .toList();
+    }
+
+    private static List<Transaction> transactions(String xml) {
+        var all = new ArrayList<Transaction>();
+        Pacs008Reader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), PARSER, all::add);
+        return all;
     }
 
     private static void assertRefused(String xml, String cause) {
@@ -212,16 +222,46 @@ class Pacs008ReaderTest {
     }
 
     @Test
+    void aSecondPaymentUnderOneUetrIsNoResendInAMessageOfItsOwnEither() {
+        var first = MESSAGE.replace("</PmtId>", "<UETR>u-1</UETR></PmtId>").replace("NOTPROVIDED", "E1");
+        var saved = stored(read(first).getFirst());
+
+        assertThat(List.of(first.replace(">E1<", ">E2<"), first.replace(">M<", ">M2<")))
+                .map(xml -> read(xml).getFirst().repeats(saved))
+                .containsExactly(false, true);
+    }
+
+    @Test
     void anInvalidTransactionLeavesItsIdToTheNext() {
-        var xml = document("M", transaction("SHOP", "0"), transaction("SHOP", "900"), transaction("SHOP", "900"));
-        var resendTimes = new ArrayList<String>();
+        var xml = document("M", transaction("SHOP", "0"), transaction("SHOP", "900"), transaction("SHOP", "900.00"));
+        var saved = stored(readValid(xml).getFirst());
 
-        Pacs008Reader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), row -> {
-            resendTimes.add(row.get(EventParser.RESEND_TIME));
-            return !"0".equals(row.get("amount"));
-        });
+        assertThat(readValid(xml)).map(again -> again.repeats(saved)).containsExactly(true, false);
+        assertThat(read(document("M", transaction("SHOP", "900"))).getFirst().repeats(saved))
+                .isTrue();
+    }
 
-        assertThat(resendTimes).containsExactly("any_offset", "any_offset", "never");
+    @ParameterizedTest
+    @ValueSource(strings = {"E1", "NOTPROVIDED"})
+    void aSavedPaymentIsStillAResendOnceAnEarlierOneWithItsIdIsCorrected(String endToEnd) {
+        var invalid = transaction("SHOP", "10.001").replace("NOTPROVIDED", endToEnd);
+        var xml = document("M", invalid, transaction("SHOP", "20"));
+        var saved = stored(readValid(xml).getFirst());
+
+        assertThat(read(xml.replace("10.001", "10")))
+                .map(again -> again.repeats(saved))
+                .containsExactly(false, true);
+    }
+
+    @Test
+    void whicheverOfEqualPaymentsWasSavedOnlyItsOwnCopyIsAResend() {
+        var payment = transaction("SHOP", "900");
+        var all = read(document("M", payment, payment, payment));
+
+        assertThat(all)
+                .allSatisfy(saved -> assertThat(all)
+                        .filteredOn(again -> again.repeats(stored(saved)))
+                        .containsExactly(saved));
     }
 
     @Test
@@ -254,12 +294,9 @@ class Pacs008ReaderTest {
 
     @Test
     void aPartThatIsNoValueIsRefusedUnparsedAndSpoilsNoOtherTransaction() {
-        var ids = new ArrayList<String>();
         var xml = document("M", transaction("T1", "1").replace("4711", "<b>4711</b>"), transaction("T2", "1"));
 
-        Pacs008Reader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), row -> ids.add(row.get("id")));
-
-        assertThat(ids).containsExactly("T1", "T2");
+        assertThat(transactions(xml)).map(row -> row.get("id")).containsExactly("T1", "T2");
         assertRefused(xml, "CdtrAcct/Id/Othr/Id: got an element");
         assertRefused(MESSAGE.replace("00Z", "00." + "0".repeat(1000) + "Z"), "CreDtTm: got an element or over 256");
         assertRefused(

@@ -95,7 +95,8 @@ class SamplesTest {
 
     private static Pacs002Writer.Report read(byte[] xml) {
         var transactions = new ArrayList<Transaction>();
-        int version = Pacs008Reader.read(new ByteArrayInputStream(xml), transactions::add);
+        var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
+        int version = Pacs008Reader.read(new ByteArrayInputStream(xml), parser, transactions::add);
         return new Pacs002Writer.Report("R1", 0, version, transactions);
     }
 
