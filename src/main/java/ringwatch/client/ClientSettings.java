@@ -1,5 +1,7 @@
 package ringwatch.client;
 
+import io.vertx.core.net.HostAndPort;
+import java.net.MalformedURLException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import ringwatch.base.model.Member;
 /**
  * How to reach a cluster.
  *
+ * @param nodes {@code http} or {@code https} URLs. One with no port has its scheme's
  * @param token space around it, such as a file's line end, is dropped
  * @param authority the PEM certificate to trust, for {@code https} nodes
  * @param threads each has its own connection to each node
@@ -18,11 +21,13 @@ import ringwatch.base.model.Member;
  */
 public record ClientSettings(List<URI> nodes, String token, Optional<Path> authority, int threads, Duration retryFor) {
     private static final Duration DEFAULT_RETRY_FOR = Duration.ofMinutes(2);
+    private static final int MAX_PORT = 65_535;
 
     public ClientSettings {
         if (nodes.isEmpty() || threads < 1) {
             throw new IllegalArgumentException("A client needs at least one node and one thread");
         }
+        nodes.forEach(ClientSettings::addressOf);
         token = token.strip();
     }
 
@@ -37,6 +42,21 @@ public record ClientSettings(List<URI> nodes, String token, Optional<Path> autho
                 .map(folder::url)
                 .toList();
         return new ClientSettings(urls, folder.adminToken(), folder.authority());
+    }
+
+    /** {@link URI} itself knows no default port, and no host with an underscore. */
+    static HostAndPort addressOf(URI node) {
+        try {
+            var url = node.toURL();
+            int port = url.getPort() < 0 ? url.getDefaultPort() : url.getPort();
+            if (url.getProtocol().matches("https?") && !url.getHost().isEmpty() && port <= MAX_PORT) {
+                return HostAndPort.create(url.getHost(), port);
+            }
+        } catch (MalformedURLException | IllegalArgumentException _) {
+            // Refused below, like one of another scheme.
+        }
+        throw new IllegalArgumentException(
+                "A node's URL must be like https://HOST:PORT, with a port up to " + MAX_PORT);
     }
 
     boolean stillRetries(long startNanos) {

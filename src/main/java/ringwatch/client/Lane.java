@@ -19,7 +19,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import tools.jackson.core.JacksonException;
 
 /** One thread of the client, with its own connection to each node. It picks nodes and retries. */
 final class Lane extends VerticleBase {
@@ -103,7 +102,7 @@ final class Lane extends VerticleBase {
                 .setConnectTimeout(CONNECT_LIMIT_MILLIS)
                 // Closing drops what is unsent, so that no change that was given up arrives after a newer one.
                 .setSoLinger(0)
-                .setSsl("https".equals(settings.nodes().getFirst().getScheme()))
+                .setSsl("https".equalsIgnoreCase(settings.nodes().getFirst().getScheme()))
                 .setSslEngineOptions(new OpenSSLEngineOptions())
                 .setUseAlpn(true);
         options.getInitialSettings().setInitialWindowSize(WINDOW_BYTES);
@@ -235,7 +234,7 @@ final class Lane extends VerticleBase {
         public void answered(Link link, int status, MultiMap headers, byte[] body) {
             try {
                 onAnswer(link, status, headers, body);
-            } catch (NumberFormatException | JacksonException e) {
+            } catch (RuntimeException e) {
                 fail(link.url() + " answered " + status + " in a form that cannot be read: " + e.getMessage());
             }
         }
@@ -286,6 +285,13 @@ final class Lane extends VerticleBase {
             } else {
                 fail("No node answers. The last one tried was " + link.url() + ": " + cause);
             }
+        }
+
+        /** The cause's own words may quote a token. */
+        @Override
+        public void unwritable(RuntimeException cause) {
+            fail("The call was not sent, because HTTP cannot carry its path, token or content type ("
+                    + cause.getClass().getSimpleName() + ")");
         }
 
         @Override

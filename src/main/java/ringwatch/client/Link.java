@@ -7,7 +7,10 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.HostAndPort;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.net.URI;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -54,6 +57,9 @@ final class Link {
         /** No answer came. Unless {@code sent}, the node has certainly not seen the call. */
         void lost(Link link, boolean sent, String cause);
 
+        /** The call itself cannot be written, so no other node would do better. */
+        void unwritable(RuntimeException cause);
+
         boolean isGivenUp();
 
         /** Whether the call may go to another node while this one seems frozen. */
@@ -65,6 +71,7 @@ final class Link {
 
     private final HttpClient http;
     private final URI url;
+    private final HostAndPort address;
     private final CharSequence authorization;
     private final SequencedSet<Attempt> attempts = new LinkedHashSet<>();
     private @Nullable Future<Integer> readiness;
@@ -86,6 +93,7 @@ final class Link {
     Link(HttpClient http, URI url, String token) {
         this.http = http;
         this.url = url;
+        this.address = ClientSettings.addressOf(url);
         this.authorization = HttpHeaders.createOptimized("Bearer " + token);
     }
 
@@ -135,10 +143,19 @@ final class Link {
     }
 
     private Future<Integer> statusOf(String path) {
-        return http.request(options(Call.get(path)).setIdleTimeout(PROBE_LIMIT_MILLIS))
+        return request(options(Call.get(path)).setIdleTimeout(PROBE_LIMIT_MILLIS))
                 // Without handlers, Vert.x logs a broken connection.
                 .compose(request -> noted(request).exceptionHandler(_ -> {}).send())
                 .map(response -> response.exceptionHandler(_ -> {}).statusCode());
+    }
+
+    /** Nothing may throw into the lane, whose other calls and timers would stop. */
+    private Future<HttpClientRequest> request(RequestOptions options) {
+        try {
+            return http.request(options);
+        } catch (RuntimeException e) {
+            return Future.failedFuture(e);
+        }
     }
 
     void tick(long nowNanos) {
@@ -227,8 +244,8 @@ final class Link {
     private RequestOptions options(Call call) {
         return new RequestOptions()
                 .setMethod(call.method())
-                .setHost(url.getHost())
-                .setPort(url.getPort())
+                .setHost(address.host())
+                .setPort(address.port())
                 .setURI(call.path());
     }
 
@@ -258,7 +275,7 @@ final class Link {
 
         void open(Call call) {
             if (isWanted()) {
-                http.request(options(call)).onComplete(opened -> write(call, opened));
+                request(options(call)).onComplete(opened -> onOpened(call, opened));
             }
         }
 
@@ -269,7 +286,7 @@ final class Link {
             return attempts.contains(this);
         }
 
-        private void write(Call call, AsyncResult<HttpClientRequest> opened) {
+        private void onOpened(Call call, AsyncResult<HttpClientRequest> opened) {
             if (opened.failed()) {
                 fail(opened.cause());
                 return;
@@ -277,22 +294,33 @@ final class Link {
             var stream = noted(opened.result()).exceptionHandler(this::fail);
             if (!isWanted()) {
                 cancel(stream);
-            } else {
-                stream.putHeader(
-                        HttpHeaders.AUTHORIZATION, call.token() == null ? authorization : "Bearer " + call.token());
-                request = stream;
-                sentOn = line;
-                if (call.isChange()) {
-                    stream.putHeader(Call.POSITION_HEADER, Long.toString(listener.bound()));
-                }
-                if (call.contentType() != null) {
-                    stream.putHeader(HttpHeaders.CONTENT_TYPE, call.contentType());
-                }
-                (call.body().length == 0 ? stream.send() : stream.send(Buffer.buffer(call.body())))
-                        .compose(response -> response.body()
-                                .onSuccess(body -> answer(response.statusCode(), response.headers(), body)))
-                        .onFailure(this::fail);
+                return;
             }
+            try {
+                write(call, stream);
+            } catch (RuntimeException e) {
+                if (attempts.remove(this)) {
+                    listener.unwritable(e);
+                }
+                discard(stream);
+            }
+        }
+
+        private void write(Call call, HttpClientRequest stream) {
+            stream.putHeader(
+                    HttpHeaders.AUTHORIZATION, call.token() == null ? authorization : "Bearer " + call.token());
+            request = stream;
+            sentOn = line;
+            if (call.isChange()) {
+                stream.putHeader(Call.POSITION_HEADER, Long.toString(listener.bound()));
+            }
+            if (call.contentType() != null) {
+                stream.putHeader(HttpHeaders.CONTENT_TYPE, call.contentType());
+            }
+            (call.body().length == 0 ? stream.send() : stream.send(Buffer.buffer(call.body())))
+                    .compose(response ->
+                            response.body().onSuccess(body -> answer(response.statusCode(), response.headers(), body)))
+                    .onFailure(this::fail);
         }
 
         private void answer(int status, MultiMap headers, Buffer body) {
@@ -324,6 +352,17 @@ final class Link {
         private void end(String cause) {
             if (attempts.remove(this)) {
                 listener.lost(Link.this, request != null, cause);
+            }
+        }
+
+        /** A throw jams the queue of an HTTP/1.1 connection, through which Vert.x would close it. It carries no other call. */
+        private static void discard(HttpClientRequest stream) {
+            if (stream.version() == HttpVersion.HTTP_2) {
+                cancel(stream);
+            } else {
+                var _ = ((ConnectionBase) stream.connection())
+                        .channelHandlerContext()
+                        .close();
             }
         }
 

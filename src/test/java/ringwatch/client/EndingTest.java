@@ -2,15 +2,23 @@ package ringwatch.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.vertx.core.http.HttpVersion;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every call ends, and one that has ended is sent no more. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -49,6 +57,38 @@ class EndingTest {
         try (var node = new FakeNode(call -> call.answer(200, "{}"));
                 var client = new RingwatchClient(FakeNode.settings(node))) {
             assertThat(failureOf(client.transfer("x".repeat(20_000)))).contains("too long");
+        }
+    }
+
+    @Test
+    void aUrlWithNoPortHasThatOfItsScheme() {
+        assertThat(Stream.of("http://hub.example", "https://hub.example/", "https://node_1:7400"))
+                .map(url -> ClientSettings.addressOf(URI.create(url)).toString())
+                .containsExactly("hub.example:80", "hub.example:443", "node_1:7400");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"localhost:7400", "http://127.0.0.1:99999", "ftp://127.0.0.1:21", "http:///v1", "hub"})
+    void aUrlThatNamesNoNodeIsRefused(String url) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new ClientSettings(List.of(URI.create(url)), "secret", Optional.empty()));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
+    void aCallThatCannotBeWrittenFailsAloneAndTheClientStillCloses(HttpVersion version) {
+        try (var node = new FakeNode(call -> call.answer(200, "{}"));
+                var client = new RingwatchClient(FakeNode.settings(node), version)) {
+            var bad = version == HttpVersion.HTTP_2 ? Call.transfers(" " + Call.JSON, TRANSFER) : Call.get("/v1/a b");
+            // More than there are connections, so that none may keep one.
+            for (int i = 0; i < 10; i++) {
+                assertThat(failureOf(client.call(bad))).contains("not sent");
+            }
+
+            assertThat(client.post("/v1/flags", "{}").thenApply(Reply::status))
+                    .succeedsWithin(SOON)
+                    .isEqualTo(200);
+            assertThat(node.seen).hasSize(1);
         }
     }
 
