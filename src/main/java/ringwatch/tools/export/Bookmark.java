@@ -31,7 +31,21 @@ record Bookmark(
      * @param pageAfter with {@code pageItems}, says where to find the last of them again in the feed of cases
      * @param last that item's fingerprint, or empty if there has been none
      */
-    record Mark(String next, long written, @Nullable String pageAfter, int pageItems, String last) {}
+    record Mark(String next, long written, @Nullable String pageAfter, int pageItems, String last) {
+        Mark {
+            next = plain(next);
+            pageAfter = pageAfter == null ? null : plain(pageAfter);
+        }
+    }
+
+    Bookmark {
+        backfillThrough = backfillThrough == null ? null : plain(backfillThrough);
+    }
+
+    /** An older exporter stores a restored cluster's cursors with their mark. The fingerprints guard the place without it. */
+    private static String plain(String cursor) {
+        return cursor.replaceFirst("-[0-9a-f]{8}$", "");
+    }
 
     static Bookmark parse(String json) {
         try {

@@ -14,7 +14,6 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.client.ClientSettings;
-import ringwatch.client.RingwatchClient;
 
 /** What the exports have in common: the cluster to follow, and for how long. */
 final class ExportOptions {
@@ -43,8 +42,10 @@ final class ExportOptions {
     private boolean once;
 
     void exportTo(Target target) throws IOException, InterruptedException {
-        try (var client = new RingwatchClient(settings().withRetryFor(RETRY_FOR))) {
-            new Exporter(new Source(client), target, spec.commandLine().getErr()).run(once);
+        var folder = dir == null ? null : new ClusterFolder(dir);
+        var settings = settings(folder).withRetryFor(RETRY_FOR);
+        try (var cluster = new Nodes(settings, folder == null ? settings::nodes : folder::urls)) {
+            new Exporter(cluster::source, target, spec.commandLine().getErr()).run(once);
         }
     }
 
@@ -53,13 +54,12 @@ final class ExportOptions {
         return Files.readString(file).lines().findFirst().orElse("");
     }
 
-    private ClientSettings settings() throws IOException {
-        if (dir != null && nodes.isEmpty()) {
-            var folder = new ClusterFolder(dir);
+    private ClientSettings settings(@Nullable ClusterFolder folder) throws IOException {
+        if (folder != null && nodes.isEmpty()) {
             var token = tokenFile == null ? folder.adminToken() : secret(tokenFile);
             return new ClientSettings(folder.urls(), token.strip(), folder.authority());
         }
-        if (dir != null || nodes.isEmpty() || tokenFile == null) {
+        if (folder != null || nodes.isEmpty() || tokenFile == null) {
             throw new ParameterException(spec.commandLine(), "Give either --dir, or --nodes and --token-file");
         }
         if (!nodes.stream().allMatch(node -> node.toString().matches("https?://[^/@]+:\\d+/?"))) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +17,14 @@ final class Exporter {
 
     private static final Duration REPORT_EVERY = Duration.ofMinutes(1);
 
-    private final Source source;
+    private final Supplier<Source> sources;
     private final Target target;
     private final PrintWriter log;
     private long reportedNanos;
 
-    Exporter(Source source, Target target, PrintWriter log) {
-        this.source = source;
+    /** It takes a source at its start, and anew after each setback. */
+    Exporter(Supplier<Source> sources, Target target, PrintWriter log) {
+        this.sources = sources;
         this.target = target;
         this.log = log;
     }
@@ -31,11 +33,12 @@ final class Exporter {
     void run(boolean once) throws InterruptedException {
         Goal goal = null;
         while (true) {
+            var source = sources.get();
             try (var session = target.open()) {
                 goal = once && goal == null ? source.present() : goal;
                 var bookmark = source.withCasesProven(session.bookmark());
                 report("Starting after", bookmark);
-                report("Caught up with", follow(session, bookmark, goal));
+                report("Caught up with", follow(source, session, bookmark, goal));
                 return;
             } catch (Setback setback) {
                 say(setback.getMessage() + " (trying again)");
@@ -44,9 +47,10 @@ final class Exporter {
         }
     }
 
-    private Bookmark follow(Target.Session session, Bookmark first, @Nullable Goal goal) throws InterruptedException {
+    private Bookmark follow(Source source, Target.Session session, Bookmark first, @Nullable Goal goal)
+            throws InterruptedException {
         var bookmark = first;
-        var asked = askAfter(bookmark);
+        var asked = askAfter(source, bookmark);
         while (true) {
             long startNanos = System.nanoTime();
             var pages = asked.await();
@@ -63,12 +67,12 @@ final class Exporter {
                 return bookmark;
             } else if (pages.stream().anyMatch(Page::isFull)) {
                 // Behind: the cluster gathers the next pages while the target takes these.
-                asked = askAfter(bookmark);
+                asked = askAfter(source, bookmark);
                 write(session, before, pages);
             } else {
                 write(session, before, pages);
                 Thread.sleep(ROUND.minusNanos(System.nanoTime() - startNanos));
-                asked = askAfter(bookmark);
+                asked = askAfter(source, bookmark);
             }
         }
     }
@@ -77,7 +81,7 @@ final class Exporter {
         return goal != null && goal.isMetBy(bookmark, target.feeds());
     }
 
-    private Source.Pending askAfter(Bookmark bookmark) {
+    private Source.Pending askAfter(Source source, Bookmark bookmark) {
         return source.ask(feedsOf(bookmark).toList(), bookmark);
     }
 

@@ -45,6 +45,7 @@ final class PostgresTarget implements Target {
                 Stream.of(parts.getProperty("PGHOST", "").split(",", -1)).allMatch(PostgresTarget::isLoopback);
         // These are defaults: the URL's own parameters come first.
         PGProperty.SSL_MODE.set(properties, local ? "prefer" : "verify-full");
+        PGProperty.TARGET_SERVER_TYPE.set(properties, "primary");
         PGProperty.APPLICATION_NAME.set(properties, "ringwatch export");
         PGProperty.SOCKET_TIMEOUT.set(properties, 60);
         PGProperty.LOG_SERVER_ERROR_DETAIL.set(properties, false);

@@ -1,12 +1,14 @@
 package ringwatch.tools.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -16,7 +18,13 @@ import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import ringwatch.base.config.Blueprint;
+import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.model.Member;
 import ringwatch.client.ClientSettings;
+import ringwatch.client.FakeNode;
 import ringwatch.client.RingwatchClient;
 
 /** The cursors, through retentions and restores. All targets share this code. */
@@ -86,6 +94,22 @@ class ExporterTest {
     }
 
     @Test
+    void cursorsThatAnOlderExporterStoredWithARestoresMarkAreFollowed() throws Exception {
+        cluster.alert("old", 5);
+        export(true);
+        cluster.alert("newer", 5);
+        export(true);
+        var marked = target.stored.upgraded().json().replaceAll("\"(5|10)\"", "\"$1-a51364ba\"");
+        cluster.alert("newest", 5);
+
+        target.stored = Bookmark.parse(marked);
+        export(true);
+
+        assertThat(target.ids(Feed.DECISIONS)).hasSize(15);
+        assertThat(target.ids(Feed.CASES)).containsExactly("old", "newer", "newest");
+    }
+
+    @Test
     void aTargetThatIsAheadOfARestoreIsRefusedUnderARetentionToo() throws Exception {
         cluster.alert("mule", 5);
         cluster.resolve();
@@ -139,13 +163,42 @@ class ExporterTest {
         assertThatThrownBy(() -> export(false)).hasMessage("written again");
     }
 
+    @Test
+    void oneThatWasGivenTheClustersFolderFindsTheNodesThatReplacedItsOwn(@TempDir Path dir) throws Exception {
+        var folder = new ClusterFolder(dir);
+        folder.create(Blueprint.loopback(5, Blueprint.DEFAULT_BASE_PORT));
+        var empty = "{\"decisions\":0,\"alerts\":0,\"items\":[],\"next\":\"00\"}";
+        try (var removed = new FakeNode(call -> call.answer(503, "{}"));
+                var added = new FakeNode(call -> call.answer(200, empty))) {
+            setOnlyMember(folder, removed);
+            target.afterOpen = () -> setOnlyMember(folder, added);
+            var command = CommandLine.populateCommand(new AnyExport(), "--dir", dir.toString(), "--once");
+
+            command.options.exportTo(target);
+
+            assertThat(added.seen).isNotEmpty();
+        }
+    }
+
+    private static void setOnlyMember(ClusterFolder folder, FakeNode node) {
+        var url = FakeNode.settings(node).nodes().getFirst();
+        assertThatCode(() -> folder.setMembers(List.of(new Member(5, url.getHost(), url.getPort(), true))))
+                .doesNotThrowAnyException();
+    }
+
     private void export(boolean once) throws InterruptedException {
-        new Exporter(new Source(client), target, new PrintWriter(Writer.nullWriter())).run(once);
+        new Exporter(() -> new Source(client), target, new PrintWriter(Writer.nullWriter())).run(once);
+    }
+
+    private static final class AnyExport {
+        @CommandLine.Mixin
+        ExportOptions options = new ExportOptions();
     }
 
     private static final class MemoryTarget implements Target, Target.Session {
         List<Feed> feeds = List.of(Feed.DECISIONS, Feed.ALERTS, Feed.CASES, Feed.RESOLUTIONS);
         Bookmark stored = Bookmark.START;
+        Runnable afterOpen = () -> {};
         Runnable afterWrite = () -> {};
 
         private final Map<Feed, List<String>> ids = new EnumMap<>(Feed.class);
@@ -163,6 +216,7 @@ class ExporterTest {
         @Override
         public Session open() {
             known = Bookmark.parse(stored.json());
+            afterOpen.run();
             return this;
         }
 

@@ -1,0 +1,36 @@
+package ringwatch.tools.export;
+
+import java.net.URI;
+import java.util.List;
+import java.util.function.Supplier;
+import ringwatch.client.ClientSettings;
+import ringwatch.client.RingwatchClient;
+
+/** The way to a cluster whose members change, since an exporter may outlive them all. Owned by the exporter's thread. */
+final class Nodes implements AutoCloseable {
+    private final Supplier<List<URI>> members;
+    private ClientSettings settings;
+    private RingwatchClient client;
+
+    Nodes(ClientSettings settings, Supplier<List<URI>> members) {
+        this.members = members;
+        this.settings = settings;
+        client = new RingwatchClient(settings);
+    }
+
+    /** Reads from those that are members now. Any earlier source is of no more use. */
+    Source source() {
+        var next = settings.withNodes(members.get());
+        if (!next.equals(settings)) {
+            client.close();
+            settings = next;
+            client = new RingwatchClient(next);
+        }
+        return new Source(client);
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}
