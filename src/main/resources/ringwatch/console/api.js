@@ -40,13 +40,14 @@ export async function call(path, body, patienceMillis = PATIENCE_MILLIS) {
     body: body ? JSON.stringify({ ...body, cluster }) : null,
     cache: "no-store",
     signal: AbortSignal.timeout(patienceMillis),
-  }).catch(() => {
-    const doubt = body ? ", so it is not known whether this was done" : "";
-    throw new Problem(0, `This node does not answer${doubt}. Try again, or open the console on another node.`);
-  });
-  if (response.ok) return response;
-  const { detail, despite } = await response.json();
-  throw new Problem(response.status, detail, despite, positionOf(response));
+  }).catch(() => undefined);
+  if (response?.ok) return response;
+  const problem = await response?.json().catch(() => undefined);
+  if (response && typeof problem?.detail === "string")
+    throw new Problem(response.status, problem.detail, problem.despite, positionOf(response));
+  // An error that is no problem document is a proxy's, and tells no more than silence does.
+  const doubt = body ? ", so it is not known whether this was done" : "";
+  throw new Problem(0, `This node does not answer${doubt}. Try again, or open the console on another node.`);
 }
 
 /** @param {Response} response */

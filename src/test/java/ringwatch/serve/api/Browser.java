@@ -104,13 +104,22 @@ final class Browser implements AutoCloseable {
 
     /** The next call that changes something reaches the node, and its answer is lost. */
     void loseNextAnswer() {
+        inPlaceOfNextAnswer("Promise.reject(new Error('lost'))");
+    }
+
+    /** The same behind a proxy, which answers with a page of its own. */
+    void loseNextAnswerAtAProxy() {
+        inPlaceOfNextAnswer("new Response('<html>Bad Gateway</html>', {status: 502})");
+    }
+
+    private void inPlaceOfNextAnswer(String expression) {
         driver.executeScript("""
                 const plain = window.fetch;
                 window.fetch = (path, how) => {
                   if (how.method !== 'POST') return plain(path, how);
                   window.fetch = plain;
-                  return plain(path, how).then(() => Promise.reject(new Error('lost')));
-                };""");
+                  return plain(path, how).then(() => %s);
+                };""".formatted(expression));
     }
 
     void enter(String selector, String text) {

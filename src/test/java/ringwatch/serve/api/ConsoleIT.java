@@ -237,6 +237,17 @@ class ConsoleIT extends ConsoleStory {
     }
 
     @Test
+    void aProxysErrorPageLeavesAReleaseInDoubt() throws Exception {
+        openCase(muleCase("PXM", "px1", "10"));
+        browser.loseNextAnswerAtAProxy();
+
+        browser.act("Release", "fine");
+
+        browser.sees("it is not known whether this was done");
+        browser.press("Cancel");
+    }
+
+    @Test
     void theSameNoteIsKeptTwice() throws Exception {
         var id = muleCase("EM", "e1", "10");
         for (var page : List.of("case/" + id, "transfer/e1", "account/EM")) {
