@@ -131,6 +131,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A change that got 504 was saved however late, and undid newer ones](bug-a-late-copy-undid-newer-changes.md)
 - [Under a retention, a leg of confirmed fraud outlived its alert and could be released](bug-a-leg-outlived-its-confirmed-alert.md)
 - [A log that could not be read was deleted, and so was the copy of a damaged one](bug-a-log-that-was-out-of-reach-was-deleted.md)
+- [The mark "no resend" rejected saved payments](bug-a-mark-for-no-resend.md)
 - [A mule that was cleared and flagged anew was paid, with no objection](bug-a-mule-flagged-anew-was-paid.md)
 - [A mule that was given a wide identifier timed out other banks](bug-a-mule-was-given-a-wide-identifier.md)
 - [Under `ring_skips_exempt`, a search started again for each exempt account](bug-a-new-start-for-each-exempt-account.md)
@@ -140,6 +141,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A payroll run whose payments share one time stalled everybody's checks](bug-a-payroll-run-at-one-instant.md)
 - [A position from before a restore guarded nothing](bug-a-position-from-before-a-restore.md)
 - [A proposal that met its leader stepping down could end the node](bug-a-proposal-met-a-leader-stepping-down.md)
+- [Behind a proxy, the console hid that a release may have been done](bug-a-proxys-page-hid-the-doubt.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)
 - [A release that met a retention's cutoff paid a leg of confirmed fraud](bug-a-release-slipped-past-a-cutoff.md)
 - [A resend under a former name got 409 once its edges were forgotten](bug-a-resend-under-a-former-name.md)
@@ -152,6 +154,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A shorter retention needed room before it gave any](bug-a-retention-needed-room-first.md)
 - [A request was carried out after its token's revocation had answered](bug-a-revoked-token-ended-its-request.md)
 - [A search that is itself too large (open)](bug-a-search-that-is-too-large.md)
+- [A second payment under one UETR got `ACCP`, unsaved](bug-a-second-payment-under-one-uetr.md)
 - [A second table was read by the first one's header](bug-a-second-table-read-by-the-first-header.md)
 - [A cut of under a second hid a hang-up](bug-a-short-cut-hid-a-hang-up.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](bug-a-stale-action-undid-a-later-change.md)
@@ -166,6 +169,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [During an import of flags, an analyst was told that a colleague had acted](bug-an-import-passed-for-a-colleague.md)
 - [An import undid changes that were made meanwhile](bug-an-import-undid-changes-made-meanwhile.md)
 - [A peer's old disk could vouch for files that were then deleted](bug-an-old-disk-vouched-for-a-copy.md)
+- [An old exporter's bookmark stopped the new one for good](bug-an-old-exporter-spoiled-the-bookmark.md)
 - [A hub's older sketch replaced a newer one, and `near_mule` was missed](bug-an-older-sketch-replaced-a-newer.md)
 - [An outage in which the log kept its leader counted as age](bug-an-outage-counted-as-age.md)
 - [An upgrade forgot that a node had been declared lost](bug-an-upgrade-forgot-a-lost-node.md)
@@ -188,6 +192,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The exporter skipped cases after a restore, and died under a retention](bug-export-cursor-of-cases.md)
 - [The exporter went on with a restored cluster that was behind its target](bug-export-followed-a-cluster-that-was-behind.md)
 - [`export --once` never ended beside another exporter, and lost commits stayed lost](bug-export-waited-for-nothing.md)
+- [An exporter kept to PostgreSQL's standby](bug-exporter-kept-to-a-standby.md)
+- [An exporter kept to nodes that had left](bug-exporter-kept-to-nodes-that-had-left.md)
 - [Former members started a second log](bug-former-members-started-a-second-log.md)
 - [Four leads in casework and the client](bug-four-leads-in-casework-and-the-client.md)
 - [A node whose disk hung stayed ready, and pinned the log](bug-hung-disk-pinned-the-log.md)
@@ -243,6 +249,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`submit` ignored its options for NDJSON and XML](bug-submit-ignored-its-options.md)
 - [The answer to `take` vouched for a release that its author had not seen](bug-taking-a-case-vouches-for-a-release.md)
 - [Over a slow link the Java client took healthy nodes for frozen](bug-the-client-floods-a-slow-link.md)
+- [The Java client hung on a URL with no port](bug-the-client-hung-on-a-url-with-no-port.md)
 - [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
 - [A broken connection overflowed the Java client's stack](bug-the-client-overflowed-its-stack.md)
 - [After three nodes were killed, the log came back before the shards](bug-the-log-came-back-before-the-shards.md)
