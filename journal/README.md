@@ -249,6 +249,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`submit` ignored its options for NDJSON and XML](bug-submit-ignored-its-options.md)
 - [The answer to `take` vouched for a release that its author had not seen](bug-taking-a-case-vouches-for-a-release.md)
 - [Over a slow link the Java client took healthy nodes for frozen](bug-the-client-floods-a-slow-link.md)
+- [The Java client could call a saved transfer refused](bug-the-client-forgot-its-doubt.md)
 - [The Java client hung on a URL with no port](bug-the-client-hung-on-a-url-with-no-port.md)
 - [The Java client never replaced a dead connection](bug-the-client-keeps-dead-connections.md)
 - [A broken connection overflowed the Java client's stack](bug-the-client-overflowed-its-stack.md)

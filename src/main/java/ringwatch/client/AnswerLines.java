@@ -47,9 +47,13 @@ final class AnswerLines {
                 .toString();
     }
 
+    /** Leaves an answer with no refused line as it is, such as a single transfer's row. */
     static byte[] allInDoubt(byte[] body) {
-        return new String(body, UTF_8)
-                .lines()
+        var text = new String(body, UTF_8);
+        if (!text.contains("\"status\":" + REFUSED)) {
+            return body;
+        }
+        return text.lines()
                 .map(line -> inDoubt(line) + "\n")
                 .collect(Collectors.joining())
                 .getBytes(UTF_8);

@@ -79,11 +79,6 @@ public record Call(
         return !method.equals(HttpMethod.GET) && !isTransfers();
     }
 
-    /** Whether a reply of 200 has a line for each transfer. */
-    boolean isManyTransfers() {
-        return isTransfers() && (NDJSON.equals(contentType) || XML.equals(contentType));
-    }
-
     boolean isSmallTransfer() {
         return body.length <= SMALL_BYTES && isTransfers();
     }

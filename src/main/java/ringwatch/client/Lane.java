@@ -42,8 +42,10 @@ final class Lane extends VerticleBase {
 
     private static final int OVERTAKEN = 412;
     private static final int REFUSED = 429;
+    private static final int BAD_GATEWAY = 502;
     private static final int UNAVAILABLE = 503;
     private static final int UNKNOWN = 504;
+    private static final String PROBLEM = "application/problem+json";
 
     /** Vert.x prints a stack trace each second from then on. Merely loading classes takes seconds on a busy machine. */
     private static final Duration STUCK_AFTER = Duration.ofSeconds(30);
@@ -248,21 +250,25 @@ final class Lane extends VerticleBase {
                 position.set(told);
                 bound = status == OVERTAKEN ? told : bound;
             }
-            maybeSaved |= status == UNKNOWN;
+            // A proxy also says these of a call that it has passed on.
+            boolean isProxys = status == BAD_GATEWAY
+                    || (status == UNAVAILABLE && !headers.contains("content-type", PROBLEM, true));
+            boolean isUnserved = status == UNAVAILABLE || isProxys;
+            maybeSaved |= status == UNKNOWN || isProxys;
             refusals += status == REFUSED ? 1 : 0;
-            boolean again = status == REFUSED || (call.repeatable() && (status == UNAVAILABLE || status == UNKNOWN));
+            boolean again = status == REFUSED || (call.repeatable() && (isUnserved || status == UNKNOWN));
             again |= status == OVERTAKEN && (call.isChunk() || System.nanoTime() - attemptNanos < PROMPT_NANOS);
             if (again && (inTime() || (status == OVERTAKEN && ++overtakings <= FREE_OVERTAKINGS))) {
                 var retryAfter = headers.get("retry-after");
                 boolean stated = status == REFUSED && retryAfter != null && retryAfter.matches("\\d{1,3}");
                 retryIn(stated ? spreadMillis(1000 * Long.parseLong(retryAfter), refusals) : pauseMillis(retries));
-            } else if (maybeSaved && call.isTransfers() && (status == REFUSED || status == UNAVAILABLE)) {
+            } else if (maybeSaved && call.isTransfers() && (status == REFUSED || isUnserved)) {
                 // Either status would say that nothing was saved.
                 endInDoubt(link, "The last answer was " + status);
             } else if (status == REFUSED && maybeSaved) {
                 fail(link.url() + " refused the call, but an earlier attempt may have been saved");
             } else {
-                var told = maybeSaved && status == 200 && call.isManyTransfers() ? AnswerLines.allInDoubt(body) : body;
+                var told = maybeSaved && status == 200 && call.isTransfers() ? AnswerLines.allInDoubt(body) : body;
                 reply.complete(new Reply(status, told, link.url(), refusals, retries));
             }
         }

@@ -17,6 +17,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the client reports of a call speaks of all its attempts. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -66,6 +68,43 @@ class DoubtTest {
         assertThat(statusAfter(HANG_UP, call -> call.answer(503, "{}"))).isEqualTo(504);
         assertThat(statusAfter(HANG_UP, HANG_UP)).isEqualTo(504);
         assertThat(statusAfter(refuse, refuse)).isEqualTo(429);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {502, 503})
+    void aProxysErrorMayHideASavedTransfer(int status) {
+        Handler<FakeNode.Seen> proxy = call -> call.answer(status, "<html>No node</html>");
+
+        var calls = new AtomicInteger();
+        try (var node = new FakeNode(call -> call.answer(calls.getAndIncrement() == 0 ? status : 200, "{}"));
+                var client = new RingwatchClient(FakeNode.settings(node))) {
+            assertThat(client.submit("{}".getBytes(UTF_8)).join().status()).isEqualTo(200);
+        }
+        assertThat(statusAfter(proxy, call -> call.answer(429, "{}"))).isEqualTo(504);
+        assertThat(statusAfter(proxy, proxy)).isEqualTo(504);
+    }
+
+    @Test
+    void aNodesOwn503LeavesNoDoubt() {
+        Handler<FakeNode.Seen> behind = call -> {
+            call.request().response().putHeader("content-type", "application/problem+json");
+            call.answer(503, "{}");
+        };
+
+        assertThat(statusAfter(behind, behind)).isEqualTo(503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text/xml", "application/x-ndjson; charset=utf-8"})
+    void linesAreInDoubtUnderAnyContentType(String type) {
+        var calls = new AtomicInteger();
+        try (var node = new FakeNode(call -> (calls.getAndIncrement() == 0 ? HANG_UP : lines(200, 429)).handle(call));
+                var client = new RingwatchClient(FakeNode.settings(node))) {
+            var reply =
+                    client.call(Call.transfers(type, "a\nb".getBytes(UTF_8))).join();
+
+            assertThat(reply.lines()).map(line -> line.path("status").asInt()).containsExactly(200, 504);
+        }
     }
 
     /** A new client knows no position. */
