@@ -17,6 +17,9 @@ The empty batch has the same number, so the sender's order has no gap, and the l
 | Drop the batch | The sender's later batches would be out of turn for ever |
 | A life that follows `records` | One rule for all clusters is tested by every long cut |
 
-**Test.** `RetentionTest.aNodeThatWasCutOffForLongerDoesNotSaveAgainWhatItWasGivenBefore`.
+**The fix's own bug.** An independent tester (a model) of this fix cut a node off for about 5.5 s in the middle of `submit`. The lines under way lapsed, those that waited behind them were saved, and the resend put the earlier ones last.
+Rings without `time` were then missed. We had thought of each batch alone. Now all of a node's transfers that are out lapse together, and the waiting lines of their requests are refused.
+
+**Tests.** `RetentionTest.aNodeThatWasCutOffForLongerDoesNotSaveAgainWhatItWasGivenBefore`, and `LargeRequestsTest.noLineIsSavedBehindOneThatWasGivenUpInACut`.
 
 **Cost.** After an outage of over 5 s, a transfer that got 504 and was never sent again is now mostly not saved. Before, it mostly was. Neither is promised.

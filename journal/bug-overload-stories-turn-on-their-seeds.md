@@ -50,6 +50,8 @@ That is 1 to 6 percent, before the writer's work on edges. With the fact priced 
 **The creeping load with slow checks** failed on 5 of 12 further seeds, with 0.11 to 0.22 percent timeouts. Since checks begin by deadline, that cluster decides about 3,150 a second, and the story still takes 2,800 for its capacity.
 So in the traced run refusals began at 4.2 s, and the timeouts that begin them fell into the span from 4 s on, which is meant to come after. Scaled to 3,150, it passed on all 13 seeds.
 
+**Both stories stay as they are.** Either change would make a failing test pass by changing its workload, and the lower price makes it easier.
+
 **The load a fifth above the capacity** had [one more cause](bug-one-node-stayed-open-in-an-overload.md), which is mended.
 
 **Test.** `TimePromisesTest.aStallOfASecondIsOverInFiveOnEverySeed` is the first on twelve seeds, marked as expected to fail. The second and third have none of their own.

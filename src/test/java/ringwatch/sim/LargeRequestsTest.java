@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
@@ -60,6 +62,26 @@ class LargeRequestsTest {
         assertThat(lastOutcomes(others)).allMatch(Outcome.Decided.class::isInstance);
         assertThat(lastOutcomes(later)).allMatch(Outcome.Decided.class::isInstance);
         cluster.healAndCheck();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4900, 5100, 5300, 5600, 6000, 6400})
+    void noLineIsSavedBehindOneThatWasGivenUpInACut(int cutMillis) {
+        cluster.onFlood(ofSeconds(15));
+        var lines = lines(3000);
+        send("north", lines);
+        cluster.runFor(ofMillis(100));
+
+        var mend = cluster.faults.cutOff(List.of(node), cluster.hosts, Faults.Way.BOTH);
+        cluster.runFor(ofMillis(cutMillis));
+        mend.run();
+        cluster.runUntil("it is answered", cluster.clients::areIdle);
+        cluster.healAndCheck();
+
+        var saved = cluster.rows().stream().map(Row::id).toList();
+        assertThat(saved)
+                .hasSameElementsAs(
+                        lines.stream().limit(saved.size()).map(Transfer::id).toList());
     }
 
     @Test

@@ -66,14 +66,7 @@ public final class Outbox {
             long sentNanos,
             @Nullable Long deadlineNanos,
             ObjIntConsumer<SavedEvents> then,
-            Runnable onLapsed) {
-        /** An empty batch keeps its place in the order. The log takes whichever of the two it gets first. */
-        byte[] bytesAt(long nowNanos) {
-            return deadlineNanos != null && nowNanos - deadlineNanos >= TRANSFERS_LIFE_NANOS
-                    ? Proposal.CODEC.encode(new Proposal.Transfers(id, List.of()))
-                    : bytes;
-        }
-    }
+            Runnable onLapsed) {}
 
     private final Loop loop;
     private final Uplink uplink;
@@ -89,6 +82,9 @@ public final class Outbox {
 
     /** A batch through this one that comes out of turn left before all were sent again, and proves no new loss. */
     private long resentThrough;
+
+    /** The transfers in batches through this one are given up. */
+    private long lapsedThrough;
 
     private long unsavedBytes;
     private long tripNanos;
@@ -118,8 +114,8 @@ public final class Outbox {
         uplink.wake();
     }
 
-    /** They time out at the deadline. {@code then} gets the position of the first, and the others follow it. It is not run if they lapse. */
-    public void sendTransfers(List<Transfer> transfers, long deadlineNanos, LongConsumer then) {
+    /** They time out at the deadline. {@code then} gets the position of the first, and the others follow it. */
+    public void sendTransfers(List<Transfer> transfers, long deadlineNanos, LongConsumer then, Runnable onLapsed) {
         var id = new BatchId(sender, ++sequence);
         var fate = owner.onSent(transfers, deadlineNanos);
         var onSaved = fate.onSaved.andThen(then);
@@ -128,7 +124,10 @@ public final class Outbox {
                 new Proposal.Transfers(id, transfers),
                 deadlineNanos,
                 (events, from) -> onSaved.accept(events.firstPosition() + from),
-                fate.onLapsed);
+                () -> {
+                    fate.onLapsed.run();
+                    onLapsed.run();
+                });
     }
 
     /** For any events but live transfers. {@code then} gets them as they were saved. */
@@ -275,7 +274,19 @@ public final class Outbox {
         }
         isGathering = false;
         for (var sent = unsent.poll(); sent != null; sent = unsent.poll()) {
-            uplink.offer(sent.bytesAt(loop.nowNanos()));
+            // An empty batch keeps its place in the order. The log takes whichever of the two it gets first.
+            uplink.offer(
+                    hasLapsed(sent) ? Proposal.CODEC.encode(new Proposal.Transfers(sent.id, List.of())) : sent.bytes);
         }
+    }
+
+    /** All that are out lapse with the first, so that no later line of a request is saved without the earlier ones. */
+    private boolean hasLapsed(Sent sent) {
+        if (sent.deadlineNanos == null) {
+            return false;
+        } else if (sent.id.sequence() > lapsedThrough && loop.nowNanos() - sent.deadlineNanos >= TRANSFERS_LIFE_NANOS) {
+            lapsedThrough = sequence;
+        }
+        return sent.id.sequence() <= lapsedThrough;
     }
 }

@@ -27,6 +27,8 @@ public final class Ingest implements Intake {
     private static final String OVERLOADED = "More transfers are under way than can be decided in time";
     private static final String TOO_MANY_LINES = "The lines that wait ahead of these would take over 2 s";
 
+    private static final String GIVEN_UP = "The lines ahead of these could not reach the log";
+
     private final Loop loop;
     private final Ledger ledger;
     private final Outbox outbox;
@@ -267,11 +269,15 @@ public final class Ingest implements Intake {
             transfers.add(ticket.transfer);
             earliestNanos = ticket.arrivedNanos - earliestNanos < 0 ? ticket.arrivedNanos : earliestNanos;
         }
-        outbox.sendTransfers(transfers, earliestNanos + Timeline.BUDGET_NANOS, first -> {
-            for (int i = 0; i < tickets.size(); i++) {
-                replies.onSaved(tickets.get(i), first + i);
-            }
-        });
+        outbox.sendTransfers(
+                transfers,
+                earliestNanos + Timeline.BUDGET_NANOS,
+                first -> {
+                    for (int i = 0; i < tickets.size(); i++) {
+                        replies.onSaved(tickets.get(i), first + i);
+                    }
+                },
+                () -> tickets.forEach(ticket -> ticket.submission.refuseRest(GIVEN_UP)));
     }
 
     private void onAnswered(Ticket ticket, Outcome outcome) {
