@@ -181,6 +181,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Two bulk releases strayed from the question that they had asked](bug-bulk-releases-strayed-from-their-question.md)
 - [A caller with no token could end a node, or keep everybody out](bug-callers-with-no-token.md)
 - [While a shard stalled, casework denied a decision that the bank had been told](bug-casework-denied-a-timeout.md)
+- [On a small heap, payments to a hub ended every copy of its shard](bug-caches-outgrew-a-small-heap.md)
 - [A node that had much to catch up with ran out of heap at every start](bug-catching-up-ran-out-of-heap.md)
 - [Calls of the Java client that never ended, or not as documented](bug-client-calls-that-never-ended.md)
 - [The console paid from stale pages, and paid a case that was not on screen](bug-console-paid-from-stale-pages.md)

@@ -18,10 +18,10 @@ public final class TransferCache {
     private final Facts facts;
     private final AtomicReferenceArray<@Nullable Entry> entries;
 
-    /** The slots are a power of two. Each takes about 100 bytes once it is filled. */
+    /** The slots are rounded down to a power of two. Each takes about 100 bytes once it is filled. */
     public TransferCache(Facts facts, int slots) {
         this.facts = facts;
-        this.entries = new AtomicReferenceArray<>(slots);
+        this.entries = new AtomicReferenceArray<>(Integer.highestOneBit(slots));
     }
 
     /** As {@link Transfers#at}. */

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Loop;
+import ringwatch.base.memory.HeapBudget;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Machine;
@@ -27,10 +28,7 @@ import ringwatch.store.disk.RocksFactStore;
 public final class RealMachine implements Machine, AutoCloseable {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int CORES_TO_SPARE = 4;
-    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-
-    /** Set aside for what a node holds whatever its heap. Under 1 GiB, the bounds on what waits in memory follow the rest. */
-    private static final long FIXED_HEAP_BYTES = 320 << 20;
+    private static final long HEAP_BYTES = HeapBudget.HEAP_BYTES;
 
     private static final long FACT_BYTES = HEAP_BYTES / 4;
 
@@ -154,10 +152,10 @@ public final class RealMachine implements Machine, AutoCloseable {
         return EDGE_BYTES - EDGE_BYTES / 16;
     }
 
-    /** During an import, it carries the cluster through one writer's stall. */
+    /** During an import, it carries the cluster through one writer's stall. Under 1 GiB, it follows what the heap can spare. */
     @Override
     public long maxBacklogBytes() {
-        long spare = Math.max(0, HEAP_BYTES - FIXED_HEAP_BYTES);
+        long spare = Math.max(0, HEAP_BYTES - HeapBudget.FIXED_BYTES);
         return Math.max(1 << 20, Math.min(HEAP_BYTES / 32, spare / 22));
     }
 

@@ -11,6 +11,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import ringwatch.base.memory.HeapBudget;
 
 /** Where we depart from Ratis's defaults, and why. */
 final class Settings {
@@ -26,6 +27,8 @@ final class Settings {
 
     /** One entry and Ratis's wrapping of it. */
     static final SizeInBytes MAX_RECORD = SizeInBytes.valueOf(MAX_ENTRY_BYTES + 4096);
+
+    private static final long SEGMENT_BYTES = 8 << 20;
 
     private Settings() {}
 
@@ -58,9 +61,10 @@ final class Settings {
         // Ratis would log an entry of its own after each commit. Appender sends a notice instead, which needs no sync.
         Log.setLogMetadataEnabled(properties, false);
         // A segment is the unit of trimming, and of reading back what has left the cache.
-        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
-        Log.setSegmentCacheNumMax(properties, 8);
-        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("64MB"));
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(SEGMENT_BYTES));
+        int cached = HeapBudget.LOG_SEGMENTS.bound();
+        Log.setSegmentCacheNumMax(properties, cached);
+        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(cached * SEGMENT_BYTES));
         // Zeros are written this far ahead, while entries wait. Linux also caches them in blocks of up to this size,
         // and
         // each sync walks a whole block. With none, each sync has to store the file's new length too.

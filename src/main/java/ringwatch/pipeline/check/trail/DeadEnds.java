@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
@@ -29,11 +30,11 @@ final class DeadEnds {
      * @param busyEdges a slice with this many more behind it counts toward a scan
      * @param listedEdges how many must have been listed in such slices
      * @param stretchEdges how many one scan takes
-     * @param maxEdges how many this node keeps track of in all, at about 50 bytes each. Later ones are not thinned
+     * @param maxEdges how many this node keeps track of in all. Later ones are not thinned
      * @param thinning a list that keeps more than one edge in this many is given up
      */
     record Limits(int busyEdges, int listedEdges, int stretchEdges, int maxEdges, int thinning) {
-        static final Limits DEFAULT = new Limits(8192, 16_384, 8192, 4_000_000, 12);
+        static final Limits DEFAULT = new Limits(8192, 16_384, 8192, HeapBudget.DEAD_ENDS.bound(), 12);
     }
 
     /** After a hub is given up, it takes this many times the usual listing to try it again. */
@@ -43,7 +44,7 @@ final class DeadEnds {
     private static final int MAX_THINNED_HUBS = 16;
 
     /** A scan that falls this many legs behind the notices, as while a node catches up, starts again. */
-    private static final int MAX_MISSED_LEGS = 500_000;
+    private static final int MAX_MISSED_LEGS = HeapBudget.DEAD_ENDS.bound() / 8;
 
     private record Underway(Thinning thinning, List<Leg> missed) {}
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import ringwatch.base.memory.HeapBudget;
 
 /**
  * A sample of the legs between busy accounts, taken from what searches have listed and from the rings that they found.
@@ -15,8 +16,8 @@ final class KnownLegs {
     private static final int TABLES_PER_HEADING = 256;
     static final int TABLES = 2 * TABLES_PER_HEADING;
 
-    /** At 43 bytes a slot, all tables together take at most 90 MB. */
-    private static final int MAX_TABLE_SLOTS = 4096;
+    /** At 43 bytes a slot, all tables together take at most 90 MB, and less on a small heap. */
+    private static final int MAX_TABLE_SLOTS = Integer.highestOneBit(HeapBudget.LEG_SLOTS.bound());
 
     /** Hears of each leg that this node's own searches add, on their threads. */
     interface Listener {

@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.trail;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
@@ -24,7 +25,7 @@ final class ShardQuestions {
     /** The cache misses of this many probes overlap, and what they load is still in the cache when it is read. */
     private static final int PREFETCHED = 32;
 
-    private static final int CACHED_TRANSFERS = 1 << 18;
+    private static final int CACHED_TRANSFERS = HeapBudget.CACHED_TRANSFERS.bound();
 
     @WireId(405)
     record TransferAt(long position, Question.Lane lane) implements Question<Transfer> {}

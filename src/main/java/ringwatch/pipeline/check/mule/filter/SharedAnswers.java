@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import ringwatch.base.memory.HeapBudget;
 
 /**
  * Keeps answers for a few seconds, since every node loads the same things at about the same time. It holds a young and an
@@ -12,7 +13,7 @@ import java.util.function.ToIntFunction;
  */
 final class SharedAnswers {
     /** Of a set, in names. Each stands for about 100 bytes. */
-    private static final long MAX_WEIGHT = 500_000;
+    private static final long MAX_WEIGHT = HeapBudget.SHARED_NAMES.bound();
 
     private static final int KEY_WEIGHT = 3;
 

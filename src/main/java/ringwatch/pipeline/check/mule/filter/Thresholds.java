@@ -1,5 +1,7 @@
 package ringwatch.pipeline.check.mule.filter;
 
+import ringwatch.base.memory.HeapBudget;
+
 /**
  * The sizes at which the check changes its method. None affects a verdict.
  *
@@ -27,14 +29,19 @@ public record Thresholds(
         int maxBytes,
         int idleNotices,
         int chunkBits) {
-    public static final Thresholds DEFAULT =
-            new Thresholds(2_048, 6_000_000, 20_000, 512, 4_096, 2_048, 1_000_000, 1 << 20, sixthOfHeap(), 2_000, 19);
+    public static final Thresholds DEFAULT = new Thresholds(
+            2_048,
+            HeapBudget.KEPT_EDGES.bound(),
+            20_000,
+            512,
+            4_096,
+            2_048,
+            1_000_000,
+            1 << 20,
+            HeapBudget.muleBytes(HeapBudget.HEAP_BYTES),
+            2_000,
+            HeapBudget.chunkBits(HeapBudget.HEAP_BYTES));
 
     /** Outside the quick lane, a page or a slice is this many times larger. */
     public static final int LONG_STEP = 8;
-
-    /** Addresses of entries end at 2 GiB. */
-    private static int sixthOfHeap() {
-        return (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 6);
-    }
 }

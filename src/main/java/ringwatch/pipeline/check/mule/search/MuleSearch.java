@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
@@ -47,7 +48,7 @@ public final class MuleSearch {
 
     private static final int FIRST_LEADS_WITH_HUBS = 32;
 
-    private static final int CACHED_TRANSFERS = 1 << 16;
+    private static final int CACHED_TRANSFERS = HeapBudget.CACHED_TRANSFERS.bound() / 4;
 
     private final Keys keys;
     private final Filters filters;

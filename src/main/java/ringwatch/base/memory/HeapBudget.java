@@ -1,0 +1,74 @@
+package ringwatch.base.memory;
+
+/**
+ * The bounds of what a node keeps only to save work. Each gets a share of the heap beyond {@link #FIXED_BYTES}, and has its full
+ * size from 3 GiB on. None affects a verdict.
+ */
+public enum HeapBudget {
+    /** Edges of hubs. One takes up to 50 bytes, and new ones may double the bound. */
+    KEPT_EDGES(30, 2 * 50, 6_000_000),
+    /** Payments of hubs that are tracked for dead ends. */
+    DEAD_ENDS(10, 70, 4_000_000),
+    /** Slots in each of the 1,024 tables of known legs. */
+    LEG_SLOTS(7, 1024 * 43, 4096),
+    /** Slots for the transfers that rings cite. The mule check has a quarter as many besides. */
+    CACHED_TRANSFERS(2, 170, 1 << 18),
+    /** Names in each of the two sets of answers that nodes share while they load a mule filter. */
+    SHARED_NAMES(4, 2 * 100, 500_000),
+    /** Segments of the log. */
+    LOG_SEGMENTS(10, 8 << 20, 8);
+
+    public static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    /** Set aside for what a node holds whatever its heap, and for the work under way. */
+    public static final long FIXED_BYTES = 320 << 20;
+
+    /** What the launcher's least heap leaves. An operator's smaller heap gets the same bounds. */
+    private static final long LEAST_SPARE_BYTES = 64 << 20;
+
+    /** With one segment or slot, what is read back would push out what is being written. */
+    private static final int LEAST_ITEMS = 2;
+
+    /** Addresses of entries end at 2 GiB. */
+    private static final int MOST_MULE_BYTES = 1 << 30;
+
+    private final int percent;
+    private final long bytesEach;
+    private final int most;
+
+    HeapBudget(int percent, long bytesEach, int most) {
+        this.percent = percent;
+        this.bytesEach = bytesEach;
+        this.most = most;
+    }
+
+    /** How many this process may keep. */
+    public int bound() {
+        return bound(HEAP_BYTES);
+    }
+
+    int bound(long heapBytes) {
+        return Math.clamp(spareBytes(heapBytes) / 100 * percent / bytesEach, LEAST_ITEMS, most);
+    }
+
+    long bytes(long heapBytes) {
+        return bound(heapBytes) * bytesEach;
+    }
+
+    /** For the entries of the account table, and as much for those of a mule filter. Their indexes add about half. */
+    public static int muleBytes(long heapBytes) {
+        return (int) Math.min(MOST_MULE_BYTES, Math.min(heapBytes / 6, spareBytes(heapBytes) / 4));
+    }
+
+    /**
+     * Arrays that are kept in numbers should have about 2 to this power of bytes. G1 gives a whole region to one that is over half
+     * of it, and a region is only 1 MiB on heaps up to 2 GiB.
+     */
+    public static int chunkBits(long heapBytes) {
+        return heapBytes < 3L << 30 ? 17 : 19;
+    }
+
+    private static long spareBytes(long heapBytes) {
+        return Math.max(LEAST_SPARE_BYTES, heapBytes - FIXED_BYTES);
+    }
+}

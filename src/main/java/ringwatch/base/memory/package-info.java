@@ -1,0 +1,5 @@
+/** How much of a node's heap its caches may take, so that they fit it together. */
+@NullMarked
+package ringwatch.base.memory;
+
+import org.jspecify.annotations.NullMarked;
