@@ -14,7 +14,7 @@ Every one of them already had an exact way to go on when full. In the tester's c
 | Scale all bounds alike, to their full size at 4 GiB | 1 GiB would keep 1.1 million edges, and scan a hub of 2 million payers for each check |
 | Count the edges that `KeptEdges` selects for a filter, too | A hub could be forgotten while its selection is made, and be read again without end |
 
-**Test.** `HeapBudgetTest` holds the sum of the bounds.
+**Tests.** `SmallHeapIT.itChecksPaymentsToAHubWhoseEdgesWouldFillIt`, and `HeapBudgetTest` for the sum.
 
 **Cost.** None from 3 GiB on. Below it, a hub that does not fit is scanned in the slow lane for each check: over 200,000 edges at 384 MiB, and over 2.2 million at 1 GiB. A stored filter has four times as many files.
 
