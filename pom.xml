@@ -72,6 +72,7 @@
 
     <!-- Data files, and a new cluster's certificates -->
     <dependency><groupId>de.siegmar</groupId><artifactId>fastcsv</artifactId><version>4.4.0</version></dependency>
+    <dependency><groupId>org.apache.commons</groupId><artifactId>commons-compress</artifactId><version>1.28.0</version></dependency>
     <dependency>
       <!-- Only for its copy of the IBAN registry, which needs none of its own dependencies -->
       <groupId>commons-validator</groupId><artifactId>commons-validator</artifactId><version>1.11.0</version>

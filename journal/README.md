@@ -256,6 +256,13 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A broken connection overflowed the Java client's stack](bug-the-client-overflowed-its-stack.md)
 - [After three nodes were killed, the log came back before the shards](bug-the-log-came-back-before-the-shards.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)
+- [A rerun with an option called unsaved rows saved](bug-another-reading-hid-rows.md)
+- [A refused row decided how a whole file was read](bug-a-refused-row-settled-the-spelling.md)
+- [A damaged `.gz` saved altered rows, and what followed a member vanished](bug-a-damaged-archive-was-saved.md)
+- [A file that was replaced during its import was read as the old one](bug-a-file-replaced-during-its-import.md)
+- [Accounts above their header were skipped as a title](bug-sorted-accounts-taken-for-a-title.md)
+- [`submit` named no cause for JSON from Windows](bug-ndjson-from-windows.md)
+- [A chunk of valid rows ended an import with 413](bug-a-chunk-grew-past-its-limit.md)
 - [Trails that met at one account were tried in pairs, in one step](bug-trails-joined-in-pairs.md)
 - [Payments between two accounts that often pay each other timed out other banks](bug-two-accounts-that-pay-each-other.md)
 - [Two changes of the retention at once undid each other](bug-two-changes-of-retention-undid-each-other.md)

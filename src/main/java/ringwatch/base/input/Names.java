@@ -144,7 +144,7 @@ public final class Names {
     }
 
     /** A letter and its accent may be one character or two, depending on the system that wrote them. */
-    static String composed(String text) {
+    public static String composed(String text) {
         for (int i = 0; i < text.length(); i++) {
             if (text.charAt(i) > '~') {
                 return Normalizer.normalize(text, Normalizer.Form.NFC);

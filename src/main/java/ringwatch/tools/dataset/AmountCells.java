@@ -3,6 +3,7 @@ package ringwatch.tools.dataset;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.NonValues;
@@ -35,8 +36,8 @@ final class AmountCells {
         this.mark = new Spelling<>(options.decimalMark(), learnAll);
     }
 
-    void learn(String cell) {
-        shownBy(bare(cell)).ifPresent(mark::shows);
+    void learn(String cell, BooleanSupplier isRowValid) {
+        shownBy(bare(cell)).ifPresent(shown -> mark.shows(shown, isRowValid));
     }
 
     /** Empty if either mark may have written the text, or neither. */
@@ -60,7 +61,7 @@ final class AmountCells {
         return cell.length() <= MAX_CHARS
                 && SINCE_ALWAYS.matcher(text).matches()
                 && !EXPONENT.matcher(text).matches()
-                && !(readsBothWays(text) && mark.isMixed());
+                && !(readsBothWays(text) && mark.isDisputed());
     }
 
     /** Safe on any thread. */

@@ -1,23 +1,34 @@
 package ringwatch.tools.dataset;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import ringwatch.base.input.BadInput;
 
 /** A file of input, plain or {@code .gz}. It is read more than once, so it cannot be a pipe. */
 final class DataFile {
     private static final int BUFFER_BYTES = 1 << 16;
+    private static final List<String> GZIP_AND_ZIP_STARTS = List.of("\037\213", "PK\003\004");
 
     private final Path path;
+    private final List<Object> version;
     private volatile long readBytes;
 
+    /** Throws {@link BadInput} for a damaged archive, since only the checksum at its end vouches for any of its rows. */
     DataFile(Path path) throws IOException {
         if (!Files.exists(path)) {
             throw new NoSuchFileException(path.toString());
@@ -26,6 +37,74 @@ final class DataFile {
             throw new BadInput(path + " is a folder or a pipe, not a file");
         }
         this.path = path;
+        version = currentVersion();
+        if (isPacked()) {
+            requireSound();
+        } else {
+            requireText();
+        }
+    }
+
+    private DataFile(DataFile same) {
+        path = same.path;
+        version = same.version;
+    }
+
+    /** For a reading that is not to show in {@link #readBytes}. */
+    DataFile copy() {
+        return new DataFile(this);
+    }
+
+    /** Whether it was written to or replaced since this object was made. */
+    boolean hasChanged() {
+        try {
+            return !version.equals(currentVersion());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Vouches that all readings so far have seen the same bytes. */
+    void requireUnchanged() {
+        if (hasChanged()) {
+            throw new BadInput(path + " has changed while it was read. Run the command again");
+        }
+    }
+
+    private List<Object> currentVersion() throws IOException {
+        var now = Files.readAttributes(path, BasicFileAttributes.class);
+        return Arrays.asList(now.fileKey(), now.size(), now.lastModifiedTime());
+    }
+
+    private boolean isPacked() {
+        return path.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+    }
+
+    private void requireSound() throws IOException {
+        try (var stored = Files.newInputStream(path)) {
+            try (var in = unpacked(stored)) {
+                in.transferTo(OutputStream.nullOutputStream());
+            } catch (IOException e) {
+                throw new BadInput(path + " is no sound gzip file. None of it is used: " + reason(e));
+            }
+        }
+    }
+
+    private void requireText() throws IOException {
+        try (var in = Files.newInputStream(path)) {
+            var start = new String(in.readNBytes(Integer.BYTES), ISO_8859_1);
+            if (GZIP_AND_ZIP_STARTS.stream().anyMatch(start::startsWith)) {
+                throw new BadInput(path + " is packed. Unpack it, or give a gzip file a name that ends in .gz");
+            }
+        }
+    }
+
+    /** Unlike the JDK's stream, this one refuses bytes behind a member that do not start another. */
+    private static InputStream unpacked(InputStream stored) throws IOException {
+        return GzipCompressorInputStream.builder()
+                .setInputStream(new BufferedInputStream(stored, BUFFER_BYTES))
+                .setDecompressConcatenated(true)
+                .get();
     }
 
     Path path() {
@@ -51,9 +130,7 @@ final class DataFile {
             }
         };
         try {
-            return path.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
-                    ? new GZIPInputStream(stored, BUFFER_BYTES)
-                    : stored;
+            return isPacked() ? unpacked(stored) : stored;
         } catch (IOException e) {
             stored.close();
             throw unreadable(e);
@@ -66,7 +143,10 @@ final class DataFile {
     }
 
     BadInput unreadable(IOException cause) {
-        return new BadInput(path + " cannot be read to its end: "
-                + (cause instanceof EOFException ? "it is cut short" : cause.getMessage()));
+        return new BadInput(path + " cannot be read to its end: " + reason(cause));
+    }
+
+    private static String reason(IOException cause) {
+        return cause instanceof EOFException ? "it is cut short" : String.valueOf(cause.getMessage());
     }
 }

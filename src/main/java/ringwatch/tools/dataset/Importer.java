@@ -51,7 +51,7 @@ public final class Importer {
             try {
                 var file = folder.find(kind);
                 if (file.isPresent()) {
-                    tables.add(new Table(new DataFile(file.get()), kind, options));
+                    tables.add(new Table(new DataFile(file.get()), kind, options, parser));
                 }
             } catch (BadInput e) {
                 problem(String.valueOf(e.getMessage()));
@@ -67,12 +67,14 @@ public final class Importer {
         // All begin before any row is saved, so a later run knows of each what was changed meanwhile.
         for (var table : tables) {
             if (table.kind() != FileKind.HISTORY) {
-                // It is made anew in its turn, since the file may be replaced until then.
                 var _ = new TableImport(client, parser, listener, table, run);
             }
         }
         for (var table : tables) {
-            clean &= new TableImport(client, parser, listener, table, run).run();
+            var current = table.file().hasChanged()
+                    ? new Table(new DataFile(table.file().path()), table.kind(), options, parser)
+                    : table;
+            clean &= new TableImport(client, parser, listener, current, run).run();
         }
         return clean;
     }

@@ -244,10 +244,23 @@ final class Layout {
 
     private boolean isRow(Header above) {
         var line = new Line(above.line(), above.names().toArray(String[]::new), false, null);
-        return header.findsValueIn(line)
+        return (header.hasTellingColumn() ? header.findsValueIn(line) : startsWithAccount(line))
                 && header.sources().stream()
                         .limit(kind.required().size())
                         .noneMatch(source -> source.read(line, ":").isBlank());
+    }
+
+    /** Any text is an account, so it takes the header's shape, and a country or a number that does not stand alone. */
+    private boolean startsWithAccount(Line line) {
+        var cells = header.sources().stream()
+                .map(source -> source.read(line, ":").strip())
+                .toList();
+        int country = kind.columns().indexOf("country");
+        boolean hasCountry = country >= 0
+                && FileKind.HIGH_RISK.tellingValue().matcher(cells.get(country)).matches();
+        return line.cells().length >= header.namedWidth()
+                && line.cells().length <= header.names().size()
+                && (hasCountry || (isNumber(cells.getFirst()) && (header.namedWidth() == 1 || !holdsOneCell(line))));
     }
 
     private String option(long line) {

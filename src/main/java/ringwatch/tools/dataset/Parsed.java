@@ -20,4 +20,11 @@ record Parsed(List<Event> events, List<Long> lines, SortedMap<Long, String> prob
         events.add(event);
         lines.add(line);
     }
+
+    Parsed followedBy(Parsed later) {
+        events.addAll(later.events);
+        lines.addAll(later.lines);
+        problems.putAll(later.problems);
+        return this;
+    }
 }

@@ -42,6 +42,20 @@ public record ReadOptions(
                 Map.of());
     }
 
+    /** With that mark and order where the user has given none. */
+    ReadOptions assuming(DecimalMark mark, DateOrder order) {
+        return new ReadOptions(
+                columns,
+                Optional.of(decimalMark.orElse(mark)),
+                Optional.of(dateOrder.orElse(order)),
+                timeUnit,
+                roundTo,
+                exactExponents,
+                quotes,
+                hasThreeDecimals,
+                headerLines);
+    }
+
     Optional<Long> headerLine(DataFile file) {
         return headerLines.entrySet().stream()
                 .filter(stated -> file.path().endsWith(stated.getKey()))

@@ -3,9 +3,11 @@ package ringwatch.tools.dataset;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /**
- * Learns which of two conventions a file's column follows, from the cells that can only be read one way.
+ * Learns which of two conventions a file's column follows, from the cells that can only be read one way. A row that is
+ * refused can cast doubt on a convention, but settles none: it may be a slip, a footer, or of another system.
  *
  * @param <C> the convention
  */
@@ -14,35 +16,42 @@ final class Spelling<C> {
     private final Runnable learnAll;
     private final Set<C> shown = ConcurrentHashMap.newKeySet();
 
+    /** A valid row has shown a convention. Written only while the file is learnt. */
+    private volatile boolean isBacked;
+
     /** {@code learnAll} returns once every row of the file has been looked at. Most files never need that. */
     Spelling(Optional<C> stated, Runnable learnAll) {
         this.stated = stated;
         this.learnAll = learnAll;
     }
 
-    void shows(C convention) {
+    void shows(C convention, BooleanSupplier isRowValid) {
         shown.add(convention);
+        isBacked = isBacked || isRowValid.getAsBoolean();
     }
 
-    /** For a cell that can be read both ways. Empty if the file shows both, or shows neither and has no {@code usual}. */
+    /** For a cell that can be read both ways. Empty unless the user, a valid row or {@code usual} says how, and no row objects. */
     Optional<C> convention(Optional<C> usual) {
-        if (stated.isEmpty()) {
-            learnAll.run();
+        if (stated.isPresent()) {
+            return stated;
         }
-        return stated.isEmpty() && shown.isEmpty() ? usual : soFar();
+        var hints = hints();
+        var likely = isBacked ? hints.stream().findAny() : usual;
+        return likely.filter(way -> hints.stream().allMatch(way::equals));
     }
 
     Optional<C> stated() {
         return stated;
     }
 
-    /** Whether the file needs the user's word, since it shows both ways. */
-    boolean isMixed() {
+    /** What any row shows, valid or not. */
+    Set<C> hints() {
         learnAll.run();
-        return shown.size() > 1;
+        return shown;
     }
 
-    private Optional<C> soFar() {
-        return stated.or(() -> shown.size() == 1 ? shown.stream().findAny() : Optional.empty());
+    /** Whether the file's hints settle nothing, since they show both ways or are all in refused rows. */
+    boolean isDisputed() {
+        return hints().size() > (isBacked ? 1 : 0);
     }
 }

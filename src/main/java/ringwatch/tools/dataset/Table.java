@@ -9,11 +9,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Names;
 import ringwatch.base.input.NonValues;
+import ringwatch.tools.dataset.ReadOptions.DateOrder;
+import ringwatch.tools.dataset.ReadOptions.DecimalMark;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
 
 /** A CSV file whose header and spellings are known. Its rows give their fields as the API would take them. */
@@ -22,6 +26,7 @@ final class Table {
 
     private final DataFile file;
     private final FileKind kind;
+    private final EventParser parser;
     private final Layout layout;
     private final Header header;
     private final ReadOptions options;
@@ -31,8 +36,9 @@ final class Table {
     private final TimeCells times;
     private volatile boolean learntAll;
 
-    Table(DataFile file, FileKind kind, ReadOptions options) throws IOException {
+    Table(DataFile file, FileKind kind, ReadOptions options, EventParser parser) throws IOException {
         this.file = file;
+        this.parser = parser;
         this.kind = kind;
         layout = new Layout(file, kind, options);
         header = layout.header();
@@ -130,11 +136,11 @@ final class Table {
     }
 
     private void learn() throws IOException {
-        try (var rows = new Rows(new DataFile(file.path()))) {
+        try (var rows = new Rows(file.copy())) {
             for (var row = rows.next(); row != null; row = rows.next()) {
                 if (row.fits()) {
-                    amounts.learn(row.cell("amount"));
-                    times.learn(row.cell("time"));
+                    amounts.learn(row.cell("amount"), row::isValidSomeWay);
+                    times.learn(row.cell("time"), row::isValidSomeWay);
                 }
             }
         } catch (BadInput _) {
@@ -145,6 +151,7 @@ final class Table {
     /** One pass over the rows below the header. */
     final class Rows implements Closeable {
         private final Records records;
+        private boolean isCutEarly;
 
         private Rows(DataFile file) throws IOException {
             records = new Records(file, layout, quotes);
@@ -154,7 +161,12 @@ final class Table {
         @Nullable
         Row next() throws IOException {
             var line = records.next();
-            return line == null ? null : new Row(line, records.isRecounted());
+            return line == null ? null : new Row(line, isCutEarly || records.isRecounted());
+        }
+
+        /** A chunk ends here that earlier releases made longer. */
+        void cutEarly() {
+            isCutEarly = true;
         }
 
         @Override
@@ -202,6 +214,15 @@ final class Table {
             return chars;
         }
 
+        /** A few letters become two or three characters in the form in which names are saved. */
+        int composedChars() {
+            int composed = 0;
+            for (var cell : cells) {
+                composed += Names.composed(cell).length();
+            }
+            return composed;
+        }
+
         boolean fits() {
             return problem == null;
         }
@@ -244,8 +265,29 @@ final class Table {
             return column < 0 ? "" : cells[column];
         }
 
+        /** Whether a transfer's row is valid under some mark and order that the user has not ruled out. */
+        private boolean isValidSomeWay() {
+            return Stream.of(DecimalMark.values())
+                    .flatMap(mark -> Stream.of(DateOrder.values()).map(order -> options.assuming(mark, order)))
+                    .anyMatch(this::isValidWith);
+        }
+
+        private boolean isValidWith(ReadOptions assumed) {
+            var itsAmounts = new AmountCells(assumed, false, () -> {});
+            var itsTimes = new TimeCells(assumed, () -> {});
+            try {
+                return !parser.transfer(name -> get(name, itsAmounts, itsTimes)).stamped() || kind == FileKind.LIVE;
+            } catch (BadInput _) {
+                return false;
+            }
+        }
+
         @Override
         public String get(String name) {
+            return get(name, amounts, times);
+        }
+
+        private String get(String name, AmountCells amounts, TimeCells times) {
             if (problem != null) {
                 throw new BadInput(problem);
             }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -27,8 +28,11 @@ import ringwatch.tools.dataset.Importer.Tally;
  * FileDigests another reading}, the rows which that may have left out are in doubt. A second pass asks about each.
  */
 final class TableImport {
-    /** With three bytes to a character, and one more row, this stays below a chunk's limit. */
+    /** As they are written. Every release ends a chunk here. */
     private static final int MAX_CHUNK_CHARS = 500_000;
+
+    /** With three bytes to a character, and one more row, this stays below a chunk's limit. */
+    private static final int MAX_COMPOSED_CHARS = 600_000;
 
     /** So many rows fit in a chunk, however long their names are. */
     private static final int ROWS_AGAIN = 250;
@@ -160,16 +164,22 @@ final class TableImport {
         again.end();
     }
 
+    /**
+     * No history is added under the other reading's digest, since a run of that reading would take such a chunk for its
+     * own. Its saved chunks are sent again only to hear of their conflicts. Reference data is read one way by all runs.
+     */
     private Optional<String> resume(ChunkLoader begun, ChunkLoader rest) throws IOException {
         var saved = begun.savedEarlier();
+        IntPredicate isBegun = number -> hasVersions || saved.contains(number);
         var stopped = pass(
                 begun,
-                (rows, number) ->
-                        begun.add(() -> part(parse(rows.stream().filter(row -> !isInDoubt(row, number, saved))))));
+                (rows, number) -> begun.add(() -> part(
+                        parse(rows.stream().filter(row -> isBegun.test(number) && !isInDoubt(row, number, saved))))));
         var stored = new StoredRows(client);
         var stoppedAgain = pass(rest, (rows, number) -> {
             var missing = sift(parse(rows.stream().filter(row -> isInDoubt(row, number, saved))), stored);
-            rest.add(() -> part(missing));
+            var unsent = rows.stream().filter(row -> !isBegun.test(number) && !isInDoubt(row, number, saved));
+            rest.add(() -> part(parse(unsent).followedBy(missing)));
         });
         return stopped.or(() -> stoppedAgain);
     }
@@ -215,14 +225,21 @@ final class TableImport {
         var stopped = Optional.<String>empty();
         try (var rows = table.rows()) {
             int chars = 0;
+            int composedChars = 0;
             int number = 0;
             for (var row = rows.next(); row != null; row = rows.next()) {
                 chunk.add(row);
                 chars += row.chars();
-                if (chunk.size() == ChunkLoader.CHUNK_EVENTS || chars > MAX_CHUNK_CHARS) {
+                composedChars += row.composedChars();
+                boolean isFull = chunk.size() == ChunkLoader.CHUNK_EVENTS || chars > MAX_CHUNK_CHARS;
+                if (isFull || composedChars > MAX_COMPOSED_CHARS) {
+                    if (!isFull) {
+                        rows.cutEarly();
+                    }
                     each.accept(List.copyOf(chunk), number++);
                     chunk.clear();
                     chars = 0;
+                    composedChars = 0;
                 }
             }
             each.accept(List.copyOf(chunk), number);
@@ -268,6 +285,7 @@ final class TableImport {
 
     /** An overtaken row is named, unless it is {@code savedLater}. Those of a chunk that was saved earlier are among the stale. */
     private ChunkLoader.Part part(Parsed chunk, boolean savedLater) {
+        table.file().requireUnchanged();
         long readBytes = table.file().readBytes();
         var problems = chunk.problems();
         return new ChunkLoader.Part(chunk.events(), loaded -> {

@@ -7,6 +7,7 @@ import java.time.Month;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import ringwatch.base.input.BadInput;
@@ -46,9 +47,9 @@ final class TimeCells {
         unit = options.timeUnit();
     }
 
-    void learn(String cell) {
-        shownBy(cell).ifPresent(order::shows);
-        shownBy(DOTTED, cell).ifPresent(dottedOrder::shows);
+    void learn(String cell, BooleanSupplier isRowValid) {
+        shownBy(cell).ifPresent(shown -> order.shows(shown, isRowValid));
+        shownBy(DOTTED, cell).ifPresent(shown -> dottedOrder.shows(shown, isRowValid));
     }
 
     /** Empty unless the date has slashes or dashes, and only one of its first two numbers can be a month. */
@@ -74,11 +75,14 @@ final class TimeCells {
         return first != second && first <= MONTHS && second <= MONTHS;
     }
 
-    /** Whether every release takes the cell, also without the option that only says what the file shows. */
+    /** Whether every release takes the cell, with and without the option that only says what the file's first rows show. */
     boolean wasAlwaysTaken(String cell) {
-        return isPlain(cell)
-                || !(shownBy(DOTTED, cell).equals(Optional.of(DateOrder.MDY))
-                        || (readsBothWays(cell) && order.isMixed()));
+        if (isPlain(cell)) {
+            return true;
+        }
+        return DOTTED.matcher(cell.strip()).matches()
+                ? !dottedOrder.hints().contains(DateOrder.MDY)
+                : !(EITHER_FIRST.matcher(cell.strip()).matches() && order.isDisputed());
     }
 
     /** Safe on any thread. */

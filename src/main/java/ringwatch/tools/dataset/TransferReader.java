@@ -1,14 +1,15 @@
 package ringwatch.tools.dataset;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
@@ -27,7 +28,11 @@ final class TransferReader {
                     FileKind.LIVE.columns().stream(),
                     Stream.of(EventParser.TIME_OFFSET, EventParser.RESEND_TIME, EventParser.RESEND_KEY))
             .toList();
-    private static final byte[] UTF8_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+    private static final String UTF8_MARK = "\357\273\277";
+    private static final List<String> UTF16_MARKS = List.of("\377\376", "\376\377");
+
+    /** Spaces, byte order marks, and the zero bytes of UTF-16. */
+    private static final Pattern INVISIBLE = Pattern.compile("[^!-~]+");
 
     /** A transfer to send, or else the answer that it gets without being sent. */
     record Entry(String place, byte[] json, @Nullable String answer) {}
@@ -47,7 +52,7 @@ final class TransferReader {
     /** Throws {@link BadInput} where the file cannot be read on. */
     void read(ReadOptions options) {
         try {
-            int first = file.path().toString().matches(JSON_LINES_NAME) ? '{' : firstCharacter();
+            int first = firstCharacter();
             if ((first == '<' || first == '{') && options.anyGiven()) {
                 throw new BadInput(
                         file.path() + " is " + (first == '<' ? "XML" : "NDJSON")
@@ -63,20 +68,25 @@ final class TransferReader {
         }
     }
 
-    /** Passes over byte order marks, and the zero bytes of UTF-16. */
+    /** Or that which the file's name promises. Throws for JSON that cannot be read by lines. */
     private int firstCharacter() throws IOException {
+        String start;
         try (var in = file.open()) {
-            for (byte b : in.readNBytes(SNIFF_BYTES)) {
-                if (b > ' ') {
-                    return b;
-                }
-            }
-            return 0;
+            start = new String(in.readNBytes(SNIFF_BYTES), ISO_8859_1);
         }
+        var text = file.path().toString().matches(JSON_LINES_NAME)
+                ? "{"
+                : INVISIBLE.matcher(start).replaceAll("");
+        if (text.startsWith("[{") || text.equals("[]")) {
+            throw new BadInput(file.path() + " is a JSON array, expected NDJSON: one transfer on each line");
+        } else if (text.startsWith("{") && UTF16_MARKS.stream().anyMatch(start::startsWith)) {
+            throw new BadInput(file.path() + " is UTF-16, expected NDJSON in UTF-8. Nothing is sent");
+        }
+        return text.isEmpty() ? 0 : text.charAt(0);
     }
 
     private void readTable(ReadOptions options) throws IOException {
-        var table = new Table(file, FileKind.LIVE, options);
+        var table = new Table(file, FileKind.LIVE, options, parser);
         Table.requireMapped(options, List.of(table));
         table.notes().forEach(notes);
         try (var rows = table.rows()) {
@@ -109,20 +119,26 @@ final class TransferReader {
 
     private void readJsonLines() throws IOException {
         try (var in = new BufferedInputStream(file.open())) {
-            in.mark(UTF8_MARK.length);
-            if (!Arrays.equals(in.readNBytes(UTF8_MARK.length), UTF8_MARK)) {
-                in.reset();
-            }
             var line = new ByteArrayOutputStream();
             boolean more = true;
             for (long number = 1; more; number++) {
                 more = readLine(in, line);
-                if (line.size() > MAX_LINE_BYTES
-                        || !line.toString(StandardCharsets.ISO_8859_1).isBlank()) {
-                    each.accept(entry(file.at(number), line.toByteArray()));
+                var json =
+                        line.size() > MAX_LINE_BYTES ? line.toString(ISO_8859_1) : unmarked(line.toString(ISO_8859_1));
+                if (json.length() > MAX_LINE_BYTES || !json.isBlank()) {
+                    each.accept(entry(file.at(number), json.getBytes(ISO_8859_1)));
                 }
             }
         }
+    }
+
+    /** Files that were joined have a byte order mark each. */
+    private static String unmarked(String line) {
+        int from = 0;
+        while (line.startsWith(UTF8_MARK, from)) {
+            from += UTF8_MARK.length();
+        }
+        return line.substring(from);
     }
 
     /** Keeps the bytes as they are, for the server to judge, but no more than shows that a line is too long. */

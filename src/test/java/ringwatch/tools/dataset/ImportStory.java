@@ -47,6 +47,9 @@ abstract class ImportStory {
     final List<String> problems = new ArrayList<>();
     final List<Tally> tallies = new ArrayList<>();
     volatile Runnable afterChunk = () -> {};
+    volatile Predicate<String> isLost = _ -> false;
+    Runnable onStarted = () -> {};
+    volatile int largestBodyBytes;
     volatile long forgottenThrough;
     volatile int lastChunkKept = Integer.MAX_VALUE;
 
@@ -134,7 +137,9 @@ abstract class ImportStory {
     boolean load(ReadOptions options, boolean overwrites) throws IOException {
         var listener = new Importer.Listener() {
             @Override
-            public void started(Path file, long bytes) {}
+            public void started(Path file, long bytes) {
+                onStarted.run();
+            }
 
             @Override
             public void progress(Tally soFar, long readBytes) {}
@@ -156,6 +161,7 @@ abstract class ImportStory {
     }
 
     void serve(FakeNode.Seen call) {
+        largestBodyBytes = Math.max(largestBodyBytes, call.body().length());
         var path = call.request().path();
         var steps = path.split("/", -1);
         if (path.equals("/v1/retention")) {
@@ -198,7 +204,7 @@ abstract class ImportStory {
 
     String saveChunk(FakeNode.Seen call, String digest, int number) {
         var overtaken = among(call, row -> wasChangedByOthers(digest, row) && !wasSavedSince(digest, row));
-        if (number <= lastChunkKept && chunksOf(digest).add(number)) {
+        if (number <= lastChunkKept && !isLost.test(digest) && chunksOf(digest).add(number)) {
             var rows = rowsOf(call).stream()
                     .filter(row -> !wasChangedByOthers(digest, row))
                     .toList();

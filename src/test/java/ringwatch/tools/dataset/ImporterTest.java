@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -309,6 +311,35 @@ class ImporterTest extends ImportStory {
         assertThat(load(ReadOptions.NONE, true)).isTrue();
 
         assertThat(tallies).containsExactly(new Tally(0, 2, 0), new Tally(1, 1, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"A,C,DE\naccount,customer,country\n", "1000X,C\naccount,customer\n", "1000\naccount\n"})
+    void refusesAccountsThatWereSortedAboveTheirHeader(String text) throws IOException {
+        Files.writeString(dir.resolve("accounts.csv"), text);
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(problems).singleElement().asString().contains("accounts.csv:1: this may be a row");
+    }
+
+    @Test
+    void aDateOrABanksNameAboveAccountsIsStillATitle() throws IOException {
+        Files.writeString(dir.resolve("accounts.csv"), "Bank 1,Leeds\n2026-01-01,\naccount,customer\nA,C\n");
+
+        assertThat(load(ReadOptions.NONE)).isTrue();
+    }
+
+    @Test
+    void namesThatGrowAsTheyAreComposedMakeNoChunkTooLarge() throws IOException {
+        var address = "\u0958".repeat(250);
+        Files.writeString(
+                dir.resolve("identifiers.csv"), "customer,kind,value\n" + ("C,address," + address + "\n").repeat(2000));
+
+        assertThat(load(ReadOptions.NONE)).isTrue();
+
+        assertThat(saved).hasSize(2000);
+        assertThat(largestBodyBytes).isLessThanOrEqualTo(2 << 20);
     }
 
     @Test

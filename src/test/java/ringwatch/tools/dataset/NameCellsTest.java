@@ -128,7 +128,12 @@ class NameCellsTest {
 
     private Table.Row row(FileKind kind, String text, Map<String, String> mapping) throws IOException {
         var file = new DataFile(Files.writeString(dir.resolve("file.csv"), text));
-        try (var rows = new Table(file, kind, new ReadOptions(mapping, Optional.empty(), Optional.empty())).rows()) {
+        try (var rows = new Table(
+                        file,
+                        kind,
+                        new ReadOptions(mapping, Optional.empty(), Optional.empty()),
+                        TransferReaderTest.PARSER)
+                .rows()) {
             return Objects.requireNonNull(rows.next());
         }
     }

@@ -2,6 +2,7 @@ package ringwatch.tools.dataset;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static ringwatch.tools.dataset.TransferReaderTest.PARSER;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -111,7 +112,7 @@ class RecordsTest {
         var file = Files.writeString(dir.resolve("file.csv"), "account,type\nA,c\n" + second + "\nB,d\n");
         var options = new ReadOptions(Map.of(), Optional.empty(), Optional.empty());
 
-        try (var rows = new Table(new DataFile(file), FileKind.ACCOUNTS, options).rows()) {
+        try (var rows = new Table(new DataFile(file), FileKind.ACCOUNTS, options, PARSER).rows()) {
             assertThat(rows.next()).extracting(row -> row.get("account")).isEqualTo("A");
             assertThatThrownBy(rows::next).hasMessageContaining("reading stops here");
         }
@@ -273,7 +274,7 @@ class RecordsTest {
                 quotes,
                 false,
                 headerLines);
-        var table = new Table(new DataFile(Files.writeString(dir.resolve("file.csv"), text)), kind, options);
+        var table = new Table(new DataFile(Files.writeString(dir.resolve("file.csv"), text)), kind, options, PARSER);
         var read = new ArrayList<String>();
         try (var rows = table.rows()) {
             for (var row = rows.next(); row != null; row = rows.next()) {

@@ -288,7 +288,8 @@ class TableTest {
 
     private List<String> read(byte[] bytes, ReadOptions options) throws IOException {
         var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
-        var table = new Table(new DataFile(Files.write(dir.resolve("live.csv"), bytes)), FileKind.LIVE, options);
+        var table =
+                new Table(new DataFile(Files.write(dir.resolve("live.csv"), bytes)), FileKind.LIVE, options, parser);
         var read = new ArrayList<String>();
         try (var rows = table.rows()) {
             for (var row = rows.next(); row != null; row = rows.next()) {

@@ -1,9 +1,11 @@
 package ringwatch.tools.dataset;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
@@ -13,10 +15,12 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.input.EventParser;
 
 class TransferReaderTest {
-    private static final EventParser PARSER = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
+    static final EventParser PARSER = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
 
     @Test
     void namesTheColumnsThatItLeavesOut(@TempDir Path dir) throws IOException {
@@ -29,6 +33,33 @@ class TransferReaderTest {
 
         assertThat(entries).hasSize(1);
         assertThat(notes).containsExactly("live.csv: ignoring the columns timestamp, country");
+    }
+
+    @Test
+    void dropsTheByteOrderMarksOfJoinedFiles(@TempDir Path dir) throws IOException {
+        var file = Files.writeString(dir.resolve("live.ndjson"), "\uFEFF{}\n\uFEFF\r\n\uFEFF\uFEFF{}\n\uFEFF");
+        var entries = new ArrayList<TransferReader.Entry>();
+
+        new TransferReader(new DataFile(file), PARSER, entries::add, _ -> {}).read(ReadOptions.NONE);
+
+        assertThat(entries).map(entry -> new String(entry.json(), UTF_8)).containsExactly("{}", "{}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a.ndjson, {}, UTF-16, UTF-8",
+        "a.json, {}, x-UTF-16LE-BOM, UTF-8",
+        "a.json, [ {} ], UTF-8, array",
+        "a.json, [], UTF-8, array"
+    })
+    void namesOtherJsonAndSendsNoneOfIt(String name, String text, Charset charset, String cause, @TempDir Path dir)
+            throws IOException {
+        var file = new DataFile(Files.writeString(dir.resolve(name), text, charset));
+        var entries = new ArrayList<TransferReader.Entry>();
+
+        assertThatThrownBy(() -> new TransferReader(file, PARSER, entries::add, _ -> {}).read(ReadOptions.NONE))
+                .hasMessageContainingAll(name, cause);
+        assertThat(entries).isEmpty();
     }
 
     @Test
