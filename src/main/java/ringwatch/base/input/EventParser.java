@@ -181,7 +181,7 @@ public final class EventParser {
 
     private static boolean remove(Fields row) {
         var remove = row.get("remove");
-        return remove != null && !remove.isBlank() && !NonValues.isNoDetail(remove) && bool("remove", remove);
+        return remove != null && !remove.isBlank() && !NonValues.isOneWordForNoDetail(remove) && bool("remove", remove);
     }
 
     private static Name accountName(Fields row, String field) {

@@ -27,10 +27,10 @@ public final class NonValues {
     private static final Pattern SPREADSHEET_ERROR =
             Pattern.compile("#(?:\\p{L}/\\p{L}|[¡¿]?[\\p{L}._]+(?:/0)?[!?]|#{2,})");
 
-    private static final Pattern FILLER = Pattern.compile("[\\p{P}\\p{Punct}\\u2212\\h]+");
+    private static final Pattern FILLER = Pattern.compile("[\\p{Pd}._*?/#\\u2026\\u2212\\h]+");
 
     /** What stands between and around the parts of a joined value, from the loosest to the tightest. */
-    private static final List<Pattern> JOINTS = Stream.of("[,;|\"'()\\[\\]{}<>]+", "\\h+", "\\p{P}+")
+    private static final List<Pattern> JOINTS = Stream.of("[,;|\"'()\\[\\]{}<>]+", "\\h+", "[\\p{P}\\p{Punct}]+")
             .map(Pattern::compile)
             .toList();
 
@@ -115,7 +115,8 @@ public final class NonValues {
                                 || isJoinedFromNothing(part, joints.subList(1, joints.size())));
     }
 
-    private static boolean isOneWordForNoDetail(String text) {
+    /** Without other punctuation, since a sign such as {@code +} in a column of yes and no may mean yes. */
+    static boolean isOneWordForNoDetail(String text) {
         return isNone(text)
                 || isAmong(NO_DETAILS, text)
                 || NO_DETAILS_AS_WRITTEN.contains(unpadded(text))

@@ -202,6 +202,13 @@ class NamesTest {
         assertThat(Names.identifier("id", identifier)).isEqualToIgnoringCase(identifier);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"+", "!", "(+)"})
+    void aSignThatMayMeanYesIsNotTakenForAnEmptyRemove(String sign) {
+        assertThatThrownBy(() -> parser.highRisk(row("country", "IR", "remove", sign)))
+                .hasMessageContaining("true or false");
+    }
+
     @Test
     void anAccountWithAnEmptySideIsRefused() {
         assertThatThrownBy(() -> Names.account("payee", "COBADEFF:")).hasMessageContaining("a mark for none");
