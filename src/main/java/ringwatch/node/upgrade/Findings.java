@@ -30,7 +30,7 @@ final class Findings {
     private static final Codec<Action> ACTION = Codec.of(Action.class);
 
     /** The format rises with each release that spells names anew, so that a node searches again. */
-    private static final Sealed<Index> INDEX = new Sealed<>(Index.class, 2);
+    private static final Sealed<Index> INDEX = new Sealed<>(Index.class, 3);
 
     private static final Sealed<EarlierIndex> EARLIER_INDEX = new Sealed<>(EarlierIndex.class, 1);
     private static final Sealed<Page> PAGE = new Sealed<>(Page.class, 1);
