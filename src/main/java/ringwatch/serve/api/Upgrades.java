@@ -47,6 +47,13 @@ final class Upgrades extends ChannelInboundHandlerAdapter {
         context.fireChannelRead(first);
     }
 
+    /** Until that request's head is whole, there is no HTTP connection to hear of it, and Vert.x would log an error. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        Listener.onBrokenConnection(cause);
+        var _ = context.close();
+    }
+
     private static boolean hasBody(HttpRequest request) {
         return HttpUtil.is100ContinueExpected(request)
                 || HttpUtil.isTransferEncodingChunked(request)
