@@ -20,6 +20,9 @@ The empty batch has the same number, so the sender's order has no gap, and the l
 **The fix's own bug.** An independent tester (a model) of this fix cut a node off for about 5.5 s in the middle of `submit`. The lines under way lapsed, those that waited behind them were saved, and the resend put the earlier ones last.
 Rings without `time` were then missed. We had thought of each batch alone. Now all of a node's transfers that are out lapse together, and the waiting lines of their requests are refused.
 
-**Tests.** `RetentionTest.aNodeThatWasCutOffForLongerDoesNotSaveAgainWhatItWasGivenBefore`, and `LargeRequestsTest.noLineIsSavedBehindOneThatWasGivenUpInACut`.
+**What lay in a socket.** That tester then froze the member through which a node [reached the leader](bug-a-bridged-partition-timed-out.md). When it woke, it passed the old batch on, in 5 of 5 runs on seven nodes.
+A member that has stood still for 1.5 s now passes nothing on until it has run for a second. A frozen leader, and a bank's request to a frozen node, gave one row in that tester's runs.
+
+**Tests.** `RetentionTest.aNodeThatWasCutOffForLongerDoesNotSaveAgainWhatItWasGivenBefore`, `LargeRequestsTest.noLineIsSavedBehindOneThatWasGivenUpInACut`, and `DetoursTest.aMemberThatWakesPassesOnNoTransferThatARetentionHasForgottenMeanwhile`.
 
 **Cost.** After an outage of over 5 s, a transfer that got 504 and was never sent again is now mostly not saved. Before, it mostly was. Neither is promised.

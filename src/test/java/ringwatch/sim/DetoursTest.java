@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Retention;
 import ringwatch.pipeline.ingest.Outcome;
 
 /** A node finds a route to the leader however long its round trips are, and keeps none that is dead. */
@@ -65,6 +66,28 @@ class DetoursTest {
 
         assertThat(cluster.clients.outcomes(transfer.id())).singleElement().isInstanceOf(Outcome.Decided.class);
         assertThat(cluster.leader()).isSameAs(leader);
+        cluster.healAndCheck();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aMemberThatWakesPassesOnNoTransferThatARetentionHasForgottenMeanwhile(long seed) {
+        start(seed);
+        cluster.retain(new Retention(8_000_000, 8_000_000));
+        var others = cluster.hosts.stream().filter(host -> host.id != goBetween.id);
+        cluster.faults.cutOff(List.of(node), others.toList(), Faults.Way.OUTGOING);
+        cluster.decide(node, cluster.world.harmless());
+        var transfer = cluster.world.harmless();
+
+        var thaw = cluster.faults.freeze(goBetween);
+        assertThat(cluster.submit(node, transfer)).isInstanceOf(Outcome.Unknown.class);
+        cluster.decide(leader, transfer);
+        cluster.runFor(ofSeconds(12));
+        thaw.run();
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(cluster.witness.usesSince(0, transfer.id())).hasSize(1);
+        cluster.decide(node, cluster.world.harmless());
         cluster.healAndCheck();
     }
 

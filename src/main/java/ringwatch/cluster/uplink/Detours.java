@@ -38,6 +38,9 @@ public final class Detours {
 
     private static final long AFTER_LARGE_NANOS = Nanos.millis(300);
 
+    /** For so long after a pause, what comes to be passed on may have lain in a socket throughout. */
+    private static final long WAKING_NANOS = Nanos.seconds(1);
+
     @WireId(240)
     record Passed(int origin, int target, byte[] frame) {}
 
@@ -64,6 +67,11 @@ public final class Detours {
     private long knockedNanos;
     private long sentLargeNanos;
 
+    /** A node that runs has something for the leader several times a second. */
+    private volatile long ranNanos;
+
+    private volatile long awakeNanos;
+
     public Detours(Loop loop, Mesh mesh, Ledger ledger, Leadership leadership) {
         this.loop = loop;
         this.mesh = mesh;
@@ -72,6 +80,8 @@ public final class Detours {
         route = new Route(leadership.current(), Route.DIRECT);
         knockedNanos = loop.nowNanos() - KNOCK_GAP_NANOS;
         sentLargeNanos = loop.nowNanos() - AFTER_LARGE_NANOS;
+        ranNanos = loop.nowNanos();
+        awakeNanos = ranNanos;
         mesh.listen(Passed.class, Codec.of(Passed.class), (_, passed) -> pass(passed));
         mesh.listen(Knock.class, Codec.of(Knock.class), (from, knock) -> send(from, knock.via, new Answer(knock)));
         mesh.listen(Answer.class, loop, this::onAnswer);
@@ -87,12 +97,17 @@ public final class Detours {
     }
 
     void send(Uplink.Message message) {
+        long now = loop.nowNanos();
+        if (hasStoodStill(now)) {
+            awakeNanos = now + WAKING_NANOS;
+        }
+        ranNanos = now;
         int leader = route().leader().node();
         if (leader == ReplicatedLog.NOBODY) {
             return;
         }
         if (message.bytes() >= LARGE_BYTES) {
-            sentLargeNanos = loop.nowNanos();
+            sentLargeNanos = now;
         }
         send(leader, route.via(), message);
         if (route.isDetour()) {
@@ -161,11 +176,16 @@ public final class Detours {
         }
     }
 
-    /** From any thread. */
+    private boolean hasStoodStill(long nowNanos) {
+        return nowNanos - ranNanos > Outbox.IN_TOUCH_NANOS;
+    }
+
+    /** From any thread. What is dropped is sent again, unless its sender has given it up meanwhile. */
     private void pass(Passed passed) {
+        long now = loop.nowNanos();
         if (passed.target == mesh.self()) {
             mesh.receive(passed.origin, passed.frame);
-        } else {
+        } else if (!hasStoodStill(now) && now - awakeNanos >= 0) {
             mesh.send(passed.target, passed, Way.AT_ONCE);
         }
     }
