@@ -118,9 +118,12 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A changed file undid later changes](bug-a-changed-file-undid-later-changes.md)
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](bug-a-cheap-ring-behind-hard-searches.md)
 - [A transfer beside an import got no alert until some other event was saved](bug-a-check-waits-for-the-next-notice.md)
+- [A chunk of valid rows ended an import with 413](bug-a-chunk-grew-past-its-limit.md)
 - [An action that kept a case as it was got 200, and was not saved](bug-a-correction-was-taken-for-a-resend.md)
 - [A feed's cursor from before a restore skipped items](bug-a-cursor-from-before-a-restore.md)
 - [A node that had been cut off saved a transfer a second time](bug-a-cut-off-node-saved-a-transfer-again.md)
+- [A damaged `.gz` saved altered rows, and what followed a member vanished](bug-a-damaged-archive-was-saved.md)
+- [A file that was replaced during its import was read as the old one](bug-a-file-replaced-during-its-import.md)
 - [A flagged hub stopped every check](bug-a-flagged-hub-stops-every-check.md)
 - [A clock that stepped back and forth made a retention forget early](bug-a-flapping-clock-forgot-early.md)
 - [A flipped bit in the list of seats spread to other members](bug-a-flipped-bit-in-the-seats.md)
@@ -143,6 +146,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A proposal that met its leader stepping down could end the node](bug-a-proposal-met-a-leader-stepping-down.md)
 - [Behind a proxy, the console hid that a release may have been done](bug-a-proxys-page-hid-the-doubt.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)
+- [A refused row decided how a whole file was read](bug-a-refused-row-settled-the-spelling.md)
 - [A release that met a retention's cutoff paid a leg of confirmed fraud](bug-a-release-slipped-past-a-cutoff.md)
 - [A resend under a former name got 409 once its edges were forgotten](bug-a-resend-under-a-former-name.md)
 - [A closing that was sent again without `alerts_through` counted twice, or got 409](bug-a-resent-closing-counted-twice.md)
@@ -174,14 +178,16 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [An outage in which the log kept its leader counted as age](bug-an-outage-counted-as-age.md)
 - [An upgrade forgot that a node had been declared lost](bug-an-upgrade-forgot-a-lost-node.md)
 - [An upgrade to HTTP/2 with a body hung](bug-an-upgrade-that-expects-to-continue.md)
+- [A rerun with an option called unsaved rows saved](bug-another-reading-hid-rows.md)
 - [After the upgrade, `audit` called a sound cluster broken](bug-audit-after-an-upgrade.md)
 - [One line with the payee `N/A` timed out the good lines of its request](bug-bad-line-timed-out-its-neighbours.md)
 - [One bank's malformed lines stalled a node's other banks](bug-bad-lines-stall-other-banks.md)
 - [Search needed the prefix for a bank whose last token an older release revoked](bug-banks-that-an-older-release-revoked.md)
+- [A connection that broke in its first head wrote an error into the log](bug-broken-connections-filled-the-log.md)
 - [Two bulk releases strayed from the question that they had asked](bug-bulk-releases-strayed-from-their-question.md)
+- [On a small heap, payments to a hub ended every copy of its shard](bug-caches-outgrew-a-small-heap.md)
 - [A caller with no token could end a node, or keep everybody out](bug-callers-with-no-token.md)
 - [While a shard stalled, casework denied a decision that the bank had been told](bug-casework-denied-a-timeout.md)
-- [On a small heap, payments to a hub ended every copy of its shard](bug-caches-outgrew-a-small-heap.md)
 - [A node that had much to catch up with ran out of heap at every start](bug-catching-up-ran-out-of-heap.md)
 - [Calls of the Java client that never ended, or not as documented](bug-client-calls-that-never-ended.md)
 - [The console paid from stale pages, and paid a case that was not on screen](bug-console-paid-from-stale-pages.md)
@@ -214,6 +220,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [One bank's costly mule checks got all banks refused](bug-mule-checks-counted-against-nobody.md)
 - [A flag that a spreadsheet had rewritten landed on another account](bug-names-changed-by-spreadsheets.md)
 - [Names that are wrongly one, and why they stay](bug-names-that-cannot-be-mended.md)
+- [`submit` named no cause for JSON from Windows](bug-ndjson-from-windows.md)
 - [A lost node's copies went nowhere, or where they did not fit](bug-no-room-for-a-third-copy.md)
 - [`nodes add` started a node that was declared lost](bug-nodes-add-started-a-lost-node.md)
 - [Nodes that joined together got too few shards](bug-nodes-that-joined-together-got-too-few-shards.md)
@@ -245,6 +252,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node that could not be seated held up every replacement](bug-seat-offered-to-a-node-out-of-reach.md)
 - [`+3.000` was saved as 3.00, and `06.03.2026` ignored `--date-order`](bug-signed-amounts-and-dotted-dates.md)
 - [The simulator missed long rebuilds, and two planted bugs](bug-simulator-missed-rebuilds.md)
+- [Accounts above their header were skipped as a title](bug-sorted-accounts-taken-for-a-title.md)
 - [A node deleted sound files on a suspicion](bug-sound-files-were-deleted.md)
 - [`submit` printed 429, "Not saved", for saved transfers](bug-submit-called-saved-transfers-refused.md)
 - [`submit` ignored its options for NDJSON and XML](bug-submit-ignored-its-options.md)
@@ -256,13 +264,6 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A broken connection overflowed the Java client's stack](bug-the-client-overflowed-its-stack.md)
 - [After three nodes were killed, the log came back before the shards](bug-the-log-came-back-before-the-shards.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](bug-title-taken-for-header.md)
-- [A rerun with an option called unsaved rows saved](bug-another-reading-hid-rows.md)
-- [A refused row decided how a whole file was read](bug-a-refused-row-settled-the-spelling.md)
-- [A damaged `.gz` saved altered rows, and what followed a member vanished](bug-a-damaged-archive-was-saved.md)
-- [A file that was replaced during its import was read as the old one](bug-a-file-replaced-during-its-import.md)
-- [Accounts above their header were skipped as a title](bug-sorted-accounts-taken-for-a-title.md)
-- [`submit` named no cause for JSON from Windows](bug-ndjson-from-windows.md)
-- [A chunk of valid rows ended an import with 413](bug-a-chunk-grew-past-its-limit.md)
 - [Trails that met at one account were tried in pairs, in one step](bug-trails-joined-in-pairs.md)
 - [Payments between two accounts that often pay each other timed out other banks](bug-two-accounts-that-pay-each-other.md)
 - [Two changes of the retention at once undid each other](bug-two-changes-of-retention-undid-each-other.md)

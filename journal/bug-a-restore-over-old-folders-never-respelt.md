@@ -12,6 +12,8 @@ name their cluster already, runs count only if the checkpoint lists them, and th
 
 **Not chosen.** A restore could write that file itself. That would leave the backup's code to know the upgrade's, and each later file of the kind to be remembered there.
 
+**A slip.** The file's new form first kept its old number, which only unreleased commits had written. An independent tester (a model) of this fix saw nodes of such a cluster end with a bare decoding error. The number has risen.
+
 **Test.** `RespellingTest.aNodeSearchesThoughItsFolderSaysThatAnotherClustersUpgradeIsDone`.
 
 **Cost.** None.

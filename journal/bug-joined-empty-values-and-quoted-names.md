@@ -11,6 +11,8 @@
 
 **Our wrong guess.** We had thought that [the list of marks](../docs/names.md#values-that-name-nothing) only needed to grow. Programs join and wrap them, so no list can hold them all.
 
-**Tests.** `NamesTest.anIdentifierThatIsOnlyAFillerIsRefusedButCanBeTakenAway` and `oneThatHasAPartOfItsOwnLinks`, and `NameCellsTest`.
+**The fix's own bug.** An independent tester (a model) of this fix sent `"remove":"+"`, which had become a value for none, and so set the flag. That field takes only the narrower list again.
 
-**Cost.** Such identifiers that are stored already go on linking until they are removed. A house that is really called `"Rose Cottage"`, with the quotes, must come without them or as JSON.
+**Tests.** `NamesTest.anIdentifierThatIsOnlyAFillerIsRefusedButCanBeTakenAway`, `oneThatHasAPartOfItsOwnLinks` and `aSignThatMayMeanYesIsNotTakenForAnEmptyRemove`, and `NameCellsTest`.
+
+**Cost.** The upgrade drops such identifiers and customers where they are stored, as it does other marks. A house that is really called `"Rose Cottage"`, with the quotes, must come without them or as JSON.

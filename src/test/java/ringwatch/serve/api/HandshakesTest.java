@@ -5,7 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static ringwatch.serve.api.Caller.transfer;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
@@ -90,6 +98,38 @@ class HandshakesTest {
             send(served, socket, "GET /v1/me", ConnectionsTest.UPGRADE + "\r\n");
             assertThat(Served.replies(socket).readLine()).isEqualTo("HTTP/1.1 200 OK");
         }
+    }
+
+    @Test
+    @SuppressWarnings("try") // A reset needs the socket closed under its TLS.
+    void aConnectionThatBreaksInItsFirstHeadLogsNoError() throws IOException {
+        var logged = new ListAppender<ILoggingEvent>();
+        var vertx = (Logger) LoggerFactory.getLogger(ConnectionBase.class);
+        logged.start();
+        vertx.addAppender(logged);
+        try (var served = new Served(new FakeService(), folder.credentials(0), Limits.DEFAULT)) {
+            var node = served.admin.node();
+            for (int caller = 0; caller < 20; caller++) {
+                try (var plain = new Socket(node.getHost(), node.getPort());
+                        var socket = (SSLSocket) sockets.createSocket(plain, node.getHost(), node.getPort(), true)) {
+                    plain.setSoTimeout(PATIENCE_MILLIS);
+                    send(served, socket, "GET /v1/me", "");
+                    assertThat(isAnswered(served)).isTrue();
+                    plain.setSoLinger(true, 0);
+                    plain.close();
+                } catch (SocketException _) {
+                    // Its farewell found the socket closed.
+                }
+            }
+            assertThat(isAnswered(served)).isTrue();
+        } finally {
+            vertx.detachAppender(logged);
+        }
+
+        assertThat(logged.list)
+                .noneMatch(line -> line.getLevel().equals(Level.ERROR)
+                        && line.getThreadName().contains("eventloop")
+                        && line.getMessage().contains("reset"));
     }
 
     private boolean isAnswered(Served served) {

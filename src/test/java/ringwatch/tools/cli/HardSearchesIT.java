@@ -24,6 +24,9 @@ import tools.jackson.databind.JsonNode;
 /** One bank pays from one dense group of accounts into another, so that each of its checks is hard. */
 class HardSearchesIT {
     private static final Instant DAY = Instant.parse("2026-01-02T00:00:00Z");
+    /** Far more than a proof takes on starved cores. */
+    private static final Duration PROOF_DUE = Duration.ofSeconds(30);
+
     private static final Duration ALERT_DUE = Duration.ofSeconds(5);
     private static final int NODES = 5;
 
@@ -85,10 +88,13 @@ class HardSearchesIT {
     /** Gets so many payments saved and checked, and returns how many of their searches proved hard. */
     private double hardAmong(String from, String to, int accounts, long payments) throws InterruptedException {
         double before = sumOverNodes("ringwatch_hard_checks_total");
-        for (long left = payments; left > 0; ) {
-            left -= offer(from, to, accounts, left);
+        var savedBy = Instant.now().plus(PROOF_DUE);
+        for (long left = payments; left > 0; left -= offer(from, to, accounts, left)) {
+            assertThat(Instant.now()).as("the sender is still refused").isBefore(savedBy);
         }
+        var checkedBy = Instant.now().plus(PROOF_DUE);
         cluster.await("all checks to end", () -> sumOverNodes("ringwatch_owed_checks") == 0);
+        assertThat(Instant.now()).isBefore(checkedBy);
         return sumOverNodes("ringwatch_hard_checks_total") - before;
     }
 
