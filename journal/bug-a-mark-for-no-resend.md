@@ -19,3 +19,6 @@ Having the client drop the field from a resend was dropped too: the second payme
 
 **Cost.** A transaction with a `TxId` and no UETR is parsed twice. That was not measured. A first transfer with no key, from an earlier release or from JSON, matches both of two equal payments, as in that release.
 One of several equal payments that is sent alone is taken for the first of them, since it has the same bytes.
+
+**What the fix missed.** An independent tester (a model) of this fix sent two payments that differed only in their `AccptncDtTm`. They counted as equal, so the saved one got another key, and 409, once the other stood before it.
+The time as written now counts too. Test: `Pacs008ReaderTest.aSavedPaymentIsStillAResendBehindOneThatDiffersOnlyInItsOwnTime`.

@@ -50,6 +50,11 @@ public final class Transaction implements Fields {
         return new Transaction(header, parts, number, count);
     }
 
+    /** What its place in the message adds to its time. */
+    int offsetMicros() {
+        return hasOwnTime() ? 0 : number - 1;
+    }
+
     boolean isNamedByTxId() {
         return parts.get(Part.UETR) == null && parts.get(Part.TRANSACTION_ID) != null;
     }
@@ -63,7 +68,7 @@ public final class Transaction implements Fields {
             case "amount" -> required(parts.get(Part.AMOUNT), name, "IntrBkSttlmAmt");
             case "currency" -> required(parts.get(Part.CURRENCY), name, "the attribute Ccy of IntrBkSttlmAmt");
             case "time" -> asRfc3339(either(parts.get(Part.ACCEPTED), header.get(Part.CREATED)));
-            case EventParser.TIME_OFFSET -> hasOwnTime() || number == 1 ? null : Integer.toString(number - 1);
+            case EventParser.TIME_OFFSET -> offsetMicros() == 0 ? null : Integer.toString(offsetMicros());
             case EventParser.RESEND_TIME -> resendTime();
             case EventParser.RESEND_KEY -> resendKey();
             case "payee_country" -> payeeCountry();

@@ -18,6 +18,7 @@ final class Twins {
             Name payer,
             Name payee,
             long amountMinor,
+            long writtenMicros,
             @Nullable String countryAndKey) {}
 
     private final EventParser parser;
@@ -34,7 +35,9 @@ final class Twins {
                 return transaction;
             }
             var it = parser.transfer(transaction);
-            var likeness = new Likeness(it.id(), it.payer(), it.payee(), it.amountMinor(), it.countryAndKey());
+            long writtenMicros = it.stamped() ? 0 : it.timeMicros() - transaction.offsetMicros();
+            var likeness =
+                    new Likeness(it.id(), it.payer(), it.payee(), it.amountMinor(), writtenMicros, it.countryAndKey());
             return transaction.afterTwins(counts.merge(likeness, 1, Integer::sum) - 1);
         } catch (BadInput _) {
             // It is refused by whoever reads it next, and takes no id.

@@ -254,6 +254,17 @@ class Pacs008ReaderTest {
     }
 
     @Test
+    void aSavedPaymentIsStillAResendBehindOneThatDiffersOnlyInItsOwnTime() {
+        var timed = transaction("SHOP", "900")
+                .replace("<DbtrAcct>", "<AccptncDtTm>2027-01-05T%s:00:00Z</AccptncDtTm><DbtrAcct>");
+        var saved = stored(read(document("M", timed.formatted("11"))).getFirst());
+
+        assertThat(read(document("M", timed.formatted("09"), timed.formatted("11"), timed.formatted("11"))))
+                .map(again -> again.repeats(saved))
+                .containsExactly(false, true, false);
+    }
+
+    @Test
     void whicheverOfEqualPaymentsWasSavedOnlyItsOwnCopyIsAResend() {
         var payment = transaction("SHOP", "900");
         var all = read(document("M", payment, payment, payment));
