@@ -11,3 +11,6 @@
 **Tests.** `DoubtTest`: `linesAreInDoubtUnderAnyContentType`, `aProxysErrorMayHideASavedTransfer` and `aNodesOwn503LeavesNoDoubt`. The proxy was also run before five real nodes.
 
 **Cost.** A transfer that a proxy never passed on may end with 504.
+
+**What the fix missed.** An independent tester (a model) of this fix killed the node behind one of two proxies. That proxy's 502s came fastest, so it got nearly every try, and transfers ended with 504.
+A 502 now shuns its sender as a 503 does. Test: `DoubtTest.aProxyWithNoNodeIsShunnedThoughItAnswersAtOnce`.

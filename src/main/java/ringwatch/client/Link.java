@@ -45,6 +45,7 @@ final class Link {
     private static final long ATTEMPT_LIMIT_NANOS = Duration.ofSeconds(60).toNanos();
     private static final long PROBE_LIMIT_MILLIS = 5_000;
     private static final int REFUSED = 429;
+    private static final int BAD_GATEWAY = 502;
     private static final int UNAVAILABLE = 503;
 
     /** Hears exactly once how an attempt ended. */
@@ -134,12 +135,17 @@ final class Link {
             askedReadinessNanos = System.nanoTime();
             asking = statusOf("/readyz").onSuccess(status -> {
                 heard();
-                isKnownReady = status != UNAVAILABLE;
+                isKnownReady = !isAway(status);
                 shunned |= !isKnownReady;
             });
             readiness = asking;
         }
         return asking;
+    }
+
+    /** A proxy may say either when its node is gone. */
+    private static boolean isAway(int status) {
+        return status == UNAVAILABLE || status == BAD_GATEWAY;
     }
 
     private Future<Integer> statusOf(String path) {
@@ -326,7 +332,7 @@ final class Link {
         private void answer(int status, MultiMap headers, Buffer body) {
             heard();
             if (attempts.remove(this)) {
-                shunned |= status == UNAVAILABLE;
+                shunned |= isAway(status);
                 isKnownReady &= status != REFUSED || heardNanos - askedReadinessNanos < SHUN_NANOS;
                 listener.answered(Link.this, status, headers, body.getBytes());
             }

@@ -84,6 +84,21 @@ class DoubtTest {
         assertThat(statusAfter(proxy, proxy)).isEqualTo(504);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {502, 503})
+    void aProxyWithNoNodeIsShunnedThoughItAnswersAtOnce(int status) {
+        try (var proxy = new FakeNode(call -> call.answer(status, "<html>No node</html>"));
+                var node = new FakeNode(call -> call.answer(200, "{}"));
+                var client = new RingwatchClient(FakeNode.settings(proxy, node))) {
+            proxy.probeStatus = status;
+            for (int i = 0; i < 40; i++) {
+                assertThat(client.submit("{}".getBytes(UTF_8)).join().status()).isEqualTo(200);
+            }
+
+            assertThat(proxy.seen).isEmpty();
+        }
+    }
+
     @Test
     void aNodesOwn503LeavesNoDoubt() {
         Handler<FakeNode.Seen> behind = call -> {

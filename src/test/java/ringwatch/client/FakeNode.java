@@ -30,6 +30,7 @@ public final class FakeNode implements AutoCloseable {
     private volatile Set<HttpConnection> dead = Set.of();
     public volatile boolean frozen;
     public volatile boolean isReady = true;
+    public volatile int probeStatus = 200;
     private final URI url;
 
     public FakeNode(Handler<Seen> script) {
@@ -46,7 +47,7 @@ public final class FakeNode implements AutoCloseable {
                     if (!frozen && !dead.contains(request.connection())) {
                         (probe
                                         ? (Handler<Seen>) it -> it.answer(
-                                                isReady || !request.path().equals("/readyz") ? 200 : 503, "{}")
+                                                isReady || !request.path().equals("/readyz") ? probeStatus : 503, "{}")
                                         : script)
                                 .handle(call);
                     }
