@@ -10,3 +10,6 @@ A refused row still casts doubt. Ignoring it would take rows that earlier runs r
 **Test.** `OtherReadingTest.aRefusedRowSettlesNoDate` and `aRefusedRowSettlesNoAmount`.
 
 **Cost.** Such a file needs `--date-order` or `--decimal-mark`. A row that only the cluster refuses, for its id, still serves as a hint.
+
+**Open.** An independent tester (a model) of this fix put `1,234` and `05/13/2026` in one row, below a row with `12,50`. That row is refused for its third decimal, yet it settles the dates, since it is valid under the other mark.
+A cure must settle the mark first, and the mark may itself rest on a row whose date is in doubt. It was not tried. `OtherReadingTest.norDoesOneThatIsRefusedByTheMarkOfTheOthers` is expected to fail.

@@ -9,9 +9,12 @@ A trace on the busy cores had rounds of 0.1 to 1 s, and on the same nodes one st
 
 We considered judging later while a first proof is under way. A flood that no proof can end would then get as many more searches in, and [its cheap rings are late already](bug-a-cheap-ring-behind-hard-searches.md).
 
-**Fix.** The quota and the five seconds for those payments moved to a seeded story, `DenseGroupsTest`, with the same groups, count and rate. It looks at the quota every 5 ms, where the old test looked after the last payment, and allows no refusal. It fails with the prover taken out.
+**Fix.** The quota and the five seconds for those payments moved to a seeded story, `DenseGroupsTest`, with the same groups, count and rate. It looks at the quota every 5 ms, where the old test looked only before the first payment and after a refusal, and allows no refusal. It fails with the prover taken out.
 The real processes now show what no noise changes: all checks end, and within five rounds of 200 more payments, one has no hard search. That passed beside the six busy threads, where the old test failed.
 
 The rest of that test still holds another bank's alerts to 5 s by the wall clock, as before. It has not been seen to fail.
 
 **What failed.** The oracle took minutes over those payments, so the story tells the witness that they close no ring. And the clock of the one-process fixture is too coarse for this: each round takes 20 ms or more, and old and new code both reached the quota.
+
+**The check by another.** An independent tester (a model) found the old test wrong in that one assertion, and the story stricter on the logic. But nothing held a proof's real time any more, and a sender that was refused for good would have hung the test.
+Each now has 30 s. That is looser than the old 5 s, which only the story holds. The old test also failed on two cores, at the same assertion.

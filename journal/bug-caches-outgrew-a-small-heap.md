@@ -18,5 +18,9 @@ Every one of them already had an exact way to go on when full. In the tester's c
 
 **Cost.** None from 3 GiB on. Below it, a hub that does not fit is scanned in the slow lane for each check: over 200,000 edges at 384 MiB, and over 2.2 million at 1 GiB. A stored filter has four times as many files.
 
-**Left.** The sum is shown to fit the least heap, without open requests and hard searches, which have their own shares. Between 1 and 2 GiB the caches, a full table and a full filter could still exceed the heap together.
+**Left.** The sum is shown to fit the least heap, without open requests and hard searches, which have their own shares. By arithmetic, on heaps from 0.6 to 5 GiB the full caches, a full table, a full filter and one being built exceed the heap together. That has not been seen.
 Selected edges are bounded only through the kept ones. A part of a `KeyIndex` with over 1.5 million keys in all can still waste a region.
+
+**The fix's own bug (open).** An independent tester (a model) of this fix paid a hub of a million payers 100 times a second, at 384 MiB. All 657 payments that were taken timed out, and from 8 s on their bank was refused, while two thirds of the heap stood empty.
+The shares are fixed, and half of the hubs' share is held back for growth. The fix stays, since the old bug ended nodes. One account for all caches, from which each takes what it really uses, would mend this and the sum. It was not tried.
+Both have a test in `HeapBudgetTest` that is expected to fail.

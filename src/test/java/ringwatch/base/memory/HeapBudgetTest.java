@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 
 class HeapBudgetTest {
     private static final long MIB = 1 << 20;
@@ -14,10 +15,7 @@ class HeapBudgetTest {
 
     @Test
     void allTogetherLeaveAThirdOfTheLeastHeapFree() {
-        // The table, a filter and the one that is being built, each with its indexes.
-        long mules = 3L * HeapBudget.muleBytes(LEAST_HEAP) * 3 / 2;
-
-        assertThat(IDLE_BYTES + cacheBytes(LEAST_HEAP) + mules).isLessThan(LEAST_HEAP * 2 / 3);
+        assertThat(IDLE_BYTES + cacheBytes(LEAST_HEAP) + muleBytes(LEAST_HEAP)).isLessThan(LEAST_HEAP * 2 / 3);
     }
 
     @Test
@@ -40,11 +38,30 @@ class HeapBudgetTest {
     }
 
     @Test
+    @KnownBug("Under about 1 GiB of heap, every payment to a hub of two million payers times out")
+    void aSmallerHeapWithRoomForThatHubKeepsItToo() {
+        assertThat(HeapBudget.KEPT_EDGES.bound(800 * MIB)).isGreaterThan(2_100_000);
+    }
+
+    @Test
+    @KnownBug("Full caches, a full table and full filters can together exceed the heap")
+    void allTogetherFitEveryHeap() {
+        for (long heap = LEAST_HEAP; heap <= 8192 * MIB; heap += 16 * MIB) {
+            assertThat(IDLE_BYTES + cacheBytes(heap) + muleBytes(heap)).isLessThan(heap);
+        }
+    }
+
+    @Test
     void aChunkIsWellUnderHalfOfARegion() {
         for (long heap = LEAST_HEAP; heap <= 8192 * MIB; heap += 16 * MIB) {
             long region = heap <= 2048 * MIB ? MIB : 2 * MIB;
             assertThat(1L << HeapBudget.chunkBits(heap)).isLessThanOrEqualTo(region / 4);
         }
+    }
+
+    /** The table, a filter and the one that is being built, each with its indexes. */
+    private static long muleBytes(long heap) {
+        return 3L * HeapBudget.muleBytes(heap) * 3 / 2;
     }
 
     private static long cacheBytes(long heap) {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.tools.dataset.Importer.Tally;
 import ringwatch.tools.dataset.ReadOptions.DateOrder;
 import ringwatch.tools.dataset.ReadOptions.DecimalMark;
@@ -93,6 +94,16 @@ class OtherReadingTest extends ImportStory {
         assertThat(saved).isEmpty();
         load(DAY_FIRST);
         assertThat(savedIds()).containsExactly("H1");
+    }
+
+    @Test
+    @KnownBug("A row that only the file's decimal mark refuses still settles the order of its dates")
+    void norDoesOneThatIsRefusedByTheMarkOfTheOthers() throws IOException {
+        writeWith("12,50;EUR;03/04/2026", "1,234;EUR;05/13/2026");
+
+        load(ReadOptions.NONE);
+
+        assertThat(saved).isEmpty();
     }
 
     @ParameterizedTest
