@@ -38,9 +38,6 @@ public final class Detours {
 
     private static final long AFTER_LARGE_NANOS = Nanos.millis(300);
 
-    /** For so long after a pause, what comes to be passed on may have lain in a socket throughout. */
-    private static final long WAKING_NANOS = Nanos.seconds(1);
-
     @WireId(240)
     record Passed(int origin, int target, byte[] frame) {}
 
@@ -68,9 +65,7 @@ public final class Detours {
     private long sentLargeNanos;
 
     /** A node that runs has something for the leader several times a second. */
-    private volatile long ranNanos;
-
-    private volatile long awakeNanos;
+    private final Waking waking;
 
     public Detours(Loop loop, Mesh mesh, Ledger ledger, Leadership leadership) {
         this.loop = loop;
@@ -80,8 +75,7 @@ public final class Detours {
         route = new Route(leadership.current(), Route.DIRECT);
         knockedNanos = loop.nowNanos() - KNOCK_GAP_NANOS;
         sentLargeNanos = loop.nowNanos() - AFTER_LARGE_NANOS;
-        ranNanos = loop.nowNanos();
-        awakeNanos = ranNanos;
+        waking = new Waking(loop.nowNanos());
         mesh.listen(Passed.class, Codec.of(Passed.class), (_, passed) -> pass(passed));
         mesh.listen(Knock.class, Codec.of(Knock.class), (from, knock) -> send(from, knock.via, new Answer(knock)));
         mesh.listen(Answer.class, loop, this::onAnswer);
@@ -98,10 +92,7 @@ public final class Detours {
 
     void send(Uplink.Message message) {
         long now = loop.nowNanos();
-        if (hasStoodStill(now)) {
-            awakeNanos = now + WAKING_NANOS;
-        }
-        ranNanos = now;
+        waking.onRunning(now);
         int leader = route().leader().node();
         if (leader == ReplicatedLog.NOBODY) {
             return;
@@ -176,16 +167,11 @@ public final class Detours {
         }
     }
 
-    private boolean hasStoodStill(long nowNanos) {
-        return nowNanos - ranNanos > Outbox.IN_TOUCH_NANOS;
-    }
-
     /** From any thread. What is dropped is sent again, unless its sender has given it up meanwhile. */
     private void pass(Passed passed) {
-        long now = loop.nowNanos();
         if (passed.target == mesh.self()) {
             mesh.receive(passed.origin, passed.frame);
-        } else if (!hasStoodStill(now) && now - awakeNanos >= 0) {
+        } else if (!waking.mayBeStale(loop.nowNanos())) {
             mesh.send(passed.target, passed, Way.AT_ONCE);
         }
     }

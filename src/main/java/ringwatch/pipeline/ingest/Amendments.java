@@ -17,6 +17,7 @@ import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.RecentChanges.Finding;
 import ringwatch.cluster.uplink.Outbox;
+import ringwatch.cluster.uplink.Waking;
 import ringwatch.pipeline.check.mule.ComingFlags;
 
 /**
@@ -41,9 +42,6 @@ public final class Amendments {
     /** For clocks that run at different rates. */
     private static final long MARGIN_NANOS = Nanos.seconds(1);
 
-    /** For so long after a pause, a request may be one that lay in its socket throughout. */
-    private static final long WAKING_NANOS = Nanos.seconds(1);
-
     private static final Receipt UNREACHABLE = new Receipt.Refused("This node is behind, or cannot reach the log");
 
     private final Loop loop;
@@ -53,8 +51,7 @@ public final class Amendments {
     private final ComingFlags flags;
     private final Supplier<String> folderTokenHash;
     private final Set<Pending> open = new LinkedHashSet<>();
-    private long ranNanos;
-    private long awakeNanos;
+    private final Waking waking;
 
     /** The token of the cluster's folder is the one that the ledger does not know. */
     public Amendments(
@@ -65,8 +62,7 @@ public final class Amendments {
         this.turns = turns;
         this.flags = flags;
         this.folderTokenHash = folderTokenHash;
-        ranNanos = loop.nowNanos();
-        awakeNanos = ranNanos;
+        waking = new Waking(loop.nowNanos());
     }
 
     /** A barrier goes first. Meanwhile a sender that has hung up is noticed, and a node that is cut off offers nothing. */
@@ -105,10 +101,7 @@ public final class Amendments {
     /** Also notices that this node has stood still. */
     private long nowNanos() {
         long now = loop.nowNanos();
-        if (now - ranNanos > Outbox.IN_TOUCH_NANOS) {
-            awakeNanos = now + WAKING_NANOS;
-        }
-        ranNanos = now;
+        waking.onRunning(now);
         return now;
     }
 
@@ -183,7 +176,7 @@ public final class Amendments {
                 return Optional.of(new Receipt.Revoked());
             } else if (now - lastOfferNanos >= 0) {
                 return Optional.of(UNREACHABLE);
-            } else if (amendment.author().arrivedNanos() - awakeNanos < 0) {
+            } else if (waking.mayBeStale(amendment.author().arrivedNanos())) {
                 return Optional.of(new Receipt.Refused("This node was paused, so the request may be out of date"));
             } else if (!amendment.author().isWaiting().getAsBoolean()) {
                 return Optional.of(new Receipt.Refused("Its sender has hung up"));
