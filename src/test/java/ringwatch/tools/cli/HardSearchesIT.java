@@ -24,11 +24,15 @@ import tools.jackson.databind.JsonNode;
 /** One bank pays from one dense group of accounts into another, so that each of its checks is hard. */
 class HardSearchesIT {
     private static final Instant DAY = Instant.parse("2026-01-02T00:00:00Z");
-    /** Far more than a proof takes on starved cores. */
+    /** A sender may be refused until the proofs have come. This is far more than they take on starved cores. */
     private static final Duration PROOF_DUE = Duration.ofSeconds(30);
 
     private static final Duration ALERT_DUE = Duration.ofSeconds(5);
     private static final int NODES = 5;
+
+    /** Nodes with under a core each are too slow for the five seconds: see the README's known issues. */
+    private static final Duration CHECKS_DUE =
+            Runtime.getRuntime().availableProcessors() < NODES ? PROOF_DUE : ALERT_DUE;
 
     private final SplittableRandom random = new SplittableRandom(8);
     private LocalCluster cluster;
@@ -75,7 +79,7 @@ class HardSearchesIT {
 
     /**
      * Each node makes its own proof, once it has a hard search. Whether that comes before the sender's quota is reached depends on
-     * the machine, so {@code DenseGroupsTest} holds that, and the five seconds.
+     * the machine, so {@code DenseGroupsTest} holds that.
      */
     private void crossUntilProved(String from, String to, int accounts) throws InterruptedException {
         assertThat(hardAmong(from, to, accounts, 500)).isPositive();
@@ -92,7 +96,7 @@ class HardSearchesIT {
         for (long left = payments; left > 0; left -= offer(from, to, accounts, left)) {
             assertThat(Instant.now()).as("the sender is still refused").isBefore(savedBy);
         }
-        var checkedBy = Instant.now().plus(PROOF_DUE);
+        var checkedBy = Instant.now().plus(CHECKS_DUE);
         cluster.await("all checks to end", () -> sumOverNodes("ringwatch_owed_checks") == 0);
         assertThat(Instant.now()).isBefore(checkedBy);
         return sumOverNodes("ringwatch_hard_checks_total") - before;
