@@ -17,4 +17,7 @@ The rest of that test still holds another bank's alerts to 5 s by the wall clock
 **What failed.** The oracle took minutes over those payments, so the story tells the witness that they close no ring. And the clock of the one-process fixture is too coarse for this: each round takes 20 ms or more, and old and new code both reached the quota.
 
 **The check by another.** An independent tester (a model) found the old test wrong in that one assertion, and the story stricter on the logic. But nothing held a proof's real time any more, and a sender that was refused for good would have hung the test.
-Each now has 30 s. That is looser than the old 5 s, which only the story holds. The old test also failed on two cores, at the same assertion.
+Each got 30 s, which was looser than the old 5 s. The old test also failed on two cores, at the same assertion.
+
+**The five seconds are back** for the real checks, counted from the last payment saved, wherever each node has a core. That passed three runs of three on six cores of a machine at a load of 45 to 60, one of them beside six busy threads.
+On two cores of that machine, which builds were using too, it failed in one run of one, with the large groups. So with fewer cores than nodes the bound stays at 30 s.

@@ -40,4 +40,16 @@ That is no gain: the old code's first two runs waited 53 and 65 s for the host's
 
 Every median of the new code lies inside the old code's range. Its worst run, with 4.21 cores, waited 19 s for the host's processors. No run had a timeout, a refusal or a wrong answer.
 
+**Then** came a life for each offer of transfers, a guard on relays, and caches that follow the heap. For `a6ec2d2e`:
+
+| | `fd837d6` | `a6ec2d2e` |
+| --- | --- | --- |
+| Cores at 15,000 a second | 6.44, 8.12, 6.79 | 6.67, 6.60, 6.44 |
+| Cores at 3,000 a second | 3.38, 3.43, 3.55 | 3.25, 3.19, 3.41 |
+| p99 ms at 15,000 | 49.0, 48.4, 46.2 | 46.0, 45.9, 46.1 |
+| p99 ms at 3,000 | 41.1, 41.3, 42.1 | 41.2, 40.6, 41.3 |
+| Processor seconds of the whole run | 1,381, 1,340, 1,290 | 1,385, 1,342, 1,343 |
+
+No cost shows. No run had a timeout, a refusal or a wrong answer.
+
 **Not measured:** each fix by itself, an overload, pacs.008, a cluster that was upgraded or restored and so looks up former names, and many machines.
