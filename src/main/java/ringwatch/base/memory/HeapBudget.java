@@ -1,12 +1,12 @@
 package ringwatch.base.memory;
 
+import java.util.stream.Stream;
+
 /**
  * The bounds of what a node keeps only to save work. Each gets a share of the heap beyond {@link #FIXED_BYTES}, and has its full
- * size from 3 GiB on. None affects a verdict.
+ * size from 3 GiB on. The mule check has {@linkplain #muleCheckBytes what they leave}. None affects a verdict.
  */
 public enum HeapBudget {
-    /** Edges of hubs. One takes up to 50 bytes, and new ones may double the bound. */
-    KEPT_EDGES(30, 2 * 50, 6_000_000),
     /** Payments of hubs that are tracked for dead ends. */
     DEAD_ENDS(10, 70, 4_000_000),
     /** Slots in each of the 1,024 tables of known legs. */
@@ -16,15 +16,23 @@ public enum HeapBudget {
     /** Names in each of the two sets of answers that nodes share while they load a mule filter. */
     SHARED_NAMES(4, 2 * 100, 500_000),
     /** Segments of the log. */
-    LOG_SEGMENTS(10, 8 << 20, 8);
+    LOG_SEGMENTS(10, HeapBudget.SEGMENT_BYTES, 8);
+
+    public static final long SEGMENT_BYTES = 8 << 20;
 
     public static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     /** Set aside for what a node holds whatever its heap, and for the work under way. */
     public static final long FIXED_BYTES = 320 << 20;
 
-    /** What the launcher's least heap leaves. An operator's smaller heap gets the same bounds. */
-    private static final long LEAST_SPARE_BYTES = 64 << 20;
+    /** The most edges of hubs that a mule check reads into any heap. */
+    public static final int MOST_KEPT_EDGES = 6_000_000;
+
+    /** Measured on a node that has taken an import and keeps nothing else. */
+    private static final long IDLE_BYTES = 125 << 20;
+
+    /** The launcher's least. An operator's smaller heap gets the same bounds. */
+    private static final long LEAST_HEAP_BYTES = 384 << 20;
 
     /** With one segment or slot, what is read back would push out what is being written. */
     private static final int LEAST_ITEMS = 2;
@@ -55,9 +63,29 @@ public enum HeapBudget {
         return bound(heapBytes) * bytesEach;
     }
 
-    /** For the entries of the account table, and as much for those of a mule filter. Their indexes add about half. */
+    /**
+     * For the account table, the mule filters and the edges of hubs together. Hubs have what the others do not hold at the time.
+     * It leaves an eighth of the heap for the work under way, and no less than a third of the least heap.
+     */
+    public static long muleCheckBytes(long heapBytes) {
+        long heap = Math.max(LEAST_HEAP_BYTES, heapBytes);
+        long caches = Stream.of(values()).mapToLong(cache -> cache.bytes(heap)).sum();
+        return heap - IDLE_BYTES - caches - Math.max(LEAST_HEAP_BYTES / 3, heap / 8);
+    }
+
+    /**
+     * For the entries of the account table, and as much for those of a mule filter. Their indexes add about half, and there must be
+     * room for a filter that is being built too.
+     */
     public static int muleBytes(long heapBytes) {
-        return (int) Math.min(MOST_MULE_BYTES, Math.min(heapBytes / 6, spareBytes(heapBytes) / 4));
+        long share = Math.min(heapBytes / 6, spareBytes(heapBytes) / 4);
+        long thirdLessIndexes = muleCheckBytes(heapBytes) / 3 * 2 / 3;
+        return (int) Math.min(MOST_MULE_BYTES, Math.min(share, thirdLessIndexes));
+    }
+
+    /** Edges of hubs for a mule check that runs beside the live one. One takes up to 50 bytes, and new ones may double the bound. */
+    public static long edgesBesideLive(long heapBytes) {
+        return Math.min(MOST_KEPT_EDGES, spareBytes(heapBytes) / 100 * 30 / (2 * 50));
     }
 
     /**
@@ -69,6 +97,6 @@ public enum HeapBudget {
     }
 
     private static long spareBytes(long heapBytes) {
-        return Math.max(LEAST_SPARE_BYTES, heapBytes - FIXED_BYTES);
+        return Math.max(LEAST_HEAP_BYTES, heapBytes) - FIXED_BYTES;
     }
 }

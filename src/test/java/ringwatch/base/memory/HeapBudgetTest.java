@@ -13,9 +13,12 @@ class HeapBudgetTest {
     /** Measured on a node that has taken an import and keeps nothing else. */
     private static final long IDLE_BYTES = 125 * MIB;
 
+    /** The table and the filter at the full size of the brief, with their indexes. */
+    private static final int FULL_SIZE_MULE_BYTES = 560_000_000;
+
     @Test
     void allTogetherLeaveAThirdOfTheLeastHeapFree() {
-        assertThat(IDLE_BYTES + cacheBytes(LEAST_HEAP) + muleBytes(LEAST_HEAP)).isLessThan(LEAST_HEAP * 2 / 3);
+        assertThat(allBytes(LEAST_HEAP)).isLessThanOrEqualTo(LEAST_HEAP * 2 / 3);
     }
 
     @Test
@@ -28,26 +31,40 @@ class HeapBudgetTest {
     @Test
     void threeGibibytesGiveEachItsFullSize() {
         assertThat(Stream.of(HeapBudget.values()).map(cache -> cache.bound(3072 * MIB)))
-                .containsExactly(6_000_000, 4_000_000, 4096, 1 << 18, 500_000, 8);
-        assertThat(HeapBudget.muleBytes(3072 * MIB)).isEqualTo(512 * MIB);
+                .containsExactly(4_000_000, 4096, 1 << 18, 500_000, 8);
+        assertThat(HeapBudget.edgesBesideLive(3072 * MIB)).isEqualTo(6_000_000);
+        assertThat(HeapBudget.muleBytes(3072 * MIB)).isGreaterThan(FULL_SIZE_MULE_BYTES * 2 / 3);
+        assertThat(edgesKept(3072 * MIB, FULL_SIZE_MULE_BYTES)).isGreaterThan(2 * 6_000_000);
+    }
+
+    @Test
+    void sixGibibytesGiveTheTableAndAFilterTheirMost() {
+        assertThat(HeapBudget.muleBytes(6144 * MIB)).isEqualTo(1024 * MIB);
     }
 
     @Test
     void oneGibibyteKeepsAHubOfTwoMillionPayers() {
-        assertThat(HeapBudget.KEPT_EDGES.bound(1024 * MIB)).isGreaterThan(2_100_000);
+        assertThat(edgesKept(1024 * MIB, 2 * fullLogBytes(1024 * MIB))).isGreaterThan(2_100_000);
     }
 
     @Test
-    @KnownBug("Under about 1 GiB of heap, every payment to a hub of two million payers times out")
     void aSmallerHeapWithRoomForThatHubKeepsItToo() {
-        assertThat(HeapBudget.KEPT_EDGES.bound(800 * MIB)).isGreaterThan(2_100_000);
+        assertThat(edgesKept(800 * MIB, 2 * fullLogBytes(800 * MIB))).isGreaterThan(2_100_000);
+        assertThat(edgesKept(LEAST_HEAP, fullLogBytes(LEAST_HEAP))).isGreaterThan(1_100_000);
     }
 
     @Test
-    @KnownBug("Full caches, a full table and full filters can together exceed the heap")
     void allTogetherFitEveryHeap() {
         for (long heap = LEAST_HEAP; heap <= 8192 * MIB; heap += 16 * MIB) {
-            assertThat(IDLE_BYTES + cacheBytes(heap) + muleBytes(heap)).isLessThan(heap);
+            assertThat(allBytes(heap)).isLessThan(heap * 9 / 10);
+        }
+    }
+
+    @Test
+    @KnownBug("A third full mule filter, or a backtest's, can exceed a heap that is otherwise full")
+    void oneMoreFullFilterFitsEveryHeapToo() {
+        for (long heap = LEAST_HEAP; heap <= 8192 * MIB; heap += 16 * MIB) {
+            assertThat(IDLE_BYTES + cacheBytes(heap) + 4 * fullLogBytes(heap)).isLessThan(heap);
         }
     }
 
@@ -59,9 +76,19 @@ class HeapBudgetTest {
         }
     }
 
-    /** The table, a filter and the one that is being built, each with its indexes. */
-    private static long muleBytes(long heap) {
-        return 3L * HeapBudget.muleBytes(heap) * 3 / 2;
+    /** Hubs fill what the table, a filter and the one that is being built leave. */
+    private static long allBytes(long heap) {
+        return IDLE_BYTES + cacheBytes(heap) + Math.max(3 * fullLogBytes(heap), HeapBudget.muleCheckBytes(heap));
+    }
+
+    /** The table or a filter, with its indexes. */
+    private static long fullLogBytes(long heap) {
+        return HeapBudget.muleBytes(heap) * 3L / 2;
+    }
+
+    /** An edge takes 50 bytes with its part of the margin. */
+    private static long edgesKept(long heap, long tableAndFilterBytes) {
+        return (HeapBudget.muleCheckBytes(heap) - tableAndFilterBytes) / 50;
     }
 
     private static long cacheBytes(long heap) {

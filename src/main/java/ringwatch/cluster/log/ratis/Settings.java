@@ -28,8 +28,6 @@ final class Settings {
     /** One entry and Ratis's wrapping of it. */
     static final SizeInBytes MAX_RECORD = SizeInBytes.valueOf(MAX_ENTRY_BYTES + 4096);
 
-    private static final long SEGMENT_BYTES = 8 << 20;
-
     private Settings() {}
 
     static RaftProperties of(Path folder) {
@@ -61,10 +59,10 @@ final class Settings {
         // Ratis would log an entry of its own after each commit. Appender sends a notice instead, which needs no sync.
         Log.setLogMetadataEnabled(properties, false);
         // A segment is the unit of trimming, and of reading back what has left the cache.
-        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(SEGMENT_BYTES));
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(HeapBudget.SEGMENT_BYTES));
         int cached = HeapBudget.LOG_SEGMENTS.bound();
         Log.setSegmentCacheNumMax(properties, cached);
-        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(cached * SEGMENT_BYTES));
+        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(cached * HeapBudget.SEGMENT_BYTES));
         // Zeros are written this far ahead, while entries wait. Linux also caches them in blocks of up to this size,
         // and
         // each sync walks a whole block. With none, each sync has to store the file's new length too.

@@ -38,7 +38,7 @@ public final class MuleCheck implements Check {
 
     /** One with no deadline to meet, which stores nothing and loads only what it cannot do without. */
     public MuleCheck(Keys keys, Edges edges, Facts facts, Supplier<Object> holdings) {
-        this(keys, edges, facts, holdings, Thresholds.DEFAULT, Optional.empty(), Turns.UNCOUNTED);
+        this(keys, edges, facts, holdings, Thresholds.BESIDE_LIVE, Optional.empty(), Turns.UNCOUNTED);
     }
 
     /** {@code holdings} gives another object whenever the shards that this node holds have changed. */

@@ -21,7 +21,8 @@ import ringwatch.pipeline.check.mule.filter.Thresholds;
 
 /** A flagged hub's sketch lets an exempt provider through, which has paid a shop many times. */
 class BehindASketchTest {
-    private static final Thresholds LIMITS = new Thresholds(100, 100_000, 200, 100, 512, 64, 0, 10, 1 << 30, 2, 10);
+    private static final Thresholds LIMITS =
+            new Thresholds(100, 100_000, 200, 100, 512, 64, 0, 10, 1 << 30, 2, 10, 1 << 30);
     private static final int MANY = 5_000;
     private static final int KEY_BITS = 20;
 

@@ -153,7 +153,8 @@ class MuleOracleTest {
                     suspects > 0 ? oneOf(200, 1 << 30, 1 << 30) : oneOf(0, 200, 100_000),
                     oneOf(300, 3_000, 1 << 20, 1 << 20),
                     oneOf(suspects > 0 && chance(70) ? 3 : 0, 10, 1_000),
-                    oneOf(5, 9, 20));
+                    oneOf(5, 9, 20),
+                    Long.MAX_VALUE);
             graph = new OneProcessGraph(
                     new Keys(seed, oneOf(1, 5), oneOf(suspects > 0 ? Long.SIZE : 4, 7, Long.SIZE)), seed);
         }

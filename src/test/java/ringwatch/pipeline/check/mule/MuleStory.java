@@ -22,7 +22,7 @@ import ringwatch.store.MemoryDisk;
 
 /** A mule check on a graph in one process, and the words in which its stories are told. */
 abstract class MuleStory {
-    static final Thresholds LIMITS = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 2, 10);
+    static final Thresholds LIMITS = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 2, 10, 1 << 30);
     static final int MANY = 5_000;
 
     final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8), 1);

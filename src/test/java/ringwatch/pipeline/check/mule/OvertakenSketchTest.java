@@ -14,7 +14,8 @@ import ringwatch.pipeline.check.mule.filter.Thresholds;
 /** A hub is cleared, paid and flagged again, and the sketch for its first flag is the last to arrive. */
 final class OvertakenSketchTest extends MuleStory {
     /** With so much slack the filter is never built anew, which would read the hub once more. */
-    private static final Thresholds SLACK = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 1 << 30, 1 << 30, 99, 10);
+    private static final Thresholds SLACK =
+            new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 1 << 30, 1 << 30, 99, 10, 1 << 30);
 
     @BeforeEach
     void start() {

@@ -145,8 +145,12 @@ public final class EntryLog {
     }
 
     /** With the indexes. */
-    long bytes() {
-        return end + Stream.of(indexes).mapToLong(KeyIndex::bytes).sum();
+    public long bytes() {
+        long bytes = end;
+        for (var index : indexes) {
+            bytes += index.bytes();
+        }
+        return bytes;
     }
 
     /** Only while nothing is being added. */

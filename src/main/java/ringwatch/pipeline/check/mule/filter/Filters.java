@@ -44,6 +44,8 @@ public final class Filters {
     /** The position that the node started from, or -1 before the first notice. */
     private volatile long start = -1;
 
+    private volatile long bytesAtNotice;
+
     /** With no files, nothing is stored, and exemptions and countries are left on the shards. Indexing files takes seconds. */
     public Filters(Keys keys, Thresholds limits, Optional<FilterFiles> files) {
         this.keys = keys;
@@ -125,6 +127,7 @@ public final class Filters {
             }
             renew();
         }
+        bytesAtNotice = bytes();
     }
 
     /** For a check that waits. The reads that an import has put off go at once, since no further notice may ever come. */
@@ -165,6 +168,11 @@ public final class Filters {
     public long bytes() {
         return table().log().bytes()
                 + Stream.of(filters).mapToLong(Filter::bytes).sum();
+    }
+
+    /** What all this left of {@link Thresholds#sharedBytes} at the last notice. From any thread. */
+    public long bytesLeft() {
+        return Math.max(0, limits.sharedBytes() - bytesAtNotice);
     }
 
     /** On a thread that may wait for the disk. */

@@ -3,7 +3,6 @@ package ringwatch.pipeline.check.mule.filter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.IntStream;
 
 /**
  * Maps a key to the address of an entry. It keeps 38 bits of each key's hash, so a few keys share a slot. One thread at a
@@ -17,6 +16,8 @@ final class KeyIndex {
     private final AtomicReferenceArray<AtomicLongArray> parts = new AtomicReferenceArray<>(1 << PART_BITS);
 
     private final int[] sizes = new int[1 << PART_BITS];
+
+    private volatile long bytes;
 
     KeyIndex() {
         for (int part = 0; part < sizes.length; part++) {
@@ -40,6 +41,7 @@ final class KeyIndex {
         long hash = HashCommon.murmurHash3(key);
         int part = partOf(hash);
         if (4L * (sizes[part] + 1) > 3L * parts.get(part).length()) {
+            bytes = bytes + (long) Long.BYTES * parts.get(part).length();
             parts.set(part, doubled(parts.get(part)));
         }
         if (put(parts.get(part), hash << Integer.SIZE | (address + 1))) {
@@ -48,9 +50,7 @@ final class KeyIndex {
     }
 
     long bytes() {
-        return IntStream.range(0, sizes.length)
-                .mapToLong(part -> (long) Long.BYTES * parts.get(part).length())
-                .sum();
+        return bytes;
     }
 
     /** Returns whether it took a free slot. */

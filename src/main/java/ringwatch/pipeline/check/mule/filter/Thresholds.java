@@ -16,6 +16,7 @@ import ringwatch.base.memory.HeapBudget;
  * @param maxBytes past this size, the account table and a filter take only what a verdict cannot do without
  * @param idleNotices what no check has needed for this many notices may go
  * @param chunkBits a chunk of entries is full at 2 to this power of bytes
+ * @param sharedBytes for the account table, the filters and the edges of hubs together. The hubs give way
  */
 public record Thresholds(
         int scanEdges,
@@ -28,20 +29,30 @@ public record Thresholds(
         long slackBytes,
         int maxBytes,
         int idleNotices,
-        int chunkBits) {
-    public static final Thresholds DEFAULT = new Thresholds(
-            2_048,
-            HeapBudget.KEPT_EDGES.bound(),
-            20_000,
-            512,
-            4_096,
-            2_048,
-            1_000_000,
-            1 << 20,
-            HeapBudget.muleBytes(HeapBudget.HEAP_BYTES),
-            2_000,
-            HeapBudget.chunkBits(HeapBudget.HEAP_BYTES));
+        int chunkBits,
+        long sharedBytes) {
+    public static final Thresholds DEFAULT = keeping(HeapBudget.MOST_KEPT_EDGES);
+
+    /** For a backtest's check, which shares the heap with the live one. */
+    public static final Thresholds BESIDE_LIVE = keeping(HeapBudget.edgesBesideLive(HeapBudget.HEAP_BYTES));
 
     /** Outside the quick lane, a page or a slice is this many times larger. */
     public static final int LONG_STEP = 8;
+
+    private static Thresholds keeping(long edges) {
+        long heap = HeapBudget.HEAP_BYTES;
+        return new Thresholds(
+                2_048,
+                edges,
+                20_000,
+                512,
+                4_096,
+                2_048,
+                1_000_000,
+                1 << 20,
+                HeapBudget.muleBytes(heap),
+                2_000,
+                HeapBudget.chunkBits(heap),
+                HeapBudget.muleCheckBytes(heap));
+    }
 }

@@ -16,17 +16,20 @@ import java.util.function.LongPredicate;
 final class EdgesByKey {
     private static final LongComparator NEWEST_FIRST = LongComparators.OPPOSITE_COMPARATOR;
 
+    /** About what an edge takes if its key has no other, which is the most. */
+    static final int EDGE_BYTES = 100;
+
     private final Long2ObjectOpenHashMap<LongSortedSet> refsByKey = new Long2ObjectOpenHashMap<>();
     private final Long2LongSortedMap keysByNewestRef = new Long2LongRBTreeMap(NEWEST_FIRST);
 
-    /** Adding an edge twice changes nothing. */
-    void add(long key, long ref) {
+    /** Returns whether the edge is new. Adding one twice changes nothing. */
+    boolean add(long key, long ref) {
         var refs = refsByKey.get(key);
         if (refs == null) {
             // Most keys never get a second edge, and a tree for each would double the memory.
             refs = LongSortedSets.singleton(ref, NEWEST_FIRST);
         } else if (refs.contains(ref)) {
-            return;
+            return false;
         } else {
             keysByNewestRef.remove(refs.firstLong());
             refs = refs.size() == 1 ? new LongRBTreeSet(refs) : refs;
@@ -34,6 +37,7 @@ final class EdgesByKey {
         }
         refsByKey.put(key, refs);
         keysByNewestRef.put(refs.firstLong(), key);
+        return true;
     }
 
     /** The newest refs that the probe wants, among the keys that lead somewhere. */

@@ -17,6 +17,13 @@ import ringwatch.store.Edges;
  * as searches need them. Its lock is held for one slice of work at most.
  */
 final class KeptEdges {
+    /** What some hubs hold together. */
+    record Total(AtomicLong edges, AtomicLong bytes) {
+        Total() {
+            this(new AtomicLong(), new AtomicLong());
+        }
+    }
+
     /** A look in the filter costs about this many times less than reading and keeping an edge. */
     private static final int LOOKS_FOR_AN_EDGE = 4;
 
@@ -33,11 +40,13 @@ final class KeptEdges {
 
     private final AtomicBoolean isBeingRead = new AtomicBoolean();
     private volatile EdgePage.@Nullable Cursor unread;
-    private AtomicLong total;
+    private Total total;
     private long size;
+    private long selected;
+    private long countedBytes;
 
     /** It must be given every edge above {@code readAt}. It adds its size to {@code total}. */
-    KeptEdges(long account, long readAt, AtomicLong total, int chunkBits) {
+    KeptEdges(long account, long readAt, Total total, int chunkBits) {
         this.account = account;
         this.unread = EdgePage.Cursor.start(account);
         this.readAt = readAt;
@@ -51,8 +60,9 @@ final class KeptEdges {
 
     void stopCounting() {
         change(() -> {
-            total.addAndGet(-size);
-            total = new AtomicLong();
+            total.edges.addAndGet(-size);
+            total.bytes.addAndGet(-countedBytes);
+            total = new Total();
         });
     }
 
@@ -89,6 +99,8 @@ final class KeptEdges {
         var selection = selections.get(wanted);
         if (selection == null) {
             selections.keySet().removeIf(WantedKeys::isClosed);
+            selected =
+                    selections.values().stream().mapToLong(open -> open.count).sum();
             selection = new Selection(wanted);
             selections.put(wanted, selection);
         }
@@ -99,7 +111,13 @@ final class KeptEdges {
     private void keep(long other, long ref) {
         log.add(0, other, ref);
         size++;
-        total.incrementAndGet();
+        total.edges.incrementAndGet();
+    }
+
+    private void countBytes() {
+        long bytes = log.bytes() + selected * EdgesByKey.EDGE_BYTES;
+        total.bytes.addAndGet(bytes - countedBytes);
+        countedBytes = bytes;
     }
 
     private void change(Runnable change) {
@@ -112,7 +130,9 @@ final class KeptEdges {
     private <T> T locked(Supplier<T> work) {
         lock.lock();
         try {
-            return work.get();
+            var result = work.get();
+            countBytes();
+            return result;
         } finally {
             lock.unlock();
         }
@@ -122,6 +142,7 @@ final class KeptEdges {
     private final class Selection {
         final EdgesByKey edges = new EdgesByKey();
         private final WantedKeys wanted;
+        private long count;
         private int nextEdge;
         private int nextArrival;
         private int edgesForArrivals;
@@ -140,7 +161,7 @@ final class KeptEdges {
             }
             for (int left = steps; left > 0 && nextEdge < log.end(); left--, nextEdge = log.after(nextEdge)) {
                 if (wanted.everHas(log.key(nextEdge))) {
-                    edges.add(log.key(nextEdge), log.number(nextEdge));
+                    take(nextEdge);
                 }
             }
             edgesForArrivals = steps;
@@ -161,7 +182,14 @@ final class KeptEdges {
             for (int edge = log.newest(0, key);
                     edge != EntryLog.NONE && --edgesForArrivals >= 0;
                     edge = log.older(edge)) {
-                edges.add(key, log.number(edge));
+                take(edge);
+            }
+        }
+
+        private void take(int edge) {
+            if (edges.add(log.key(edge), log.number(edge))) {
+                count++;
+                selected++;
             }
         }
     }

@@ -24,10 +24,11 @@ import ringwatch.store.Ref;
 
 /**
  * Answers probes on an account's shard, from memory and the edge store alone. An account is scanned, at first only
- * until there is a lead. If a hub shows none early on, its edges are kept, within a limit for all hubs together.
+ * until there is a lead. If a hub shows none early on, its edges are kept, within a limit for all hubs together: a
+ * number of edges, and the bytes that the account table and the filters leave.
  *
  * <p>At the limit it reads no more, rather than forget a hub that is in use: hubs that pushed each other out would never be
- * read to their end. Only new edges that double the limit force one out.
+ * read to their end. One is forced out only when new edges, selections or filters have used up a margin beyond the limit.
  */
 public final class Prober {
     private final Keys keys;
@@ -69,9 +70,14 @@ public final class Prober {
         }
         announced = through;
         notices = notices + 1;
+        makeRoom();
+    }
+
+    private synchronized void makeRoom() {
+        var kept = hubs.get();
         while (isFull() && !kept.all().isEmpty()) {
             var oldest = Collections.min(kept.all(), Comparator.comparingLong(hub -> hub.lastUsedNotice));
-            if (kept.edges() <= 2 * limits.keptEdges() && notices - oldest.lastUsedNotice <= limits.idleNotices()) {
+            if (!isOverfull() && notices - oldest.lastUsedNotice <= limits.idleNotices()) {
                 break;
             }
             kept.forget(oldest);
@@ -79,6 +85,10 @@ public final class Prober {
     }
 
     private Probe.Leads fromKept(Probe probe, WantedKeys wanted) {
+        // Selections grow with probes, and no notice need come between those.
+        if (isOverfull()) {
+            makeRoom();
+        }
         var hub = kept(probe.account());
         hub.lastUsedNotice = notices;
         boolean isSlow = probe.lane() == Question.Lane.SLOW;
@@ -86,20 +96,26 @@ public final class Prober {
         // Only a search that has run out of leads reads on, so a hub that is near a mule is seldom read whole.
         if (probe.isSettledBy(leads)) {
             return leads;
-        } else if (isFull() && !hub.isWhole()) {
+        }
+        boolean isLong = isLongWork(probe.account());
+        int slices = isSlow ? Thresholds.LONG_STEP : isLong ? 0 : 1;
+        for (; slices > 0 && !probe.isSettledBy(leads) && hasRoomFor(hub); slices--) {
+            hub.readOn(edges, limits.sliceEdges());
+            leads = hub.leads(probe, wanted, limits.sliceEdges());
+        }
+        if (probe.isSettledBy(leads)) {
+            return leads;
+        } else if (!hasRoomFor(hub)) {
+            // At once, since the next probe might find the hub forgotten and begin again.
             return isSlow
                     ? Objects.requireNonNull(scan(probe, wanted, Long.MAX_VALUE))
                     : probe.unanswered(Probe.Retry.SLOWLY);
         }
-        boolean isLong = isLongWork(probe.account());
-        int slices = isSlow ? Thresholds.LONG_STEP : isLong ? 0 : 1;
-        for (; slices > 0 && !probe.isSettledBy(leads); slices--) {
-            hub.readOn(edges, limits.sliceEdges());
-            leads = hub.leads(probe, wanted, limits.sliceEdges());
-        }
-        return isLong && !probe.isSettledBy(leads)
-                ? new Probe.Leads(leads.refs(), leads.beforeRef(), Probe.Retry.SLOWLY)
-                : leads;
+        return isLong ? new Probe.Leads(leads.refs(), leads.beforeRef(), Probe.Retry.SLOWLY) : leads;
+    }
+
+    private boolean hasRoomFor(KeptEdges hub) {
+        return hub.isWhole() ? !isOverfull() : !isFull();
     }
 
     /** No check could read so large a hub in time, and all that tried would fill the loops that other banks' checks need. */
@@ -167,6 +183,12 @@ public final class Prober {
     }
 
     private boolean isFull() {
-        return hubs.get().edges() > limits.keptEdges();
+        var kept = hubs.get();
+        return kept.edges() > limits.keptEdges() || kept.bytes() > filters.bytesLeft() / 8 * 7;
+    }
+
+    private boolean isOverfull() {
+        var kept = hubs.get();
+        return kept.edges() > 2 * limits.keptEdges() || kept.bytes() > filters.bytesLeft();
     }
 }

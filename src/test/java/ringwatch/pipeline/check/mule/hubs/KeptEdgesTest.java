@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -19,7 +18,8 @@ class KeptEdgesTest {
     private static final int STEPS = 64;
     private static final long PROVIDER = 7;
 
-    private final KeptEdges hub = new KeptEdges(1, 0, new AtomicLong(), 10);
+    private final KeptEdges.Total total = new KeptEdges.Total();
+    private final KeptEdges hub = new KeptEdges(1, 0, total, 10);
     private final Neighbours wanted = new Neighbours();
 
     @Test
@@ -31,6 +31,20 @@ class KeptEdgesTest {
 
         assertThat(hub.leads(probe(0, MANY, 1), wanted, STEPS).refs()).isEmpty();
         assertThat(wanted.looks).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void selectedEdgesCountUntilTheHubIsForgotten() {
+        IntStream.rangeClosed(1, MANY).forEach(position -> hub.add(position, Ref.of(position, 0)));
+        LongStream.rangeClosed(1, MANY).forEach(wanted.keys::add);
+        long unselected = total.bytes().get();
+
+        var _ = hub.leads(probe(0, MANY, 1), wanted, MANY);
+        assertThat(total.bytes()).hasValue(unselected + MANY * EdgesByKey.EDGE_BYTES);
+
+        hub.stopCounting();
+        hub.add(PROVIDER, Ref.of(MANY + 1, 0));
+        assertThat(total.bytes()).hasValue(0);
     }
 
     @Test

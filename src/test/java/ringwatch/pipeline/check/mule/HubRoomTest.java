@@ -1,0 +1,62 @@
+package ringwatch.pipeline.check.mule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.model.Flag;
+import ringwatch.pipeline.check.CountedStores;
+import ringwatch.pipeline.check.Turns;
+import ringwatch.pipeline.check.mule.filter.Thresholds;
+
+/** Hubs are kept in the bytes that the account table and the filters leave. */
+class HubRoomTest extends MuleStory {
+    private static final int ROOM_FOR_THE_HUB = 250_000;
+
+    private final CountedStores stores = new CountedStores(graph.edges(), graph.facts());
+
+    @Test
+    void aKeptHubGivesWayToAFilterThatGrows() {
+        startWithAHub(ROOM_FOR_THE_HUB);
+        assertThat(edgesReadToClear("A")).isGreaterThan(MANY);
+        assertThat(edgesReadToClear("B")).isZero();
+
+        manyShare("phone:1");
+        flag("S1", Flag.MULE);
+        graph.settle();
+
+        assertThat(check.filterBytes()).isGreaterThan(ROOM_FOR_THE_HUB);
+        assertThat(edgesReadToClear("C")).isGreaterThan(MANY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3_000, 10_000, 100_000})
+    void aHubWithNoRoomIsScannedAndJudgedExactly(int bytes) {
+        startWithAHub(bytes);
+        assertThat(edgesReadToClear("A")).isBetween((long) MANY, 3L * MANY);
+        assertThat(edgesReadToClear("B")).isBetween((long) MANY, 3L * MANY);
+
+        flag("M", Flag.MULE);
+        pay("M", "BUSY4321");
+        graph.settle();
+
+        assertThat(judge(pay("C", "BUSY"))).isPresent();
+    }
+
+    private void startWithAHub(int sharedBytes) {
+        var limits = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 1_000, 10, sharedBytes);
+        graph.stop(check);
+        check = graph.start(
+                new MuleCheck(graph.keys(), stores, stores, holdings, limits, Optional.empty(), Turns.UNCOUNTED));
+        manyPay("BUSY");
+        graph.settle();
+    }
+
+    private long edgesReadToClear(String payer) {
+        stores.edgesRead = 0;
+        assertThat(judge(pay(payer, "BUSY"))).isEmpty();
+        return stores.edgesRead;
+    }
+}
