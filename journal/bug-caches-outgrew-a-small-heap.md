@@ -16,11 +16,37 @@ Every one of them already had an exact way to go on when full. In the tester's c
 
 **Tests.** `SmallHeapIT.itChecksPaymentsToAHubWhoseEdgesWouldFillIt`, and `HeapBudgetTest` for the sum.
 
-**Cost.** None from 3 GiB on. Below it, a hub that does not fit is scanned in the slow lane for each check: over 200,000 edges at 384 MiB, and over 2.2 million at 1 GiB. A stored filter has four times as many files.
+**Cost.** A hub that does not fit is scanned in the slow lane for each check. Under 3 GiB, a stored filter has four times as many files.
 
-**Left.** The sum is shown to fit the least heap, without open requests and hard searches, which have their own shares. By arithmetic, on heaps from 0.6 to 5 GiB the full caches, a full table, a full filter and one being built exceed the heap together. That has not been seen.
-Selected edges are bounded only through the kept ones. A part of a `KeyIndex` with over 1.5 million keys in all can still waste a region.
+## The fix's own bug: a hub that would fit was not kept
 
-**The fix's own bug (open).** An independent tester (a model) of this fix paid a hub of a million payers 100 times a second, at 384 MiB. All 657 payments that were taken timed out, and from 8 s on their bank was refused, while two thirds of the heap stood empty.
-The shares are fixed, and half of the hubs' share is held back for growth. The fix stays, since the old bug ended nodes. One account for all caches, from which each takes what it really uses, would mend this and the sum. It was not tried.
-Both have a test in `HeapBudgetTest` that is expected to fail.
+**Found by** independent testers (models) of this fix. At 384 MiB, all 657 payments taken to a hub of a million payers timed out, while two thirds of the heap stood empty.
+At 800 MiB, the default for five nodes on 16 GB, 742 of 750 payments to a hub of two million were refused. `f62d786` answered them all.
+
+**Cause.** Hubs had a fixed share, and half of it was held back for growth. The shares also added up to more than heaps of 0.6 to 5 GiB.
+
+**Fix.** The account table, the filters and the hubs share one account: the heap less the idle node, the other caches and an eighth for work. Hubs count the bytes that they really hold, and have what the others leave.
+Reading stops at seven eighths of that, and a hub is forgotten past all of it. The table and a filter are bounded so that they fit the account with a filter being built.
+
+Selected edges now count too, or ten times as many kept ones could have ended a node. The first draft had the endless reading that the table above fears: with little room, one slice crossed both lines, and the next probe found the hub forgotten.
+So the probe that runs out of room now scans the hub itself.
+
+Five real nodes on six cores of a busy machine, just restarted, took 50 payments a second to the hub for 15 s:
+
+| Heap, payers | Before | After |
+| --- | --- | --- |
+| 800 MiB, 2 million | 457 of 750 timed out, and the rest were refused | 149 timed out, 144 of them in the first 3 s while the hub was read. None was refused |
+| 384 MiB, 1 million | See above | 61 timed out, all in the first 2 s. None was refused. At most 178 MiB were in use after a collection |
+
+| Option | Why not |
+| --- | --- |
+| Put the other caches in the account too | They are under a quarter of the heap, and each would need a way to shrink |
+| Let a filter be full when the account is | A stored filter tells from its size alone what it left out |
+| Size the filters so that three fit | Each would lose up to 37% on heaps of 3 to 7 GiB, for a case that nobody has seen |
+
+**Tests.** `HeapBudgetTest` for the sizes and the sum, `HubRoomTest` for giving way and for no room, and `KeptEdgesTest.selectedEdgesCountUntilTheHubIsForgotten`.
+
+**Cost.** From about 0.5 to 6 GiB, the table and a filter are full sooner: at 121 MiB of entries in place of 171 on a heap of 1 GiB, and at 427 in place of 512 on 3 GiB. The brief's full size needs under 400 for both together.
+
+**Left.** A third filter, and a backtest's filter and hubs, are outside the sum. `HeapBudgetTest.oneMoreFullFilterFitsEveryHeapToo` shows it, and is expected to fail. What a verdict cannot do without enters a filter whatever its size.
+A part of a `KeyIndex` with over 1.5 million keys in all can still waste a region.
