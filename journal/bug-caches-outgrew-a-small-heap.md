@@ -37,6 +37,7 @@ Five real nodes on six cores of a busy machine, just restarted, took 50 payments
 | --- | --- | --- |
 | 800 MiB, 2 million | 457 of 750 timed out, and the rest were refused | 149 timed out, 144 of them in the first 3 s while the hub was read. None was refused |
 | 384 MiB, 1 million | See above | 61 timed out, all in the first 2 s. None was refused. At most 178 MiB were in use after a collection |
+| 1 GiB, 2 million | Not run | None timed out or was refused. Checks still owed from an earlier run had probably read the hub |
 
 | Option | Why not |
 | --- | --- |
