@@ -222,6 +222,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Names that are wrongly one, and why they stay](bug-names-that-cannot-be-mended.md)
 - [`submit` named no cause for JSON from Windows](bug-ndjson-from-windows.md)
 - [A lost node's copies went nowhere, or where they did not fit](bug-no-room-for-a-third-copy.md)
+- [With two links cut, nobody took a dead node's checks over](bug-nobody-took-a-check-over.md)
 - [`nodes add` started a node that was declared lost](bug-nodes-add-started-a-lost-node.md)
 - [Nodes that joined together got too few shards](bug-nodes-that-joined-together-got-too-few-shards.md)
 - [One old `facts/` folder gave wrong answers, and made three copies delete themselves](bug-old-facts-wiped-three-copies.md)

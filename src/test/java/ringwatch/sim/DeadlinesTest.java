@@ -90,6 +90,29 @@ class DeadlinesTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
+    void allOfADeadOwnersChecksAreTakenOverThoughTheOthersDisagreeOnWhoIsUp(long seed) {
+        var cluster = SimulatedCluster.withSeed(seed, NINE_NODES);
+        var hosts = cluster.hosts;
+        var legs = Stream.generate(() -> cluster.openRing(3).closingLeg())
+                .limit(100)
+                .toList();
+        cluster.faults.cutOff(List.of(hosts.get(7)), List.of(hosts.get(6), hosts.get(8)), Faults.Way.BOTH);
+        cluster.runFor(ofSeconds(3));
+        var owner = hosts.get(5);
+        cluster.witness.onSaved = _ -> cluster.scheduler.after(0, () -> cluster.faults.kill(owner));
+
+        cluster.clients.submitOnce(owner, legs, _ -> {});
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(cluster.witness.alerts)
+                .map(alert -> alert.transfer())
+                .containsAll(legs.stream().map(leg -> leg.id()).toList());
+        cluster.witness.onSaved = _ -> {};
+        cluster.healAndCheck();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
     void aNodeThatGetsMoreThanItCanCheckHandsTheRestOn(long seed) {
         var cluster = SimulatedCluster.withSeed(seed);
         // Node 0 alone could check fewer than 500 a second.

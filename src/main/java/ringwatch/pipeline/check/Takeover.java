@@ -12,8 +12,8 @@ import ringwatch.cluster.mesh.Presence;
 
 /**
  * Gets the alerts of checks whose owner or helper has died, hangs or lost a message. A check that is still owed a second
- * after its notice is also run by the node that its position names, after two by the next, and after three by a third.
- * Running a check twice is always safe, so this needs no agreement on who is alive. Owned by the front loop.
+ * after its notice is also run by the first node in its {@link Line}, after two by the next, and after three by a third.
+ * Running a check twice is always safe. Owned by the front loop.
  */
 public final class Takeover {
     private static final long SWEEP_NANOS = Nanos.millis(200);
@@ -59,12 +59,11 @@ public final class Takeover {
     }
 
     private void sweep(long nowNanos) {
-        var up =
-                ledger.placement().holders().stream().filter(presence::canCheck).toList();
-        int place = up.indexOf(self);
-        if (place < 0) {
+        var holders = ledger.placement().holders();
+        if (!holders.contains(self) || !presence.canCheck(self)) {
             return;
         }
+        var line = new Line(holders, presence::canCheck);
         // Late checks are dealt out evenly, so while some wait here, the others are most likely waiting their turn too.
         int extraSteps = worker.hasLateChecksWaiting() ? 1 : 0;
         var dueThrough = new long[IN_LINE];
@@ -77,7 +76,7 @@ public final class Takeover {
         var mine = new LongArrayList();
         ledger.owed().through(dueThrough[0]).forEach(subject -> {
             long position = subject.position();
-            int rank = Math.floorMod(place - position, up.size());
+            int rank = line.ahead(self, position, IN_LINE);
             if (rank < IN_LINE
                     && position <= dueThrough[rank]
                     && !worker.isRunningForItself(position)
