@@ -1,6 +1,7 @@
 package ringwatch.pipeline.check.mule.filter;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
@@ -17,7 +18,7 @@ final class KeyIndex {
 
     private final int[] sizes = new int[1 << PART_BITS];
 
-    private volatile long bytes;
+    private final AtomicLong bytes = new AtomicLong();
 
     KeyIndex() {
         for (int part = 0; part < sizes.length; part++) {
@@ -41,7 +42,7 @@ final class KeyIndex {
         long hash = HashCommon.murmurHash3(key);
         int part = partOf(hash);
         if (4L * (sizes[part] + 1) > 3L * parts.get(part).length()) {
-            bytes = bytes + (long) Long.BYTES * parts.get(part).length();
+            bytes.addAndGet((long) Long.BYTES * parts.get(part).length());
             parts.set(part, doubled(parts.get(part)));
         }
         if (put(parts.get(part), hash << Integer.SIZE | (address + 1))) {
@@ -50,7 +51,7 @@ final class KeyIndex {
     }
 
     long bytes() {
-        return bytes;
+        return bytes.get();
     }
 
     /** Returns whether it took a free slot. */
