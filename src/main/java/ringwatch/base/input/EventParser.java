@@ -24,6 +24,9 @@ public final class EventParser {
     /** The field whose text tells apart two payments that agree in all else. */
     public static final String RESEND_KEY = "resend_key";
 
+    /** Optional: {@code key} if a first transfer with no key is another payment. */
+    public static final String RESEND_MATCH = "resend_match";
+
     private static final int MAX_DECIMALS = 3;
 
     /** That of the last transaction of the largest message that a node takes. */
@@ -101,13 +104,22 @@ public final class EventParser {
 
     private static @Nullable Resend resend(Fields row, int offsetMicros) {
         var text = optional(row, RESEND_TIME, (_, given) -> Names.keyword(given));
+        boolean needsKey = needsKey(row);
         return switch (text == null ? "same" : text) {
             // Release 0.1.0 stored a time without its offset.
-            case "same" -> offsetMicros == 0 ? null : new Resend(-offsetMicros, offsetMicros);
-            case "any_offset" -> new Resend(-offsetMicros, Math.max(0, LAST_OFFSET_MICROS - offsetMicros));
-            case "any" -> Resend.AT_ANY_TIME;
+            case "same" -> offsetMicros == 0 && !needsKey ? null : new Resend(-offsetMicros, offsetMicros, needsKey);
+            case "any_offset" -> new Resend(-offsetMicros, Math.max(0, LAST_OFFSET_MICROS - offsetMicros), needsKey);
+            case "any" -> new Resend(Long.MIN_VALUE, Long.MAX_VALUE, needsKey);
             default -> throw new BadInput(RESEND_TIME, String.valueOf(text), "same, any_offset or any");
         };
+    }
+
+    private static boolean needsKey(Fields row) {
+        var text = optional(row, RESEND_MATCH, (_, given) -> Names.keyword(given));
+        if (text != null && !text.equals("key")) {
+            throw new BadInput(RESEND_MATCH, text, "key");
+        }
+        return text != null;
     }
 
     public Event.History history(Fields row) {

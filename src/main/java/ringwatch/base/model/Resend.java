@@ -1,14 +1,13 @@
 package ringwatch.base.model;
 
 /**
- * Which first transfers a transfer may be a resend of, by how far their times lie after its own.
+ * Which first transfers a transfer may be a resend of, by how far their times lie after its own, and by their keys.
  *
  * @param fromMicros at least this far; negative for before it
  * @param toMicros at most this far
+ * @param needsKey a first transfer with no resend key is known to be another payment
  */
-public record Resend(long fromMicros, long toMicros) {
-    public static final Resend AT_ANY_TIME = new Resend(Long.MIN_VALUE, Long.MAX_VALUE);
-
+public record Resend(long fromMicros, long toMicros, boolean needsKey) {
     boolean allows(long laterMicros) {
         return laterMicros >= fromMicros && laterMicros <= toMicros;
     }

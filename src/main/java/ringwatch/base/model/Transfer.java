@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param stamped the sender gave no time, so the cluster does
  * @param countryAndKey the payee's country, if any, and then perhaps a space and the {@linkplain #withResendKey resend key}.
  *     The stored format has no other room for that
- * @param resend how the first transfer's time may differ, if this is a resend. Null if it may not
+ * @param resend how the first transfer may differ, if this is a resend. Null if only by having no key
  */
 public record Transfer(
         Name id,
@@ -88,7 +88,14 @@ public record Transfer(
                 && amountMinor == first.amountMinor
                 && hasTimeOf(first)
                 && Objects.equals(payeeCountry(), first.payeeCountry())
-                && (key() == null || first.key() == null || Objects.equals(key(), first.key()));
+                && hasKeyOf(first);
+    }
+
+    private boolean hasKeyOf(Transfer first) {
+        if (key() == null) {
+            return true;
+        }
+        return first.key() == null ? resend == null || !resend.needsKey() : Objects.equals(key(), first.key());
     }
 
     private boolean hasTimeOf(Transfer first) {

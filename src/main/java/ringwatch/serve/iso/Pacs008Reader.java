@@ -83,7 +83,7 @@ public final class Pacs008Reader {
             switch (xml.getLocalName()) {
                 case "GrpHdr" -> header = readHeader();
                 case "CdtTrfTxInf" ->
-                    each.accept(twins.toldApart(new Transaction(header, Parts.read(xml), ++transactions, 0)));
+                    each.accept(twins.toldApart(new Transaction(header, Parts.read(xml), ++transactions)));
                 default -> xml.skipElement();
             }
         }

@@ -38,16 +38,23 @@ public final class Transaction implements Fields {
     private final Parts parts;
     private final int number;
     private final int earlierTwins;
+    private final boolean needsKey;
 
-    Transaction(Parts header, Parts parts, int number, int earlierTwins) {
+    Transaction(Parts header, Parts parts, int number) {
+        this(header, parts, number, 0, false);
+    }
+
+    private Transaction(Parts header, Parts parts, int number, int earlierTwins, boolean needsKey) {
         this.header = header;
         this.parts = parts;
         this.number = number;
         this.earlierTwins = earlierTwins;
+        this.needsKey = needsKey;
     }
 
-    Transaction afterTwins(int count) {
-        return new Transaction(header, parts, number, count);
+    /** It {@code needsKey} if a saved transfer with no key would be an earlier transaction's. */
+    Transaction afterTwins(int count, boolean needsKey) {
+        return new Transaction(header, parts, number, count, needsKey);
     }
 
     /** What its place in the message adds to its time. */
@@ -71,6 +78,7 @@ public final class Transaction implements Fields {
             case EventParser.TIME_OFFSET -> offsetMicros() == 0 ? null : Integer.toString(offsetMicros());
             case EventParser.RESEND_TIME -> resendTime();
             case EventParser.RESEND_KEY -> resendKey();
+            case EventParser.RESEND_MATCH -> needsKey ? "key" : null;
             case "payee_country" -> payeeCountry();
             default -> null;
         };

@@ -205,6 +205,52 @@ class Pacs008ReaderTest {
         assertThat(older.repeats(first)).isTrue();
     }
 
+    @Test
+    void aTransferThatWasSavedWithNoKeyIsOnlyOnePaymentOfAMessage() {
+        var plain = transaction("SHOP", "900");
+        var accepted = plain.replace("<DbtrAcct>", "<AccptncDtTm>2027-01-05T10:00:00Z</AccptncDtTm><DbtrAcct>");
+        var withUetr = plain.replace("</PmtId>", "<UETR>u-1</UETR></PmtId>");
+
+        assertThat(List.of(
+                        document("M", plain, plain),
+                        document("M", accepted, accepted),
+                        document("M", plain, plain).replace("CreDtTm", "Unread"),
+                        document("M", plain, plain).replace("SHOP", "1.2E+15"),
+                        document("M", plain, plain.replace("NOTPROVIDED", "INVOICE-2")),
+                        document("M", withUetr, withUetr.replace("NOTPROVIDED", "INVOICE-2"))))
+                .map(Pacs008ReaderTest::readValid)
+                .allSatisfy(both -> assertThat(both)
+                        .map(again -> again.repeats(withNoKey(both.getFirst())))
+                        .containsExactly(true, false));
+        var repeated = read(document("M", withUetr, withUetr));
+        assertThat(repeated).allMatch(again -> again.repeats(withNoKey(repeated.getFirst())));
+    }
+
+    @Test
+    void aPaymentThatWasSavedWithItsKeyIsAResendBehindItsLike() {
+        var second = transaction("SHOP", "900").replace("NOTPROVIDED", "INVOICE-2");
+        var saved = stored(read(document("M", second)).getFirst());
+
+        assertThat(read(document("M", transaction("SHOP", "900"), second)))
+                .map(again -> again.repeats(saved))
+                .containsExactly(false, true);
+    }
+
+    @Test
+    @KnownBug("a transfer that was saved with no key is taken for an equal payment of another pacs.008")
+    void aTransferThatWasSavedWithNoKeyIsNotAnotherMessagesPayment() {
+        var saved = withNoKey(read(MESSAGE.replace("NOTPROVIDED", "INVOICE-1")).getFirst());
+
+        assertThat(read(MESSAGE.replace("NOTPROVIDED", "INVOICE-2")).getFirst().repeats(saved))
+                .isFalse();
+    }
+
+    /** As an earlier release saved it, or as JSON gives it. */
+    private static Transfer withNoKey(Transfer it) {
+        return new Transfer(
+                it.id(), it.payer(), it.payee(), it.amountMinor(), it.timeMicros(), it.stamped(), it.payeeCountry());
+    }
+
     private static Transfer stored(Transfer transfer) {
         var codec = Codec.of(Transfer.class);
         var logged = new Event.Live(codec.decode(codec.encode(transfer)));
