@@ -3,7 +3,6 @@ package ringwatch.tools.dataset;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.NonValues;
@@ -36,8 +35,9 @@ final class AmountCells {
         this.mark = new Spelling<>(options.decimalMark(), learnAll);
     }
 
-    void learn(String cell, BooleanSupplier isRowValid) {
-        shownBy(bare(cell)).ifPresent(shown -> mark.shows(shown, isRowValid));
+    /** Gives the spelling for which the cell shows a convention, if any. */
+    Optional<Spelling<?>> learn(String cell) {
+        return shownBy(bare(cell)).map(mark::shows);
     }
 
     /** Empty if either mark may have written the text, or neither. */

@@ -42,12 +42,12 @@ public record ReadOptions(
                 Map.of());
     }
 
-    /** With that mark and order where the user has given none. */
-    ReadOptions assuming(DecimalMark mark, DateOrder order) {
+    /** As if the user had given no mark and no order. */
+    ReadOptions withoutSpellings() {
         return new ReadOptions(
                 columns,
-                Optional.of(decimalMark.orElse(mark)),
-                Optional.of(dateOrder.orElse(order)),
+                Optional.empty(),
+                Optional.empty(),
                 timeUnit,
                 roundTo,
                 exactExponents,

@@ -3,7 +3,6 @@ package ringwatch.tools.dataset;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 
 /**
  * Learns which of two conventions a file's column follows, from the cells that can only be read one way. A row that is
@@ -16,8 +15,8 @@ final class Spelling<C> {
     private final Runnable learnAll;
     private final Set<C> shown = ConcurrentHashMap.newKeySet();
 
-    /** A valid row has shown a convention. Written only while the file is learnt. */
-    private volatile boolean isBacked;
+    /** Only refused rows have shown a convention. Written only while the file is learnt. */
+    private volatile boolean isUnbacked;
 
     /** {@code learnAll} returns once every row of the file has been looked at. Most files never need that. */
     Spelling(Optional<C> stated, Runnable learnAll) {
@@ -25,9 +24,13 @@ final class Spelling<C> {
         this.learnAll = learnAll;
     }
 
-    void shows(C convention, BooleanSupplier isRowValid) {
+    Spelling<C> shows(C convention) {
         shown.add(convention);
-        isBacked = isBacked || isRowValid.getAsBoolean();
+        return this;
+    }
+
+    void markUnbacked() {
+        isUnbacked = true;
     }
 
     /** For a cell that can be read both ways. Empty unless the user, a valid row or {@code usual} says how, and no row objects. */
@@ -36,7 +39,7 @@ final class Spelling<C> {
             return stated;
         }
         var hints = hints();
-        var likely = isBacked ? hints.stream().findAny() : usual;
+        var likely = hints.isEmpty() || isUnbacked ? usual : hints.stream().findAny();
         return likely.filter(way -> hints.stream().allMatch(way::equals));
     }
 
@@ -52,6 +55,6 @@ final class Spelling<C> {
 
     /** Whether the file's hints settle nothing, since they show both ways or are all in refused rows. */
     boolean isDisputed() {
-        return hints().size() > (isBacked ? 1 : 0);
+        return hints().size() > 1 || isUnbacked;
     }
 }

@@ -2,22 +2,19 @@ package ringwatch.tools.dataset;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Names;
 import ringwatch.base.input.NonValues;
-import ringwatch.tools.dataset.ReadOptions.DateOrder;
-import ringwatch.tools.dataset.ReadOptions.DecimalMark;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
 
 /** A CSV file whose header and spellings are known. Its rows give their fields as the API would take them. */
@@ -32,9 +29,10 @@ final class Table {
     private final ReadOptions options;
     private final Optional<Quotes> quotes;
     private final int namedWidth;
-    private final AmountCells amounts;
-    private final TimeCells times;
-    private volatile boolean learntAll;
+    private final Spellings spellings;
+
+    /** Those of an earlier run that had no option for them. An option for one may settle the other too. */
+    private final Spellings unaided;
 
     Table(DataFile file, FileKind kind, ReadOptions options, EventParser parser) throws IOException {
         this.file = file;
@@ -44,8 +42,10 @@ final class Table {
         header = layout.header();
         namedWidth = header.namedWidth();
         this.options = options;
-        amounts = new AmountCells(options, header.separator() == ',', this::learnAll);
-        times = new TimeCells(options, this::learnAll);
+        spellings = new Spellings(options, header.separator() == ',', this::passOver);
+        var without = options.withoutSpellings();
+        unaided =
+                without.equals(options) ? spellings : new Spellings(without, header.separator() == ',', this::passOver);
         quotes = options.quotes().isPresent() && hasStrayQuotes() ? options.quotes() : Optional.empty();
     }
 
@@ -117,31 +117,11 @@ final class Table {
         return new Rows(file);
     }
 
-    /** From any thread. */
-    private void learnAll() {
-        if (!learntAll) {
-            learnAllOnce();
-        }
-    }
-
-    private synchronized void learnAllOnce() {
-        try {
-            if (!learntAll) {
-                learn();
-                learntAll = true;
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private void learn() throws IOException {
+    private void passOver(Predicate<Row> goesOn) throws IOException {
         try (var rows = new Rows(file.copy())) {
-            for (var row = rows.next(); row != null; row = rows.next()) {
-                if (row.fits()) {
-                    amounts.learn(row.cell("amount"), row::isValidSomeWay);
-                    times.learn(row.cell("time"), row::isValidSomeWay);
-                }
+            var row = rows.next();
+            while (row != null && (!row.fits() || goesOn.test(row))) {
+                row = rows.next();
             }
         } catch (BadInput _) {
             // The reading that counts stops at the same place, and says why after the rows before it.
@@ -240,8 +220,10 @@ final class Table {
             for (int i = 0; i < cells.length; i++) {
                 var cell = cells[i];
                 boolean taken = switch (kind.columns().get(i)) {
-                    case "amount" -> amounts.wasAlwaysTaken(cell);
-                    case "time" -> times.wasAlwaysTaken(cell);
+                    case "amount" -> unaided.amounts().wasAlwaysTaken(cell);
+                    case "time" ->
+                        unaided.times().wasAlwaysTaken(cell)
+                                && !spellings.times().isDottedAndTurned(cell);
                     case "country", "payee_country", "currency", "remove" ->
                         cell.isBlank() || isCode(kind.columns().get(i), cell.strip());
                     case "bank", "value" -> true;
@@ -265,18 +247,10 @@ final class Table {
             return column < 0 ? "" : cells[column];
         }
 
-        /** Whether a transfer's row is valid under some mark and order that the user has not ruled out. */
-        private boolean isValidSomeWay() {
-            return Stream.of(DecimalMark.values())
-                    .flatMap(mark -> Stream.of(DateOrder.values()).map(order -> options.assuming(mark, order)))
-                    .anyMatch(this::isValidWith);
-        }
-
-        private boolean isValidWith(ReadOptions assumed) {
-            var itsAmounts = new AmountCells(assumed, false, () -> {});
-            var itsTimes = new TimeCells(assumed, () -> {});
+        /** Whether a transfer's row is valid if it is read so. */
+        boolean isValid(Spellings reading) {
             try {
-                return !parser.transfer(name -> get(name, itsAmounts, itsTimes)).stamped() || kind == FileKind.LIVE;
+                return !parser.transfer(name -> get(name, reading)).stamped() || kind == FileKind.LIVE;
             } catch (BadInput _) {
                 return false;
             }
@@ -284,10 +258,10 @@ final class Table {
 
         @Override
         public String get(String name) {
-            return get(name, amounts, times);
+            return get(name, spellings);
         }
 
-        private String get(String name, AmountCells amounts, TimeCells times) {
+        private String get(String name, Spellings reading) {
             if (problem != null) {
                 throw new BadInput(problem);
             }
@@ -308,8 +282,8 @@ final class Table {
                 }
             }
             return switch (name) {
-                case "amount" -> amounts.plain(text);
-                case "time" -> times.plain(text);
+                case "amount" -> reading.amounts().plain(text);
+                case "time" -> reading.times().plain(text);
                 default -> text;
             };
         }

@@ -17,6 +17,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
+import ringwatch.base.input.Fields;
 import ringwatch.base.model.Event;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.dataset.Importer.Tally;
@@ -184,8 +185,20 @@ final class TableImport {
         return stopped.or(() -> stoppedAgain);
     }
 
-    private static boolean isInDoubt(Table.Row row, int chunk, Set<Integer> saved) {
-        return row.isRecounted() || (saved.contains(chunk) && !row.wasAlwaysTaken());
+    private boolean isInDoubt(Table.Row row, int chunk, Set<Integer> saved) {
+        return row.isRecounted() || (saved.contains(chunk) && (!row.wasAlwaysTaken() || removesWhatCannotBeAdded(row)));
+    }
+
+    /** An earlier release refused such a name in a removal too. */
+    private boolean removesWhatCannotBeAdded(Table.Row row) {
+        try {
+            if (row.cell("remove").strip().equalsIgnoreCase("true")) {
+                var _ = event(name -> name.equals("remove") ? "" : row.get(name));
+            }
+            return false;
+        } catch (BadInput _) {
+            return true;
+        }
     }
 
     /** Counts the rows that are saved, and leaves those that certainly never were. */
@@ -310,7 +323,7 @@ final class TableImport {
         tally = new Tally(tally.saved() + saved, tally.earlier() + earlier, tally.bad() + bad);
     }
 
-    private Event event(Table.Row row) {
+    private Event event(Fields row) {
         return switch (table.kind()) {
             case ACCOUNTS -> parser.account(row);
             case IDENTIFIERS -> parser.identifier(row);

@@ -7,7 +7,6 @@ import java.time.Month;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import ringwatch.base.input.BadInput;
@@ -47,9 +46,11 @@ final class TimeCells {
         unit = options.timeUnit();
     }
 
-    void learn(String cell, BooleanSupplier isRowValid) {
-        shownBy(cell).ifPresent(shown -> order.shows(shown, isRowValid));
-        shownBy(DOTTED, cell).ifPresent(shown -> dottedOrder.shows(shown, isRowValid));
+    /** Gives the spelling for which the cell shows a convention, if any. */
+    Optional<Spelling<?>> learn(String cell) {
+        return shownBy(cell)
+                .<Spelling<?>>map(order::shows)
+                .or(() -> shownBy(DOTTED, cell).map(dottedOrder::shows));
     }
 
     /** Empty unless the date has slashes or dashes, and only one of its first two numbers can be a month. */
@@ -75,14 +76,20 @@ final class TimeCells {
         return first != second && first <= MONTHS && second <= MONTHS;
     }
 
-    /** Whether every release takes the cell, with and without the option that only says what the file's first rows show. */
+    /** Whether every release reads the cell alike, with and without the option that only says what the file's first rows show. */
     boolean wasAlwaysTaken(String cell) {
         if (isPlain(cell)) {
             return true;
         }
         return DOTTED.matcher(cell.strip()).matches()
-                ? !dottedOrder.hints().contains(DateOrder.MDY)
+                ? !dottedOrder.hints().contains(DateOrder.MDY) && !order.hints().contains(DateOrder.MDY)
                 : !(EITHER_FIRST.matcher(cell.strip()).matches() && order.isDisputed());
+    }
+
+    /** Whether only the user's word puts the month first in it. Release 0.1.0 did not apply that to dots. */
+    boolean isDottedAndTurned(String cell) {
+        return order.stated().equals(Optional.of(DateOrder.MDY))
+                && DOTTED.matcher(cell.strip()).matches();
     }
 
     /** Safe on any thread. */

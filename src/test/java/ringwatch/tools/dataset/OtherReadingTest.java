@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.tools.dataset.Importer.Tally;
 import ringwatch.tools.dataset.ReadOptions.DateOrder;
 import ringwatch.tools.dataset.ReadOptions.DecimalMark;
@@ -97,7 +96,6 @@ class OtherReadingTest extends ImportStory {
     }
 
     @Test
-    @KnownBug("A row that only the file's decimal mark refuses still settles the order of its dates")
     void norDoesOneThatIsRefusedByTheMarkOfTheOthers() throws IOException {
         writeWith("12,50;EUR;03/04/2026", "1,234;EUR;05/13/2026");
 
@@ -125,8 +123,71 @@ class OtherReadingTest extends ImportStory {
         assertThat(load(ReadOptions.NONE)).isTrue();
     }
 
-    private void writeWith(String first, String second) throws IOException {
-        write("id;payer;payee;amount;currency;time\nH1;A;B;" + first + " 10:00\nH2;A;B;" + second + " 10:00\n");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "5;EUR;03/04/2026|1,234;EUR;05/13/2026",
+                "10.000;EUR;2026-03-11|0,50;EUR;01/03/2026",
+                "10.000;EUR;2026-03-11|0,50;EUR;02/31/2026",
+                "10.000;EUR;2026-03-11|0,50;EUR;01/03/2026|5;USD;13/03/2026",
+                "5;EUR;03/04/2026|1.234;EUR;13/05/2026|0,50;USD;2026-03-11"
+            })
+    void aRowThatIsRefusedForOneSpellingDoesNotSettleTheOther(String rows) throws IOException {
+        writeWith(rows.split("\\|", -1));
+
+        load(ReadOptions.NONE);
+
+        assertThat(saved).isEmpty();
+    }
+
+    @Test
+    void anOptionForTheDatesSavesAnAmountThatWaitedForThem() throws IOException {
+        writeWith("10.000;EUR;2026-03-11", "0,50;EUR;01/03/2026", "5;USD;13/03/2026");
+        load(ReadOptions.NONE);
+        assertThat(saved).isEmpty();
+
+        load(DAY_FIRST);
+
+        assertThat(savedIds()).containsExactly("H1", "H2");
+    }
+
+    @Test
+    void aDateWithDotsThatAnOptionReadsAnotherWayIsNotCalledSaved() throws IOException {
+        write(HEADER + dated("H1", "06/13/2026") + dated("H2", "06.03.2026"));
+        assertThat(load(ReadOptions.NONE)).isTrue();
+        readable.put("/v1/transfers/H2", transfer("5.00").replace("01-01", "03-06"));
+
+        assertThat(load(new ReadOptions(Map.of(), Optional.empty(), Optional.of(DateOrder.MDY))))
+                .isFalse();
+
+        assertThat(problems).singleElement().asString().contains(":3: id: another transfer");
+    }
+
+    @Test
+    void norIsOneThatTheFirstReleaseReadDayFirstDespiteTheOption() throws IOException {
+        importedEarlier("history.csv", HEADER + dated("H1", "06.03.2026"), HISTORY_AS_READ + " MDY");
+        readable.put("/v1/transfers/H1", transfer("5.00").replace("01-01", "03-06"));
+
+        assertThat(load(new ReadOptions(Map.of(), Optional.empty(), Optional.of(DateOrder.MDY))))
+                .isFalse();
+    }
+
+    @Test
+    void aRemovalThatAnEarlierReleaseRefusedIsNotCalledSaved() throws IOException {
+        var text = "customer,kind,value,remove\nC1,phone,0000000,true\n";
+        importedEarlier("identifiers.csv", text, "IDENTIFIERS ,[0, 1, 2, 3]  ");
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(tallies).containsExactly(new Tally(0, 0, 1));
+        assertThat(load(ReadOptions.NONE, true)).isTrue();
+        assertThat(saved).hasSize(1);
+    }
+
+    private void writeWith(String... rows) throws IOException {
+        write(IntStream.range(0, rows.length)
+                .mapToObj(i -> "H" + (i + 1) + ";A;B;" + rows[i] + " 10:00\n")
+                .collect(Collectors.joining("", "id;payer;payee;amount;currency;time\n", "")));
     }
 
     private void write(String history) throws IOException {
