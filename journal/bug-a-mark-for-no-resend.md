@@ -17,8 +17,27 @@ Having the client drop the field from a resend was dropped too: the second payme
 **Tests.** `Pacs008ReaderTest`: `aSavedPaymentIsStillAResendOnceAnEarlierOneWithItsIdIsCorrected` and `whicheverOfEqualPaymentsWasSavedOnlyItsOwnCopyIsAResend`.
 `anInvalidTransactionLeavesItsIdToTheNext` looked for the word `never`, and now asks which transaction is a resend.
 
-**Cost.** A transaction with a `TxId` and no UETR is parsed twice. That was not measured. A first transfer with no key, from an earlier release or from JSON, matches both of two equal payments, as in that release.
+**Cost.** A transaction with a `TxId` and no UETR is parsed twice. That was not measured.
 One of several equal payments that is sent alone is taken for the first of them, since it has the same bytes.
 
 **What the fix missed.** An independent tester (a model) of this fix sent two payments that differed only in their `AccptncDtTm`. They counted as equal, so the saved one got another key, and 409, once the other stood before it.
 The time as written now counts too. Test: `Pacs008ReaderTest.aSavedPaymentIsStillAResendBehindOneThatDiffersOnlyInItsOwnTime`.
+
+## A first transfer with no key
+
+**Found by** a reading of the docs, which excused it. A transfer was saved from JSON, or by an earlier release. A message with two equal payments under its `TxId` then got its row and `ACCP` for both.
+
+**Cause.** A missing key matched every key, and `never` no longer covered that.
+
+**Fix.** `Twins` groups a message's payments by all that such a transfer has. Those with another key than the group's first get `resend_match: key`, and match no transfer without a key.
+Unlike `never`, that rejects no saved copy of their own, since such a copy has their key. It holds for two `EndToEndId`s under one UETR too. Putting the mark into the key was weighed, and dropped: a payment's key must not depend on its neighbours.
+
+**Tests.** `Pacs008ReaderTest`: `aTransferThatWasSavedWithNoKeyIsOnlyOnePaymentOfAMessage` and `aPaymentThatWasSavedWithItsKeyIsAResendBehindItsLike`. On five real nodes, `submit` gave 200 and 200 before the fix, and 200 and 409 after it.
+
+**Cost.** One more optional field in JSON, and a flag in the message between nodes. Nothing stored changes. A transaction with a UETR is now parsed twice too, and the reader holds its values. That was not measured.
+
+**What no rule can tell.** In one history an earlier release saves invoice 1, and invoice 1 comes again. In another it saves invoice 2, equal but for its `EndToEndId`, and then invoice 1 comes.
+The stored bytes and the message are the same in both. The first must get its row, so the second does too. For the same reason, which of a message's equal payments was the saved one cannot be known.
+`aTransferThatWasSavedWithNoKeyIsNotAnotherMessagesPayment` is expected to fail.
+
+Two payments of a message are not grouped if only one has an `AccptncDtTm`, unless that is the `CreDtTm`. Both can then still match a transfer with no key. Grouping them would reject a saved payment behind one with another time.

@@ -24,6 +24,9 @@ We take the rest for a want of cores, as with a flag, and had no quiet machine t
 
 **Cost.** Such a row or identifier waits as a flag does: some tens of milliseconds, seconds for a wide identifier, and 15 s at most. The message between nodes carries events in place of names. No stored format changes.
 
+**A repeated request hid a waiting change.** A reader of the code (a model) saw that `Expected` took the least end from the change that was asked for longest ago, which after a repeat is another.
+Entries for a waiting change then counted as waste, so the filter could be replaced early. No answer depends on that. The two orders now have a map each. Test: `ExpectedTest`. It was not shown on real nodes.
+
 ## Still open
 
 `neighboursThatAreReadLateTimeOutNobody` still fails, with 1,404 timeouts. There no node can read for 16 s, and the flag must be saved after 15. An exact check then needs either those reads or a search from the payee's side, which [failed twice](bug-a-flagged-hub-stops-every-check.md#tried-before-searching-from-the-payees-side).

@@ -25,3 +25,8 @@ Either name now matches. Test: `ImporterTest.knowsItsOwnRowUnderAnAccountsFormer
 
 **Rows in force were named as not in force.** An independent tester (a model) of files saw it for each doubtful identifier, since those and countries were not looked up, and for a row that the same run saved with `--overwrite`.
 `StoredRows` now asks which rows are in force, and a row that is to be overwritten is not named. Test: `ImporterTest.aRowInDoubtIsNotNamedIfItIsInForceOrOverwritten`.
+
+**A refused removal was called saved.** A developer (a model) compared what each release refuses. `fd837d6` refused to remove an identifier that names nothing, such as the phone `0000000`. Today that is valid, and a repeated import counted it as saved earlier.
+A removal of what cannot be added is now in doubt, and is looked up. Test: `OtherReadingTest.aRemovalThatAnEarlierReleaseRefusedIsNotCalledSaved`.
+
+**A wrong guess.** We suspected that `06.03.2026`, imported again with `--date-order mdy`, is called saved. A fake node said so, but real nodes name the row as a taken id, because saved chunks are sent again for their conflicts. The cure was dropped.

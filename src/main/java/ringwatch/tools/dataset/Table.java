@@ -221,9 +221,7 @@ final class Table {
                 var cell = cells[i];
                 boolean taken = switch (kind.columns().get(i)) {
                     case "amount" -> unaided.amounts().wasAlwaysTaken(cell);
-                    case "time" ->
-                        unaided.times().wasAlwaysTaken(cell)
-                                && !spellings.times().isDottedAndTurned(cell);
+                    case "time" -> unaided.times().wasAlwaysTaken(cell);
                     case "country", "payee_country", "currency", "remove" ->
                         cell.isBlank() || isCode(kind.columns().get(i), cell.strip());
                     case "bank", "value" -> true;

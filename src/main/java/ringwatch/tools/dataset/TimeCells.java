@@ -76,20 +76,14 @@ final class TimeCells {
         return first != second && first <= MONTHS && second <= MONTHS;
     }
 
-    /** Whether every release reads the cell alike, with and without the option that only says what the file's first rows show. */
+    /** Whether every release takes the cell, with and without the option that only says what the file's first rows show. */
     boolean wasAlwaysTaken(String cell) {
         if (isPlain(cell)) {
             return true;
         }
         return DOTTED.matcher(cell.strip()).matches()
-                ? !dottedOrder.hints().contains(DateOrder.MDY) && !order.hints().contains(DateOrder.MDY)
+                ? !dottedOrder.hints().contains(DateOrder.MDY)
                 : !(EITHER_FIRST.matcher(cell.strip()).matches() && order.isDisputed());
-    }
-
-    /** Whether only the user's word puts the month first in it. Release 0.1.0 did not apply that to dots. */
-    boolean isDottedAndTurned(String cell) {
-        return order.stated().equals(Optional.of(DateOrder.MDY))
-                && DOTTED.matcher(cell.strip()).matches();
     }
 
     /** Safe on any thread. */

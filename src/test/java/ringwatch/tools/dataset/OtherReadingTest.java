@@ -152,27 +152,6 @@ class OtherReadingTest extends ImportStory {
     }
 
     @Test
-    void aDateWithDotsThatAnOptionReadsAnotherWayIsNotCalledSaved() throws IOException {
-        write(HEADER + dated("H1", "06/13/2026") + dated("H2", "06.03.2026"));
-        assertThat(load(ReadOptions.NONE)).isTrue();
-        readable.put("/v1/transfers/H2", transfer("5.00").replace("01-01", "03-06"));
-
-        assertThat(load(new ReadOptions(Map.of(), Optional.empty(), Optional.of(DateOrder.MDY))))
-                .isFalse();
-
-        assertThat(problems).singleElement().asString().contains(":3: id: another transfer");
-    }
-
-    @Test
-    void norIsOneThatTheFirstReleaseReadDayFirstDespiteTheOption() throws IOException {
-        importedEarlier("history.csv", HEADER + dated("H1", "06.03.2026"), HISTORY_AS_READ + " MDY");
-        readable.put("/v1/transfers/H1", transfer("5.00").replace("01-01", "03-06"));
-
-        assertThat(load(new ReadOptions(Map.of(), Optional.empty(), Optional.of(DateOrder.MDY))))
-                .isFalse();
-    }
-
-    @Test
     void aRemovalThatAnEarlierReleaseRefusedIsNotCalledSaved() throws IOException {
         var text = "customer,kind,value,remove\nC1,phone,0000000,true\n";
         importedEarlier("identifiers.csv", text, "IDENTIFIERS ,[0, 1, 2, 3]  ");
