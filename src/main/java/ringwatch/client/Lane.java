@@ -42,10 +42,7 @@ final class Lane extends VerticleBase {
 
     private static final int OVERTAKEN = 412;
     private static final int REFUSED = 429;
-    private static final int BAD_GATEWAY = 502;
-    private static final int UNAVAILABLE = 503;
     private static final int UNKNOWN = 504;
-    private static final String PROBLEM = "application/problem+json";
 
     /** Vert.x prints a stack trace each second from then on. Merely loading classes takes seconds on a busy machine. */
     private static final Duration STUCK_AFTER = Duration.ofSeconds(30);
@@ -250,11 +247,8 @@ final class Lane extends VerticleBase {
                 position.set(told);
                 bound = status == OVERTAKEN ? told : bound;
             }
-            // A proxy also says these of a call that it has passed on.
-            boolean isProxys = status == BAD_GATEWAY
-                    || (status == UNAVAILABLE && !headers.contains("content-type", PROBLEM, true));
-            boolean isUnserved = status == UNAVAILABLE || isProxys;
-            maybeSaved |= status == UNKNOWN || isProxys;
+            boolean isUnserved = Link.isAway(status);
+            maybeSaved |= status == UNKNOWN || Link.isAwayByProxy(status, headers);
             refusals += status == REFUSED ? 1 : 0;
             boolean again = status == REFUSED || (call.repeatable() && (isUnserved || status == UNKNOWN));
             again |= status == OVERTAKEN && (call.isChunk() || System.nanoTime() - attemptNanos < PROMPT_NANOS);
@@ -262,11 +256,9 @@ final class Lane extends VerticleBase {
                 var retryAfter = headers.get("retry-after");
                 boolean stated = status == REFUSED && retryAfter != null && retryAfter.matches("\\d{1,3}");
                 retryIn(stated ? spreadMillis(1000 * Long.parseLong(retryAfter), refusals) : pauseMillis(retries));
-            } else if (maybeSaved && call.isTransfers() && (status == REFUSED || isUnserved)) {
-                // Either status would say that nothing was saved.
+            } else if (isInDoubt() && (status == REFUSED || status == OVERTAKEN || isUnserved)) {
+                // Each of these would say that nothing was saved.
                 endInDoubt(link, "The last answer was " + status);
-            } else if (status == REFUSED && maybeSaved) {
-                fail(link.url() + " refused the call, but an earlier attempt may have been saved");
             } else {
                 var told = maybeSaved && status == 200 && call.isTransfers() ? AnswerLines.allInDoubt(body) : body;
                 reply.complete(new Reply(status, told, link.url(), refusals, retries));
@@ -286,7 +278,7 @@ final class Lane extends VerticleBase {
                 fail(link.url() + " did not answer (" + cause + "), so the change may or may not be saved");
             } else if (inTime()) {
                 retryIn(anyTrusted() ? 1 : pauseMillis(retries));
-            } else if (maybeSaved && call.isTransfers()) {
+            } else if (isInDoubt()) {
                 endInDoubt(link, "No node answers (" + cause + ")");
             } else {
                 fail("No node answers. The last one tried was " + link.url() + ": " + cause);
@@ -329,8 +321,17 @@ final class Lane extends VerticleBase {
             }
         }
 
+        private boolean isInDoubt() {
+            return maybeSaved && (call.isTransfers() || call.isChange());
+        }
+
+        /** A change gets no 504, by which a node promises that it cannot land later. A proxy may still deliver it. */
         private void endInDoubt(Link link, String lastAttempt) {
-            reply.complete(new Reply(UNKNOWN, AnswerLines.unknown(lastAttempt), link.url(), refusals, retries));
+            if (call.isTransfers()) {
+                reply.complete(new Reply(UNKNOWN, AnswerLines.unknown(lastAttempt), link.url(), refusals, retries));
+            } else {
+                fail(link.url() + ": " + lastAttempt + ", but the change may or may not be saved");
+            }
         }
 
         private void fail(String message) {

@@ -47,6 +47,7 @@ final class Link {
     private static final int REFUSED = 429;
     private static final int BAD_GATEWAY = 502;
     private static final int UNAVAILABLE = 503;
+    private static final String PROBLEM = "application/problem+json";
 
     /** Hears exactly once how an attempt ended. */
     interface Listener {
@@ -144,8 +145,13 @@ final class Link {
     }
 
     /** A proxy may say either when its node is gone. */
-    private static boolean isAway(int status) {
+    static boolean isAway(int status) {
         return status == UNAVAILABLE || status == BAD_GATEWAY;
+    }
+
+    /** A node says only 503, and as a problem document. A proxy also says these of a call that it has passed on. */
+    static boolean isAwayByProxy(int status, MultiMap headers) {
+        return isAway(status) && !(status == UNAVAILABLE && headers.contains("content-type", PROBLEM, true));
     }
 
     private Future<Integer> statusOf(String path) {

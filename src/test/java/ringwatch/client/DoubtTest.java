@@ -25,6 +25,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DoubtTest {
     private static final Handler<FakeNode.Seen> HANG_UP =
             call -> call.request().connection().close();
+    private static final Handler<FakeNode.Seen> BEHIND = call -> {
+        call.request().response().putHeader("content-type", "application/problem+json");
+        call.answer(503, "{}");
+    };
+    private static final Handler<FakeNode.Seen> NO_NODE = call -> call.answer(502, "<html>No node</html>");
+    private static final Call CHANGE = Call.post("/v1/retention", Call.JSON, "{}".getBytes(UTF_8));
+    private static final String DOUBT = "may or may not be saved";
 
     /** Of two seconds, the first round takes one, and the second is refused whole after the rest. */
     @Test
@@ -101,12 +108,32 @@ class DoubtTest {
 
     @Test
     void aNodesOwn503LeavesNoDoubt() {
-        Handler<FakeNode.Seen> behind = call -> {
-            call.request().response().putHeader("content-type", "application/problem+json");
-            call.answer(503, "{}");
-        };
+        assertThat(statusAfter(BEHIND, BEHIND)).isEqualTo(503);
+    }
 
-        assertThat(statusAfter(behind, behind)).isEqualTo(503);
+    @ParameterizedTest
+    @ValueSource(ints = {502, 503})
+    void aProxysErrorMayHideASavedChange(int status) {
+        Handler<FakeNode.Seen> proxy = call -> call.answer(status, "upstream reset before headers");
+
+        assertThatThrownBy(() -> statusOf(CHANGE, proxy, BEHIND)).hasMessageContaining(DOUBT);
+    }
+
+    @Test
+    void aChangeThatIsSentAgainStaysInDoubtHoweverItsLastAttemptFails() {
+        List<Handler<FakeNode.Seen>> endings =
+                List.of(BEHIND, HANG_UP, call -> call.answer(429, "{}"), call -> call.answer(412, "{}"));
+
+        assertThat(endings)
+                .allSatisfy(last -> assertThatThrownBy(() -> statusOf(CHANGE.asRepeatable(), NO_NODE, last))
+                        .hasMessageContaining(DOUBT));
+    }
+
+    @Test
+    void thereIsNoDoubtOfAReadOrOfAChangeThatANodeTurnedAway() {
+        assertThat(statusOf(CHANGE, BEHIND, BEHIND)).isEqualTo(503);
+        assertThat(statusOf(Call.get("/v1/rules"), NO_NODE, call -> call.answer(429, "{}")))
+                .isIn(429, 502);
     }
 
     @ParameterizedTest
@@ -217,11 +244,15 @@ class DoubtTest {
     }
 
     private static int statusAfter(Handler<FakeNode.Seen> first, Handler<FakeNode.Seen> later) {
+        return statusOf(Call.transfers(Call.JSON, "{}".getBytes(UTF_8)), first, later);
+    }
+
+    private static int statusOf(Call sent, Handler<FakeNode.Seen> first, Handler<FakeNode.Seen> later) {
         var calls = new AtomicInteger();
         try (var node = new FakeNode(call -> (calls.getAndIncrement() == 0 ? first : later).handle(call));
                 var client = new RingwatchClient(FakeNode.settings(node).withRetryFor(Duration.ofSeconds(1)))) {
             client.get("/healthz").join();
-            return client.submit("{}".getBytes(UTF_8)).join().status();
+            return client.call(sent).join().status();
         }
     }
 
