@@ -3,6 +3,7 @@ package ringwatch.serve.query;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
@@ -25,6 +26,7 @@ final class CaseFeed {
     private final Inquiries.Moment moment;
     private final long through;
     private final int limit;
+    private final BooleanSupplier timeToWrapUp;
     private final Consumer<Results.Page<StoredCase>> done;
     private final List<StoredCase> cases = new ArrayList<>();
     private long bytes;
@@ -36,17 +38,20 @@ final class CaseFeed {
             Inquiries.Moment moment,
             long through,
             int limit,
+            BooleanSupplier timeToWrapUp,
             Consumer<Results.Page<StoredCase>> done) {
         this.keys = keys;
         this.reads = reads;
         this.moment = moment;
         this.through = Math.min(through, moment.alerts());
         this.limit = limit;
+        this.timeToWrapUp = timeToWrapUp;
         this.done = done;
     }
 
     void gatherAfter(long after) {
-        if (after >= through || cases.size() == limit || isFull() || (++steps > USUAL_STEPS && !cases.isEmpty())) {
+        steps++;
+        if (after >= through || cases.size() == limit || isFull() || hasTakenLongEnough()) {
             done.accept(new Results.Page<>(cases, after));
             return;
         }
@@ -80,10 +85,11 @@ final class CaseFeed {
         for (int i = first; i < openings.size(); i++) {
             var opening = openings.get(i);
             var found = answers.get(i).found();
-            if (isFull()) {
+            boolean isCutShort = found != null && found.moreAfter() > 0;
+            if (isFull() || (isCutShort && hasTakenLongEnough())) {
                 gatherAfter(opening.number() - 1);
                 return;
-            } else if (found != null && found.moreAfter() > 0) {
+            } else if (isCutShort) {
                 int next = i + 1;
                 reads.ask(AlertSink.shardOf(keys, opening.caseId()), contents(opening, Results.MAX_PAGE), whole -> {
                     take(whole.found());
@@ -107,6 +113,11 @@ final class CaseFeed {
 
     private boolean isFull() {
         return bytes >= Results.FULL_PAGE_BYTES;
+    }
+
+    /** An empty page would say that there is no newer case. */
+    private boolean hasTakenLongEnough() {
+        return !cases.isEmpty() && (steps > USUAL_STEPS || timeToWrapUp.getAsBoolean());
     }
 
     private AlertSink.Contents contents(AlertSink.Opening opening, int alerts) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -91,11 +92,18 @@ final class Feeds {
     }
 
     CompletableFuture<Read<Page<StoredCase>>> cases(long after, long through, int limit) {
+        var timeToWrapUp = inquiries.timeToWrapUp();
         return page(
                 after,
                 Extent::ofAlerts,
                 (moment, reads, from, done) -> new CaseFeed(
-                                keys, reads, moment, through, limit, page -> done.accept(new Read.Found<>(page)))
+                                keys,
+                                reads,
+                                moment,
+                                through,
+                                limit,
+                                timeToWrapUp,
+                                page -> done.accept(new Read.Found<>(page)))
                         .gatherAfter(from));
     }
 
@@ -119,6 +127,7 @@ final class Feeds {
     /** A copy that is ahead of the moment may have forgotten some items. The next try then has a later cutoff. */
     private <T, A> CompletableFuture<Read<Page<T>>> numbered(
             Numbered<T, A> feed, long after, int limit, @Nullable Cutoff lackedUnder) {
+        var timeToWrapUp = inquiries.timeToWrapUp();
         return page(after, feed.extent, (moment, reads, from, done) -> {
             Invariant.checkWork(!moment.cutoff().equals(lackedUnder), "the shards hold every item of a feed", from);
             long through = Math.min(feed.extent.apply(moment).length, from + limit);
@@ -127,6 +136,7 @@ final class Feeds {
                     reads,
                     new Page<>(new ArrayList<>(), from),
                     through,
+                    timeToWrapUp,
                     page -> page.ifPresentOrElse(whole -> done.accept(new Read.Found<>(whole)), () -> {
                         var _ = numbered(feed, after, limit, moment.cutoff()).thenAccept(done);
                     }));
@@ -135,8 +145,14 @@ final class Feeds {
 
     /** Gives nothing if an item is lacking. */
     private <T, A> void gather(
-            Numbered<T, A> feed, Reads reads, Page<T> soFar, long through, Consumer<Optional<Page<T>>> done) {
+            Numbered<T, A> feed,
+            Reads reads,
+            Page<T> soFar,
+            long through,
+            BooleanSupplier timeToWrapUp,
+            Consumer<Optional<Page<T>>> done) {
         if (soFar.next() == through
+                || (!soFar.items().isEmpty() && timeToWrapUp.getAsBoolean())
                 || soFar.items().stream().mapToLong(feed.bytes::applyAsInt).sum() >= Results.FULL_PAGE_BYTES) {
             done.accept(Optional.of(soFar));
             return;
@@ -146,7 +162,7 @@ final class Feeds {
             var items = feed.merge.apply(shards);
             if (items.size() == end - soFar.next()) {
                 soFar.items().addAll(items);
-                gather(feed, reads, new Page<>(soFar.items(), end), through, done);
+                gather(feed, reads, new Page<>(soFar.items(), end), through, timeToWrapUp, done);
             } else {
                 done.accept(Optional.empty());
             }

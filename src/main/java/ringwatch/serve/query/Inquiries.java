@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ public final class Inquiries {
     private static final int MAX_OPEN = 4096;
     private static final long BARRIER_PATIENCE_NANOS = Nanos.millis(1500);
     private static final long PATIENCE_NANOS = Nanos.seconds(8);
+
+    /** Leaves time for a step that is under way, however many queries take turns with it. */
+    private static final long GATHERING_NANOS = PATIENCE_NANOS / 4;
 
     /** How far the ledger had come at a query's barrier. */
     public record Moment(
@@ -77,6 +81,12 @@ public final class Inquiries {
                     ledger.policy().cutoff());
             router.run(job.asOf(ledger.index()), reads -> query.run(moment, reads, done));
         }));
+    }
+
+    /** For a query that starts now and may answer in part: whether it should answer with what it has, lest it be given up. */
+    BooleanSupplier timeToWrapUp() {
+        long startNanos = front.nowNanos();
+        return () -> front.nowNanos() - startNanos > GATHERING_NANOS;
     }
 
     <T> CompletableFuture<Read<T>> start(Steps<T> steps) {
