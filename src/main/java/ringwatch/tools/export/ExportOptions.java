@@ -44,8 +44,9 @@ final class ExportOptions {
     void exportTo(Target target) throws IOException, InterruptedException {
         var folder = dir == null ? null : new ClusterFolder(dir);
         var settings = settings(folder).withRetryFor(RETRY_FOR);
-        try (var cluster = new Nodes(settings, folder == null ? settings::nodes : folder::urls)) {
-            new Exporter(cluster::source, target, spec.commandLine().getErr()).run(once);
+        var log = new Log(spec.commandLine().getErr());
+        try (var cluster = new Nodes(settings, folder == null ? settings::nodes : folder::urls, log)) {
+            new Exporter(cluster::source, target, log).run(once);
         }
     }
 

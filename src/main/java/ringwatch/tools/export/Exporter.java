@@ -1,9 +1,6 @@
 package ringwatch.tools.export;
 
-import java.io.PrintWriter;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -19,11 +16,11 @@ final class Exporter {
 
     private final Supplier<Source> sources;
     private final Target target;
-    private final PrintWriter log;
+    private final Log log;
     private long reportedNanos;
 
     /** It takes a source at its start, and anew after each setback. */
-    Exporter(Supplier<Source> sources, Target target, PrintWriter log) {
+    Exporter(Supplier<Source> sources, Target target, Log log) {
         this.sources = sources;
         this.target = target;
         this.log = log;
@@ -41,7 +38,7 @@ final class Exporter {
                 report("Caught up with", follow(source, session, bookmark, goal));
                 return;
             } catch (Setback setback) {
-                say(setback.getMessage() + " (trying again)");
+                log.say(setback.getMessage() + " (trying again)");
                 Thread.sleep(setback.pause());
             }
         }
@@ -103,13 +100,8 @@ final class Exporter {
 
     private void report(String what, Bookmark bookmark) {
         reportedNanos = System.nanoTime();
-        say(feedsOf(bookmark)
+        log.say(feedsOf(bookmark)
                 .map(feed -> bookmark.written(feed) + " " + feed.label())
                 .collect(Collectors.joining(", ", what + " ", "")));
-    }
-
-    private void say(String line) {
-        log.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + line);
-        log.flush();
     }
 }

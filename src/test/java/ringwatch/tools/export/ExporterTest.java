@@ -8,6 +8,7 @@ import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -180,6 +181,27 @@ class ExporterTest {
         }
     }
 
+    @Test
+    void aListOfNodesThatIsHalfCopiedDuringAnOutageEndsNothing(@TempDir Path dir) throws Exception {
+        var folder = new ClusterFolder(dir);
+        folder.create(Blueprint.loopback(5, Blueprint.DEFAULT_BASE_PORT));
+        var empty = "{\"decisions\":0,\"alerts\":0,\"items\":[],\"next\":\"00\"}";
+        try (var node = new FakeNode(call -> call.answer(200, empty))) {
+            setOnlyMember(folder, node);
+            target.afterOpen = () -> {
+                target.afterOpen = () -> {};
+                assertThatCode(() -> Files.writeString(dir.resolve("nodes.json"), ""))
+                        .doesNotThrowAnyException();
+                throw new Setback("The target is down");
+            };
+            var command = CommandLine.populateCommand(new AnyExport(), "--dir", dir.toString(), "--once");
+
+            command.options.exportTo(target);
+
+            assertThat(node.seen).isNotEmpty();
+        }
+    }
+
     private static void setOnlyMember(ClusterFolder folder, FakeNode node) {
         var url = FakeNode.settings(node).nodes().getFirst();
         assertThatCode(() -> folder.setMembers(List.of(new Member(5, url.getHost(), url.getPort(), true))))
@@ -187,7 +209,7 @@ class ExporterTest {
     }
 
     private void export(boolean once) throws InterruptedException {
-        new Exporter(() -> new Source(client), target, new PrintWriter(Writer.nullWriter())).run(once);
+        new Exporter(() -> new Source(client), target, new Log(new PrintWriter(Writer.nullWriter()))).run(once);
     }
 
     private static final class AnyExport {
