@@ -130,6 +130,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [One bank's flood timed out a calm bank for as long as it lasted](bug-a-flood-timed-out-a-calm-bank.md)
 - [Every payment to the partner of a mule's former account timed out](bug-a-former-link-read-for-ever.md)
 - [An election on a full disk cost a member its whole log](bug-a-full-disk-emptied-the-log.md)
+- [A half-copied `nodes.json` ended an exporter](bug-a-half-copied-roster-ended-the-export.md)
 - [`init` took host names that no node could call](bug-a-host-that-no-node-could-call.md)
 - [A change that got 504 was saved however late, and undid newer ones](bug-a-late-copy-undid-newer-changes.md)
 - [Under a retention, a leg of confirmed fraud outlived its alert and could be released](bug-a-leg-outlived-its-confirmed-alert.md)
@@ -144,6 +145,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A payroll run whose payments share one time stalled everybody's checks](bug-a-payroll-run-at-one-instant.md)
 - [A position from before a restore guarded nothing](bug-a-position-from-before-a-restore.md)
 - [A proposal that met its leader stepping down could end the node](bug-a-proposal-met-a-leader-stepping-down.md)
+- [A proxy's 503 hid a change that was saved](bug-a-proxys-503-hid-a-saved-change.md)
 - [Behind a proxy, the console hid that a release may have been done](bug-a-proxys-page-hid-the-doubt.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](bug-a-ready-node-that-shows-no-alert.md)
 - [A refused row decided how a whole file was read](bug-a-refused-row-settled-the-spelling.md)
@@ -213,6 +215,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Long text in a pacs.008 held a node's workers, or got the whole message refused](bug-long-text-in-a-pacs008.md)
 - [An exporter that was lost in the middle of a page locked out the others](bug-lost-exporter-locked-out-the-others.md)
 - [A command whose output could not be written exited 0](bug-lost-output-passed-for-success.md)
+- [Many readers of cases at one node all failed](bug-many-readers-of-cases-all-failed.md)
 - [An upgrade with a million respelt phones ran out of heap](bug-many-phones-ended-the-upgrade.md)
 - [Marks for none still linked strangers](bug-marks-for-none-that-linked.md)
 - [Searches of middling size are charged to nobody (open)](bug-middling-searches-are-charged-to-nobody.md)
