@@ -242,6 +242,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [One ping for each change ended HTTP/2 sessions](bug-pings-ended-http2-sessions.md)
 - [Promises of time that still miss (open)](bug-promises-of-time-that-still-miss.md)
 - [The first payments to a large hub got other banks refused](bug-reading-a-hub-fills-the-check-loops.md)
+- [A node that reached only a copy which was cut off from the log stayed ready](bug-ready-beside-a-stale-copy.md)
 - [Refusals outlast a stall of all writers (open)](bug-refusals-outlast-a-stall.md)
 - [*Release anyway* counted above a later confirmation of fraud](bug-release-counted-above-a-confirmation.md)
 - [Removing all five members of the log never ended](bug-removing-all-members-never-ended.md)

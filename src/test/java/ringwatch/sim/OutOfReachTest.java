@@ -1,13 +1,18 @@
 package ringwatch.sim;
 
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A node that reaches no copy of some shard can show no feed. */
 class OutOfReachTest {
+    private static final Shape NINE_NODES = new Shape(9, 0, 8, ofMillis(500), ofMinutes(10));
+
     @Test
     void aNodeThatReachesOnlyTheLeaderIsNotReadyWhileTheOthersAre() {
         var cluster = SimulatedCluster.withSeed(1);
@@ -21,6 +26,30 @@ class OutOfReachTest {
 
         assertThat(lonely.problemForClients()).contains("no copy of some shard");
         assertThat(others).extracting(Host::problemForClients).containsOnly("");
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void norIsOneThatReachesOnlyACopyWhichIsCutOffFromTheLog() {
+        var cluster = SimulatedCluster.withSeed(1, NINE_NODES);
+        var hosts = cluster.hosts;
+        var copies = cluster.witness.placement().copies().stream()
+                .filter(nodes -> nodes.stream().anyMatch(node -> node >= 5) && !nodes.contains(5))
+                .findFirst()
+                .orElseThrow();
+        var stale = hosts.get(Collections.max(copies));
+        var lonely = hosts.get(5);
+        var current =
+                copies.stream().filter(node -> node != stale.id).map(hosts::get).toList();
+
+        cluster.faults.cutOff(List.of(stale), hosts.subList(0, 5), Faults.Way.BOTH);
+        cluster.faults.cutOff(List.of(lonely), current, Faults.Way.BOTH);
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(lonely.problemForClients()).contains("no copy of some shard");
+        assertThat(hosts.subList(0, 5)).extracting(Host::problemForClients).containsOnly("");
+        assertThat(cluster.decide(lonely, cluster.openRing(4).closingLeg()).timedOut())
+                .isFalse();
         cluster.healAndCheck();
     }
 

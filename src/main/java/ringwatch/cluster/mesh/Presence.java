@@ -35,6 +35,9 @@ public final class Presence {
     private static final long PROMPT_NANOS = Nanos.millis(30);
     private static final long STALE_NANOS = Nanos.seconds(2);
 
+    /** A writer that has applied nothing for so long, with entries to apply, is cut off from the log or hangs. */
+    private static final long STANDSTILL_NANOS = Nanos.millis(1500);
+
     /** Time for a ping that is due to be late. */
     private static final long SLACK_NANOS = Nanos.millis(30);
 
@@ -48,6 +51,9 @@ public final class Presence {
         volatile boolean doubted;
         volatile boolean onlyKeepsLog;
         volatile long heardNanos;
+        /** When its writer was last heard to move, or to have nothing to do. */
+        long keptUpNanos;
+
         long askedNanos;
         /** Until then it needs no routine ping. */
         long excusedNanos;
@@ -57,6 +63,7 @@ public final class Presence {
 
         Peer(long nowNanos) {
             heardNanos = nowNanos;
+            keptUpNanos = nowNanos;
             askedNanos = nowNanos - ROUTINE_NANOS;
             excusedNanos = nowNanos;
         }
@@ -143,10 +150,18 @@ public final class Presence {
             var peer = peer(member.id());
             var status = peer.status;
             if (member.holdsGraph() && !peer.silent && status != null) {
-                Arrays.stream(status.wholeShards()).forEach(reached::set);
+                boolean standsStill = peer.heardNanos - peer.keptUpNanos > STANDSTILL_NANOS;
+                Arrays.stream(status.wholeShards())
+                        .filter(shard -> !standsStill || hearsEveryCopy(shard))
+                        .forEach(reached::set);
             }
         }
         return reached.cardinality() == ledger.placement().copies().size();
+    }
+
+    /** Then no other node could do better, so even a copy that stands still counts: that is a stall, and not a cut. */
+    private boolean hearsEveryCopy(int shard) {
+        return ledger.placement().copies().get(shard).stream().noneMatch(this::isSilent);
     }
 
     /**
@@ -240,6 +255,10 @@ public final class Presence {
     /** Also for this node's own status. */
     public void hear(NodeStatus status) {
         var peer = peer(status.id());
+        var last = peer.status;
+        if (last == null || last.writtenIndex() != status.writtenIndex() || status.writtenIndex() >= ledger.index()) {
+            peer.keptUpNanos = loop.nowNanos();
+        }
         peer.status = status;
         peer.heardNanos = loop.nowNanos();
         peer.unanswered = false;
