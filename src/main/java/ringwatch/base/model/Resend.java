@@ -7,8 +7,4 @@ package ringwatch.base.model;
  * @param toMicros at most this far
  * @param needsKey a first transfer with no resend key is known to be another payment
  */
-public record Resend(long fromMicros, long toMicros, boolean needsKey) {
-    boolean allows(long laterMicros) {
-        return laterMicros >= fromMicros && laterMicros <= toMicros;
-    }
-}
+public record Resend(long fromMicros, long toMicros, boolean needsKey) {}

@@ -99,10 +99,21 @@ public record Transfer(
     }
 
     private boolean hasTimeOf(Transfer first) {
-        if (stamped) {
-            return first.stamped;
-        }
-        return resend == null ? timeMicros == first.timeMicros : resend.allows(first.timeMicros - timeMicros);
+        return stamped
+                ? first.stamped
+                : first.timeMicros >= earliestFirstMicros() && first.timeMicros <= latestFirstMicros();
+    }
+
+    /** No transfer that this one repeats has an earlier time. */
+    public long earliestFirstMicros() {
+        return stamped ? 0 : timeMicros + (resend == null ? 0 : Math.max(resend.fromMicros(), -MAX_TIME_MICROS));
+    }
+
+    /** No transfer that this one repeats has a later time. */
+    public long latestFirstMicros() {
+        return stamped
+                ? MAX_TIME_MICROS
+                : timeMicros + (resend == null ? 0 : Math.min(resend.toMicros(), MAX_TIME_MICROS));
     }
 
     /** A payment to the payer's own account is valid, but is no leg and no step. */

@@ -3,6 +3,7 @@ package ringwatch.serve.iso;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.Accounts;
@@ -37,33 +38,30 @@ public final class Transaction implements Fields {
     private final Parts header;
     private final Parts parts;
     private final int number;
-    private final int earlierTwins;
-    private final boolean needsKey;
+    private final Twins.Place place;
 
     Transaction(Parts header, Parts parts, int number) {
-        this(header, parts, number, 0, false);
+        this(header, parts, number, Twins.Place.FIRST);
     }
 
-    private Transaction(Parts header, Parts parts, int number, int earlierTwins, boolean needsKey) {
+    private Transaction(Parts header, Parts parts, int number, Twins.Place place) {
         this.header = header;
         this.parts = parts;
         this.number = number;
-        this.earlierTwins = earlierTwins;
-        this.needsKey = needsKey;
+        this.place = place;
     }
 
-    /** It {@code needsKey} if a saved transfer with no key would be an earlier transaction's. */
-    Transaction afterTwins(int count, boolean needsKey) {
-        return new Transaction(header, parts, number, count, needsKey);
+    Transaction at(Twins.Place amongTwins) {
+        return new Transaction(header, parts, number, amongTwins);
     }
 
     /** What its place in the message adds to its time. */
-    int offsetMicros() {
+    private int offsetMicros() {
         return hasOwnTime() ? 0 : number - 1;
     }
 
-    boolean isNamedByTxId() {
-        return parts.get(Part.UETR) == null && parts.get(Part.TRANSACTION_ID) != null;
+    boolean hasUetr() {
+        return parts.get(Part.UETR) != null;
     }
 
     @Override
@@ -78,7 +76,7 @@ public final class Transaction implements Fields {
             case EventParser.TIME_OFFSET -> offsetMicros() == 0 ? null : Integer.toString(offsetMicros());
             case EventParser.RESEND_TIME -> resendTime();
             case EventParser.RESEND_KEY -> resendKey();
-            case EventParser.RESEND_MATCH -> needsKey ? "key" : null;
+            case EventParser.RESEND_MATCH -> place.needsKey() ? "key" : null;
             case "payee_country" -> payeeCountry();
             default -> null;
         };
@@ -105,19 +103,21 @@ public final class Transaction implements Fields {
         if (hasOwnTime()) {
             return null;
         }
-        return parts.get(Part.UETR) != null ? "any" : isNamedByTxId() ? "any_offset" : null;
+        return hasUetr() ? "any" : parts.get(Part.TRANSACTION_ID) != null ? "any_offset" : null;
     }
 
-    /** No resend changes the end-to-end id, while it may well have a new {@code MsgId}. No value begins with a space, so a twin's key is no other's. */
-    private @Nullable String resendKey() {
-        if (parts.get(Part.UETR) == null && parts.get(Part.TRANSACTION_ID) == null) {
-            return null;
-        }
-        var endToEnd = either(parts.firstValue(Part.END_TO_END_ID), "NOTPROVIDED");
-        return earlierTwins == 0 ? endToEnd : " " + earlierTwins + " " + endToEnd;
+    /**
+     * No resend changes the end-to-end id or drops its own time, while it may well have a new {@code MsgId}. No value begins
+     * with a space, so a marked key is no other's.
+     */
+    String resendKey() {
+        var endToEnd = Objects.requireNonNullElse(parts.firstValue(Part.END_TO_END_ID), "NOTPROVIDED");
+        var mark =
+                (place.earlierTwins() == 0 ? "" : Integer.toString(place.earlierTwins())) + (hasOwnTime() ? "t" : "");
+        return mark.isEmpty() ? endToEnd : " " + mark + " " + endToEnd;
     }
 
-    private boolean hasOwnTime() {
+    boolean hasOwnTime() {
         return parts.get(Part.ACCEPTED) != null;
     }
 

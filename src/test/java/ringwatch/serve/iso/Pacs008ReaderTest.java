@@ -30,7 +30,7 @@ class Pacs008ReaderTest {
     private static final EventParser PARSER = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
     private static final String MESSAGE = document("M", transaction("T1", "12.50"));
 
-    private static List<Transfer> read(String xml) {
+    static List<Transfer> read(String xml) {
         return transactions(xml).stream().map(PARSER::transfer).toList();
     }
 
@@ -246,12 +246,12 @@ class Pacs008ReaderTest {
     }
 
     /** As an earlier release saved it, or as JSON gives it. */
-    private static Transfer withNoKey(Transfer it) {
+    static Transfer withNoKey(Transfer it) {
         return new Transfer(
                 it.id(), it.payer(), it.payee(), it.amountMinor(), it.timeMicros(), it.stamped(), it.payeeCountry());
     }
 
-    private static Transfer stored(Transfer transfer) {
+    static Transfer stored(Transfer transfer) {
         var codec = Codec.of(Transfer.class);
         var logged = new Event.Live(codec.decode(codec.encode(transfer)));
         return Transfers.paymentIn(Transfers.factsOf(0, 1, logged).getLast().value())

@@ -1,0 +1,142 @@
+package ringwatch.serve.iso;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.serve.iso.Messages.document;
+import static ringwatch.serve.iso.Messages.transaction;
+import static ringwatch.serve.iso.Pacs008ReaderTest.read;
+import static ringwatch.serve.iso.Pacs008ReaderTest.stored;
+import static ringwatch.serve.iso.Pacs008ReaderTest.withNoKey;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.model.Transfer;
+
+/** Messages whose payments have one amount and one pair of accounts, and any mix of ids and times. */
+class TwinsTest {
+    private static final int SEEDS = 3000;
+
+    /** An empty text is an element that is left out. */
+    private record Payment(String uetr, String txId, String endToEnd, String ownTime) {
+        static Payment any(Random random) {
+            return new Payment(
+                    oneOf(random, "", "", "X"),
+                    oneOf(random, "", "X", "X", "Y", "M:2"),
+                    oneOf(random, "E1", "E1", "NOTPROVIDED"),
+                    oneOf(random, "", "", "", "00", "00.000001", "00.004", "00.009999", "00.01", "30"));
+        }
+
+        String xml() {
+            var accepted = ownTime.isEmpty() ? "" : "<AccptncDtTm>2027-01-05T10:00:" + ownTime + "Z</AccptncDtTm>";
+            return transaction(txId, "900")
+                    .replace("NOTPROVIDED", endToEnd)
+                    .replace("</PmtId>", "<UETR>" + uetr + "</UETR></PmtId>" + accepted);
+        }
+
+        boolean hasId() {
+            return !uetr.isEmpty() || !txId.isEmpty();
+        }
+    }
+
+    @Test
+    void noSavedTransferAnswersTwoPaymentsOfAMessage() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var random = new Random(seed);
+            var payments = somePayments(random);
+            var message = sent(payments);
+            var candidates = Stream.concat(message.stream(), sent(somePayments(random)).stream())
+                    .flatMap(it -> Stream.of(stored(it), withNoKey(it)));
+
+            for (var saved : candidates.toList()) {
+                assertThat(answered(payments, message, saved))
+                        .as("seed %d: %s against %s", seed, payments, saved)
+                        .hasSizeLessThan(2);
+            }
+        }
+    }
+
+    @Test
+    void aSavedPaymentGetsItsRowInTheWholeMessageAndAlone() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var payments = somePayments(new Random(seed));
+            var message = sent(payments);
+            var ids = message.stream().map(Transfer::id).toList();
+
+            for (int i = 0; i < message.size(); i++) {
+                var it = message.get(i);
+                var story = "seed " + seed + ": number " + i + " of " + payments;
+                assertThat(it.repeats(stored(it))).as(story).isTrue();
+                if (ids.indexOf(it.id()) == i) {
+                    var alone = payments.get(i).hasId() ? alone(payments.get(i)) : it;
+                    assertThat(List.of(it, alone))
+                            .as(story)
+                            .allMatch(again -> again.repeats(stored(it)) && again.repeats(withNoKey(it)));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aPaymentWithItsOwnTimeAndOneWithoutAreTwoInAnyOrderAndAlone() {
+        for (var uetr : List.of("", "U")) {
+            var timed = new Payment(uetr, "X", "E1", "00.004");
+            var plain = new Payment(uetr, "X", "E1", "");
+            var saved = stored(alone(timed));
+
+            assertThat(sent(List.of(timed, plain))).map(it -> it.repeats(saved)).containsExactly(true, false);
+            assertThat(sent(List.of(plain, timed))).map(it -> it.repeats(saved)).containsExactly(false, true);
+            assertThat(alone(plain).repeats(saved)).isFalse();
+        }
+    }
+
+    @Test
+    void aTransferWithNoKeyIsNotLostToAPaymentThatCannotBeIt() {
+        var plain = new Payment("", "X", "E1", "");
+        var saved = withNoKey(alone(plain));
+
+        assertThat(sent(List.of(new Payment("", "X", "E1", "00.01"), plain)))
+                .map(it -> it.repeats(saved))
+                .containsExactly(false, true);
+    }
+
+    @Test
+    void aUetrMayBeSentAgainUnderANewTxIdButNotUnderTwo() {
+        var first = new Payment("U", "X", "E1", "");
+        var second = new Payment("U", "Y", "E1", "");
+        var saved = stored(alone(first));
+
+        assertThat(alone(second).repeats(saved)).isTrue();
+        assertThat(sent(List.of(first, second, first, second)))
+                .map(it -> it.repeats(saved))
+                .containsExactly(true, false, true, false);
+    }
+
+    /** Exact copies under a UETR are one payment. */
+    private static List<Object> answered(List<Payment> payments, List<Transfer> message, Transfer saved) {
+        return IntStream.range(0, message.size())
+                .filter(i -> message.get(i).repeats(saved))
+                .<Object>mapToObj(i -> payments.get(i).uetr.isEmpty() ? i : payments.get(i))
+                .distinct()
+                .toList();
+    }
+
+    private static List<Payment> somePayments(Random random) {
+        return Stream.generate(() -> Payment.any(random))
+                .limit(random.nextInt(2, 7))
+                .toList();
+    }
+
+    private static List<Transfer> sent(List<Payment> payments) {
+        return read(document("M", payments.stream().map(Payment::xml).toArray(String[]::new)));
+    }
+
+    private static Transfer alone(Payment payment) {
+        return sent(List.of(payment)).getFirst();
+    }
+
+    private static String oneOf(Random random, String... texts) {
+        return texts[random.nextInt(texts.length)];
+    }
+}
