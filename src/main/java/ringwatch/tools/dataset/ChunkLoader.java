@@ -67,6 +67,9 @@ public final class ChunkLoader {
     private final Set<Integer> savedEarlier;
     private final boolean wasBegun;
 
+    /** These are the chunks that an earlier release's import has left. */
+    private final boolean isRemainder;
+
     /** The chunks that are saved under another digest. */
     private final Set<Integer> inherited;
 
@@ -81,12 +84,13 @@ public final class ChunkLoader {
 
     /** Equal digests, SHA-256 in hex, must mean equal sequences of events. */
     public ChunkLoader(RingwatchClient client, String digest) {
-        this(client, digest, Set.of());
+        this(client, digest, false, Set.of());
     }
 
-    private ChunkLoader(RingwatchClient client, String digest, Set<Integer> inherited) {
+    private ChunkLoader(RingwatchClient client, String digest, boolean isRemainder, Set<Integer> inherited) {
         this.client = client;
         this.digest = digest;
+        this.isRemainder = isRemainder;
         this.inherited = inherited;
         path = "/v1/imports/" + Call.encode(digest);
         var file = client.get(path).join();
@@ -97,11 +101,23 @@ public final class ChunkLoader {
     }
 
     /**
-     * For reference data. If an earlier release saved chunks, the others go under a digest of their own, so that each later
-     * run can tell them apart.
+     * For reference data. What an earlier release's import has left goes under a digest of its own, so that each later run can
+     * tell it apart. That is the whole file if the import {@code brokeOffBefore} it.
      */
-    ChunkLoader apartFromEarlierRelease() {
-        return wasBegun || savedEarlier.isEmpty() ? this : new ChunkLoader(client, digest + "-left", savedEarlier);
+    ChunkLoader apartFromEarlierRelease(boolean brokeOffBefore) {
+        if (wasBegun) {
+            return this;
+        }
+        var remainder = new ChunkLoader(client, digest + "-left", true, savedEarlier);
+        return brokeOffBefore || remainder.wasBegun || !savedEarlier.isEmpty() ? remainder : this;
+    }
+
+    boolean isRemainder() {
+        return isRemainder;
+    }
+
+    boolean wasBegun() {
+        return wasBegun;
     }
 
     Set<Integer> savedByEarlierRelease() {
@@ -123,7 +139,7 @@ public final class ChunkLoader {
      * Where an earlier release began is not known.
      */
     long begin(long position) {
-        return post("/begin?position=" + (inherited.isEmpty() ? position : 0))
+        return post("/begin?position=" + (isRemainder ? 0 : position))
                 .json()
                 .required("began")
                 .asLong();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.client.RingwatchClient;
@@ -64,19 +65,28 @@ public final class Importer {
         if (clean) {
             Table.requireMapped(options, tables);
         }
-        // All begin before any row is saved, so a later run knows of each what was changed meanwhile.
-        for (var table : tables) {
-            if (table.kind() != FileKind.HISTORY) {
-                var _ = new TableImport(client, parser, listener, table, run);
-            }
-        }
+        beginAll(tables, run);
         for (var table : tables) {
             var current = table.file().hasChanged()
                     ? new Table(new DataFile(table.file().path()), table.kind(), options, parser)
                     : table;
-            clean &= new TableImport(client, parser, listener, current, run).run();
+            clean &= new TableImport(client, parser, listener, current, run, false).run();
         }
         return clean;
+    }
+
+    /** All begin before any row is saved, so a later run knows of each what was changed meanwhile. */
+    private void beginAll(List<Table> tables, TableImport.Run run) throws IOException {
+        var imports = new ArrayList<TableImport>();
+        boolean brokeOff = false;
+        for (var table : tables) {
+            if (table.kind() != FileKind.HISTORY) {
+                brokeOff = brokeOff || (!imports.isEmpty() && imports.getLast().brokeOff());
+                imports.add(new TableImport(client, parser, listener, table, run, brokeOff));
+            }
+        }
+        // A file that is begun no longer shows that it broke off, so those behind it go first.
+        imports.reversed().forEach(TableImport::begin);
     }
 
     private void problem(String message) {

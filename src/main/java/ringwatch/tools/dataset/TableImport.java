@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Gatherers;
@@ -56,9 +57,9 @@ final class TableImport {
     private final boolean hasVersions;
 
     /** It is to overwrite what has been changed since an earlier run. */
-    private final boolean savesAgain;
+    private boolean savesAgain;
 
-    /** The lines that this run has named, if an earlier release began the file. */
+    /** The lines that this run has named, if an earlier release began the import. */
     private final Set<Long> named = new HashSet<>();
 
     private Map<Event, StaleRows.LastRow> stale = Map.of();
@@ -70,8 +71,14 @@ final class TableImport {
      */
     record Run(long position, boolean overwrites) {}
 
-    /** Begins the file's import in the cluster, and saves no row yet. */
-    TableImport(RingwatchClient client, EventParser parser, Importer.Listener listener, Table table, Run run)
+    /** Only asks the cluster. An earlier release's import {@code brokeOffBefore} this file, if it did in one that comes first. */
+    TableImport(
+            RingwatchClient client,
+            EventParser parser,
+            Importer.Listener listener,
+            Table table,
+            Run run,
+            boolean brokeOffBefore)
             throws IOException {
         this.client = client;
         this.parser = parser;
@@ -87,7 +94,26 @@ final class TableImport {
                 .orElseThrow();
         isOwnReading = furthest.equals(own);
         hasVersions = table.kind() != FileKind.HISTORY;
-        loader = hasVersions ? furthest.apartFromEarlierRelease() : furthest;
+        loader = hasVersions ? furthest.apartFromEarlierRelease(brokeOffBefore) : furthest;
+    }
+
+    /** Whether an earlier release's import stopped inside this file, and no run has taken it up. */
+    boolean brokeOff() throws IOException {
+        if (loader.wasBegun() || loader.savedByEarlierRelease().isEmpty()) {
+            return false;
+        }
+        // A chunk with no valid row was never sent.
+        var isRowMissing = new AtomicBoolean();
+        var _ = read((rows, number) -> {
+            if (!isRowMissing.get() && !loader.savedEarlier().contains(number)) {
+                isRowMissing.set(!parse(rows.stream()).events().isEmpty());
+            }
+        });
+        return isRowMissing.get();
+    }
+
+    /** Begins the file's import in the cluster, and saves no row yet. */
+    void begin() {
         boolean isKnown = hasVersions
                 && (loader.begin(run.position) < run.position
                         || !loader.savedEarlier().isEmpty());
@@ -96,6 +122,7 @@ final class TableImport {
 
     /** Tells whether every row is saved. */
     boolean run() throws IOException {
+        begin();
         var path = table.file().path();
         listener.started(path, Files.size(path));
         table.notes().forEach(listener::problem);
@@ -107,7 +134,7 @@ final class TableImport {
                 : resume(loader, further(ownDigest + "-rest"));
         if (savesAgain && stopped.isEmpty()) {
             saveAgain(List.copyOf(find(StaleRows.notInForce(client)).values()));
-        } else if (!loader.savedByEarlierRelease().isEmpty() && stopped.isEmpty()) {
+        } else if (loader.isRemainder() && stopped.isEmpty()) {
             nameRemainingRowsNotInForce();
         }
         stopped.ifPresent(listener::problem);
@@ -310,7 +337,7 @@ final class TableImport {
                 overtaken.forEach(index -> problems.put(chunk.lines().get(index), STALE));
             }
             problems.forEach((line, problem) -> listener.problem(table.file().at(line) + problem));
-            if (!loader.savedByEarlierRelease().isEmpty()) {
+            if (loader.isRemainder()) {
                 named.addAll(problems.keySet());
             }
             int good = chunk.events().size() - loaded.conflicts().size() - overtaken.size();
