@@ -168,6 +168,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A start of all nodes waits for a dead member (mended for planned stops)](bug-a-start-waits-for-a-dead-member.md)
 - [The chunks of a stopped import landed above the next import](bug-a-stopped-import-undid-the-next.md)
 - [`HardSearchesIT` failed on a busy machine](bug-a-test-of-hard-searches-turned-on-noise.md)
+- [A second payment under one `TxId` got `ACCP` if only the first had its own time](bug-a-twin-with-its-own-time.md)
 - [A very large search waited for two other banks' to end](bug-a-very-large-search-waited-for-two-others.md)
 - [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
 - [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
@@ -176,6 +177,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [An import undid changes that were made meanwhile](bug-an-import-undid-changes-made-meanwhile.md)
 - [A peer's old disk could vouch for files that were then deleted](bug-an-old-disk-vouched-for-a-copy.md)
 - [An old exporter's bookmark stopped the new one for good](bug-an-old-exporter-spoiled-the-bookmark.md)
+- [The files that an earlier release's import had not reached undid later changes](bug-an-old-imports-unreached-files.md)
 - [A hub's older sketch replaced a newer one, and `near_mule` was missed](bug-an-older-sketch-replaced-a-newer.md)
 - [An outage in which the log kept its leader counted as age](bug-an-outage-counted-as-age.md)
 - [An upgrade forgot that a node had been declared lost](bug-an-upgrade-forgot-a-lost-node.md)

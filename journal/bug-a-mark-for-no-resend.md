@@ -40,4 +40,4 @@ Unlike `never`, that rejects no saved copy of their own, since such a copy has t
 The stored bytes and the message are the same in both. The first must get its row, so the second does too. For the same reason, which of a message's equal payments was the saved one cannot be known.
 `aTransferThatWasSavedWithNoKeyIsNotAnotherMessagesPayment` is expected to fail.
 
-Two payments of a message are not grouped if only one has an `AccptncDtTm`, unless that is the `CreDtTm`. Both can then still match a transfer with no key. Grouping them would reject a saved payment behind one with another time.
+This fix missed two payments of which only one has an `AccptncDtTm`. [A later one](bug-a-twin-with-its-own-time.md) covers them.
