@@ -170,6 +170,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`HardSearchesIT` failed on a busy machine](bug-a-test-of-hard-searches-turned-on-noise.md)
 - [A second payment under one `TxId` got `ACCP` if only the first had its own time](bug-a-twin-with-its-own-time.md)
 - [A very large search waited for two other banks' to end](bug-a-very-large-search-waited-for-two-others.md)
+- [An `up` that waited for a node kept another `up` from starting it](bug-a-waiting-up-kept-another-out.md)
 - [An action could cross an imported flag, and a closing a colleague's release](bug-actions-crossed-imports-and-resolutions.md)
 - [A transfer's alerts waited for its slowest check](bug-alerts-waited-for-the-slowest-check.md)
 - [A short stall early in a load passed for a surge](bug-an-early-stall-passed-for-a-surge.md)

@@ -50,6 +50,11 @@ public final class LocalNodes {
 
     /** The same for some nodes. The others may be down on purpose. */
     void up(IntPredicate chosen, Duration patience) throws IOException, InterruptedException {
+        awaitReady(startMissing(chosen), chosen, patience);
+    }
+
+    /** The lock keeps two commands from starting one node. It ends before the wait, which may need another command to start one. */
+    private List<Started> startMissing(IntPredicate chosen) throws IOException, InterruptedException {
         try (var lock = FileChannel.open(folder.dir().resolve("up.lock"), CREATE, WRITE);
                 var _ = lock.lock()) {
             var started = new ArrayList<Started>();
@@ -58,7 +63,9 @@ public final class LocalNodes {
                     started.add(start(claim));
                 }
             }
-            awaitReady(started, chosen, patience);
+            // From then on another command finds them running, and so does a `down`.
+            var _ = await(() -> started.stream().noneMatch(Started::booting), STOP_PATIENCE);
+            return started;
         }
     }
 
@@ -131,8 +138,6 @@ public final class LocalNodes {
         for (var remindAt = REMIND_EVERY; ; Thread.sleep(POLL)) {
             for (var node : started) {
                 if (node.died()) {
-                    // So that a `down` right after this finds them all.
-                    var _ = await(() -> started.stream().noneMatch(Started::booting), STOP_PATIENCE);
                     throw died(node);
                 }
             }

@@ -71,6 +71,19 @@ class CommandsIT {
     }
 
     @Test
+    void anUpThatWaitsForANodeKeepsNoOtherFromStartingIt() throws Exception {
+        cluster.freeze(4);
+        var waiting = cluster.spawn("up", "--wait", 180);
+        cluster.await(
+                "it to say whom it waits for", () -> waiting.err().toFile().length() > 0);
+        cluster.kill(4);
+
+        cluster.restart();
+
+        waiting.finish().succeeded();
+    }
+
+    @Test
     void importNamesBadRowsLoadsTheRestAndUndoesNoLaterChange() throws Exception {
         write("accounts.csv", "account,customer\nIA,first\nIA,second\n");
         write("flags.csv", "subject,flag\nIB,moose\nIA,mule\n");
