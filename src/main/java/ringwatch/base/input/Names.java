@@ -133,14 +133,17 @@ public final class Names {
         return TRUNK_ZERO.matcher(plus).replaceFirst("$1");
     }
 
-    /** Takes an identifier in its normal form, in which a rounded phone has lost its point. */
+    /**
+     * Takes an identifier in its normal form, which is all that an upgrade has. It has lost its capitals, and a phone its
+     * spaces, brackets and points.
+     */
     static boolean links(String identifier) {
         var value = identifier.substring(identifier.indexOf(':') + 1);
-        return !NonValues.isNoDetail(value)
+        return !NonValues.isNoDetailInLowerCase(value)
                 && !NonValues.isRounded(value)
                 && !ZEROS.matcher(identifier).matches()
                 && !(identifier.startsWith("phone:")
-                        && ROUNDED_PHONE.matcher(value).matches());
+                        && (ROUNDED_PHONE.matcher(value).matches() || NonValues.isRunTogether(value)));
     }
 
     /** A letter and its accent may be one character or two, depending on the system that wrote them. */

@@ -1,6 +1,7 @@
 package ringwatch.base.input;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -32,6 +33,13 @@ public final class NonValues {
     /** What stands between and around the parts of a joined value, from the loosest to the tightest. */
     private static final List<Pattern> JOINTS = Stream.of("[,;|\"'()\\[\\]{}<>]+", "\\h+", "[\\p{P}\\p{Punct}]+")
             .map(Pattern::compile)
+            .toList();
+
+    private static final Pattern PUNCTUATION = Pattern.compile("[\\p{P}\\p{Punct}\\u2212]+");
+
+    private static final List<String> BARE_WORDS = Stream.of(MARKS, PLAIN_WORDS, NO_DETAILS, NO_DETAILS_AS_WRITTEN)
+            .flatMap(Set::stream)
+            .map(NonValues::bare)
             .toList();
 
     private static final int MAX_MARK_CHARS = 24;
@@ -103,6 +111,33 @@ public final class NonValues {
     public static boolean isNoDetail(String text) {
         return isOneWordForNoDetail(text)
                 || (!text.isEmpty() && text.chars().noneMatch(Character::isDigit) && isJoinedFromNothing(text, JOINTS));
+    }
+
+    /** For text that has lost its capitals, so that {@code nat} may have been {@code NaT}. */
+    static boolean isNoDetailInLowerCase(String text) {
+        return isNoDetail(text.replace("nat", "NaT"));
+    }
+
+    /** Whether the text is only words for no detail that have lost what parted or marked them, as {@code nannan} or {@code ka}. */
+    static boolean isRunTogether(String text) {
+        if (text.chars().anyMatch(Character::isDigit)) {
+            return false;
+        }
+        var letters = bare(SPREADSHEET_ERROR.matcher(text).replaceAll(""));
+        var ends = new BitSet();
+        ends.set(0);
+        for (int from = 0; from >= 0; from = ends.nextSetBit(from + 1)) {
+            for (var word : BARE_WORDS) {
+                if (letters.startsWith(word, from)) {
+                    ends.set(from + word.length());
+                }
+            }
+        }
+        return ends.get(letters.length());
+    }
+
+    private static String bare(String text) {
+        return Names.upperCaseWithoutSpaces(PUNCTUATION.matcher(text).replaceAll(""));
     }
 
     /** Such as {@code nan, nan} or {@code (not set)}. */

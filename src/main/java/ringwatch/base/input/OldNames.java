@@ -18,11 +18,11 @@ public final class OldNames {
             case Event.Account(var account, var customer, var bank, var country) ->
                 new Event.Account(
                         account(account), customer != null && isCustomer(customer) ? customer : null, bank, country);
-            case Event.Identifier(var customer, var identifier, boolean remove) ->
-                new Event.Identifier(
-                        customer,
-                        identifier(identifier),
-                        remove || !isCustomer(customer) || !Names.links(identifier.toString()));
+            case Event.Identifier(var customer, var identifier, boolean remove) -> {
+                var now = identifier(identifier);
+                yield new Event.Identifier(
+                        customer, now, remove || !isCustomer(customer) || !Names.links(now.toString()));
+            }
             case Event.Flagged(var subject, var flag, boolean remove) ->
                 new Event.Flagged(
                         flag == Flag.EXEMPT_IDENTIFIER ? identifier(subject) : account(subject), flag, remove);
