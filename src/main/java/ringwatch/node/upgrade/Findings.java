@@ -191,7 +191,7 @@ final class Findings {
         return FILE + "-" + shard + "-" + page;
     }
 
-    private static Damaged damaged(String name) {
+    static Damaged damaged(String name) {
         return new Damaged("The file " + name + " is missing or fails its checksum");
     }
 }

@@ -1,12 +1,11 @@
 package ringwatch.node.upgrade;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.config.ClusterConfig;
@@ -19,11 +18,9 @@ import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.node.upgrade.Findings.Stage;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.write.Checkpoint;
-import ringwatch.store.Direction;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
 import ringwatch.store.FactStore.Fact;
-import ringwatch.store.Ref;
 import ringwatch.store.SelfPayers;
 import ringwatch.store.StrayIds;
 import ringwatch.store.Table;
@@ -42,6 +39,9 @@ public final class Respelling {
     /** About 30 MB of heap. */
     private static final int MERGED_AT_ONCE = 100_000;
 
+    /** About 250 kB of heap for each shard. */
+    private static final int CHANGES_PER_FILE = 4096;
+
     private final Keys keys;
     private final Disk disk;
     private final FactStore facts;
@@ -49,9 +49,9 @@ public final class Respelling {
     private final Checkpoint checkpoint;
     private final LedgerState ledger;
     private final BitSet whole;
-    private final List<Supplier<List<Saved>>> pagesWithTransfers = new ArrayList<>();
+    private final List<EdgeChanges> edgeChanges;
 
-    private Respelling(ClusterConfig config, int node, Disk disk, FactStore facts) {
+    Respelling(ClusterConfig config, int node, Disk disk, FactStore facts, int changesPerFile) {
         this.keys = new Keys(config.keySeed(), config.shards());
         this.disk = disk;
         this.facts = facts;
@@ -59,6 +59,9 @@ public final class Respelling {
         this.checkpoint = Checkpoint.open(disk, facts, config, node);
         this.ledger = checkpoint.ledger();
         this.whole = checkpoint.whole();
+        this.edgeChanges = IntStream.range(0, keys.shards())
+                .mapToObj(shard -> new EdgeChanges(keys, disk, shard, changesPerFile))
+                .toList();
     }
 
     /**
@@ -78,20 +81,17 @@ public final class Respelling {
     }
 
     public static void run(ClusterConfig config, int node, Disk disk, FactStore facts) {
-        new Respelling(config, node, disk, facts).run();
+        new Respelling(config, node, disk, facts, CHANGES_PER_FILE).run();
     }
 
-    private void run() {
+    void run() {
         var pages = findings.pages();
         LOG.info("Respelling {} pages of events. The node serves nothing until that is done", pages.size());
         long events = 0;
         for (var stored : pages) {
             var page = stored.get();
             events += page.size();
-            rewriteFacts(page);
-            if (page.stream().anyMatch(saved -> saved.event() instanceof Event.Payment)) {
-                pagesWithTransfers.add(stored);
-            }
+            rewrite(page);
         }
         facts.flush();
         new MergedFlags(keys, whole::get, facts, findings.announcedThrough())
@@ -99,7 +99,9 @@ public final class Respelling {
         indexStrayIds();
         facts.flush();
         var edges = RunEdgeStore.open(disk, keys, checkpoint.manifest());
-        whole.stream().forEach(shard -> rewriteEdges(new ShardEdit(edges, shard, ledger.announcedThrough()), shard));
+        whole.stream()
+                .forEach(shard ->
+                        edgeChanges.get(shard).applyTo(new ShardEdit(edges, shard, ledger.announcedThrough())));
         var respelt = ledger.withEvents(OldNames::respell);
         new Checkpoint(checkpoint.cluster(), respelt, edges.freeze().get(), checkpoint.wholeShards())
                 .writeTo(disk, facts);
@@ -115,13 +117,17 @@ public final class Respelling {
                 .forEach(listing -> strays.index(facts, listing.shard()));
     }
 
-    private void rewriteFacts(List<Saved> page) {
+    /** Rewrites the facts, and notes what is to become of the edges. */
+    private void rewrite(List<Saved> page) {
         var gone = new ArrayList<Fact>();
         var fresh = new ArrayList<Fact>();
         for (var old : page) {
             var now = new Saved(old.position(), OldNames.respell(old.event()));
             addFacts(old, gone::add);
             addFacts(now, fresh::add);
+            if (old.event() instanceof Event.Payment was && now.event() instanceof Event.Payment is && isInGraph(old)) {
+                noteEdges(old.position(), was.transfer(), is.transfer());
+            }
             if (now.event() instanceof Event.Payment payment
                     && now.position() > ledger.erasable().records()) {
                 Transfers.factsOf(keys.shard(payment.transfer().id()), now.position(), payment).stream()
@@ -147,46 +153,17 @@ public final class Respelling {
         all.stream().filter(fact -> whole.get(fact.shard())).forEach(to);
     }
 
-    private void rewriteEdges(ShardEdit edit, int shard) {
-        var positions = new LongOpenHashSet();
-        forEachTransfer((position, old) -> {
-            if (touches(old, shard) || touches(OldNames.respell(old), shard)) {
-                positions.add(position.longValue());
-            }
-        });
-        if (positions.isEmpty()) {
-            return;
-        }
-        edit.remove(positions::contains);
-        forEachTransfer((position, old) -> {
-            var leg = OldNames.respell(old);
-            long payer = keys.key(leg.payer());
-            long payee = keys.key(leg.payee());
-            long ref = Ref.of(position, keys.shard(leg.id()));
-            if (leg.isLeg() && keys.shard(payer) == shard) {
-                edit.add(payer, Direction.OUT, payee, leg.amountMinor(), leg.timeMicros(), ref);
-            }
-            if (leg.isLeg() && keys.shard(payee) == shard) {
-                edit.add(payee, Direction.IN, payer, leg.amountMinor(), leg.timeMicros(), ref);
-            }
-        });
-        edit.finish();
-    }
-
-    private void forEachTransfer(BiConsumer<Long, Transfer> visitor) {
-        pagesWithTransfers.forEach(page -> page.get().forEach(saved -> {
-            if (saved.event() instanceof Event.Payment payment && isInGraph(saved)) {
-                visitor.accept(saved.position(), payment.transfer());
-            }
-        }));
+    private void noteEdges(long position, Transfer old, Transfer now) {
+        var change = EdgeChanges.Change.of(keys, position, now);
+        Stream.of(old.payer(), old.payee(), now.payer(), now.payee())
+                .map(keys::shard)
+                .distinct()
+                .filter(whole::get)
+                .forEach(shard -> edgeChanges.get(shard).add(change));
     }
 
     /** A later transfer is in the ledger, and the writer enters it when the node starts. */
     private boolean isInGraph(Saved saved) {
         return saved.position() > ledger.erasable().edges() && saved.position() <= ledger.announcedThrough();
-    }
-
-    private boolean touches(Transfer transfer, int shard) {
-        return keys.shard(transfer.payer()) == shard || keys.shard(transfer.payee()) == shard;
     }
 }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -92,11 +94,15 @@ class RespellingTest {
 
         /** Returns whether it got to the end within so many calls of the stores. */
         boolean upgrade(long calls) {
+            return upgrade(calls, (failingDisk, failingFacts) -> Respelling.run(CONFIG, 0, failingDisk, failingFacts));
+        }
+
+        boolean upgrade(long calls, BiConsumer<Disk, FactStore> rewrite) {
             long[] left = {calls};
             try {
                 var failing = failing(Disk.class, disk, left);
                 if (Respelling.prepare(CONFIG, failing)) {
-                    Respelling.run(CONFIG, 0, failing, failing(FactStore.class, facts, left));
+                    rewrite.accept(failing, failing(FactStore.class, facts, left));
                 }
                 return true;
             } catch (PowerLoss _) {
@@ -152,10 +158,7 @@ class RespellingTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void storesEndAsIfTheyHadAlwaysHadTodaysNamesWhereverTheRewriteCrashes(long seed) {
-        var random = new Random(seed);
-        var events = LongStream.range(0, 300)
-                .mapToObj(number -> event(random, number))
-                .toList();
+        var events = events(seed);
         var expected =
                 Stored.of(events.stream().map(OldNames::respell).toList()).contents();
         var old = Stored.of(events);
@@ -169,6 +172,45 @@ class RespellingTest {
 
             assertThat(node.contents()).as("after a crash at call %d", calls).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void edgesThatWaitInFilesEndTheSameWhereverTheRewriteCrashesAndNoSuchFileStays() {
+        var events = events(4);
+        var expected =
+                Stored.of(events.stream().map(OldNames::respell).toList()).contents();
+        var old = Stored.of(events);
+
+        boolean finished = false;
+        boolean leftFiles = false;
+        for (long calls = 0; !finished; calls++) {
+            var node = new Stored(old.disk.copy(), old.facts.copy());
+            finished = node.upgrade(calls, (disk, facts) -> new Respelling(CONFIG, 0, disk, facts, 7).run());
+            leftFiles |= node.disk.list().stream().anyMatch(name -> name.startsWith("respelt-edges"));
+            node.upgrade(Long.MAX_VALUE);
+
+            assertThat(node.contents()).as("after a crash at call %d", calls).isEqualTo(expected);
+            assertThat(node.disk.list()).noneMatch(name -> name.startsWith("respelt-edges"));
+        }
+        assertThat(leftFiles).isTrue();
+    }
+
+    @Test
+    void aPageIsReadAFewTimesHoweverManyShardsTheNodeHolds() {
+        var node = Stored.of(events(1));
+        var reads = new HashMap<Object, Integer>();
+        var counting = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("read")
+                            && arguments[0].toString().startsWith(Findings.FILE + "-")) {
+                        reads.merge(arguments[0], 1, Integer::sum);
+                    }
+                    return method.invoke(node.disk, arguments);
+                });
+
+        Respelling.run(CONFIG, 0, counting, node.facts);
+
+        assertThat(reads.values()).isNotEmpty().allMatch(times -> times <= 3);
     }
 
     @Test
@@ -240,6 +282,13 @@ class RespellingTest {
         assertThat(Respelling.prepare(CONFIG, disk)).isFalse();
 
         assertThat(new Findings(CONFIG.id(), disk).stage()).isEqualTo(Findings.Stage.SEARCHING);
+    }
+
+    private static List<Event> events(long seed) {
+        var random = new Random(seed);
+        return LongStream.range(0, 300)
+                .mapToObj(number -> event(random, number))
+                .toList();
     }
 
     private static Event event(Random random, long number) {
