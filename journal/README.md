@@ -182,6 +182,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A hub's older sketch replaced a newer one, and `near_mule` was missed](bug-an-older-sketch-replaced-a-newer.md)
 - [An outage in which the log kept its leader counted as age](bug-an-outage-counted-as-age.md)
 - [An upgrade forgot that a node had been declared lost](bug-an-upgrade-forgot-a-lost-node.md)
+- [The upgrade kept phones that name nothing](bug-an-upgrade-kept-phones-that-name-nothing.md)
 - [An upgrade to HTTP/2 with a body hung](bug-an-upgrade-that-expects-to-continue.md)
 - [A rerun with an option called unsaved rows saved](bug-another-reading-hid-rows.md)
 - [After the upgrade, `audit` called a sound cluster broken](bug-audit-after-an-upgrade.md)
