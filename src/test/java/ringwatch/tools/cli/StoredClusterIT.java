@@ -5,6 +5,7 @@ import static ringwatch.tools.cli.StoredCluster.get;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,9 +20,10 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What was stored in each format must keep opening. A failure here asks for a migration, not for a new archive. */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "packs-v1"})
+@ValueSource(strings = {"0.1.0", "packs-v1", "packs-v2"})
 class StoredClusterIT {
     private static final int POSITION_OF_THE_IMPORTED_FLAG = 7;
+    private static final Set<String> WITH_NARROWER_SEEN = Set.of("0.1.0", "packs-v1");
 
     @Parameter
     String format;
@@ -65,7 +67,7 @@ class StoredClusterIT {
         answers.forEachEntry((path, then) -> {
             var now = get(cluster, path);
             // An account's `seen` has come to cover the flags that no action set.
-            if (path.equals("/v1/neighbours?kind=account&id=MULE")) {
+            if (WITH_NARROWER_SEEN.contains(format) && path.equals("/v1/neighbours?kind=account&id=MULE")) {
                 ((ObjectNode) then).put("seen", POSITION_OF_THE_IMPORTED_FLAG);
             }
             assertHasAllOf(then, now, path);
