@@ -52,4 +52,17 @@ Every median of the new code lies inside the old code's range. Its worst run, wi
 
 No cost shows. No run had a timeout, a refusal or a wrong answer.
 
+**Last** came one account for hubs and filters, a fixed order for taking checks over, and a test of whether a copy stands still. For `93fa53cb`:
+
+| | `fd837d6` | `93fa53cb` |
+| --- | --- | --- |
+| Cores at 15,000 a second | 7.44, 6.66, 6.81 | 8.25, 6.42, 7.19 |
+| Cores at 3,000 a second | 3.73, 3.43, 3.51 | 3.80, 3.72, 3.84 |
+| p99 ms at 15,000 | 48.3, 46.6, 46.1 | 48.9, 46.0, 47.0 |
+| p99 ms at 3,000 | 41.8, 42.3, 42.0 | 41.9, 42.2, 42.3 |
+| Processor seconds of the whole run | 1,508, 1,322, 1,281 | 1,476, 1,403, 1,356 |
+
+At 15,000 a second the new median is 6 percent higher, and inside the old code's range. At 3,000 it is 8 percent higher, and each new run cost more than the old one before it, so about 0.3 cores may be a real cost.
+The worst run waited 51 s for the host's processors, and had 0.001 percent timeouts. No other run had any, and none had a refusal or a wrong answer.
+
 **Not measured:** each fix by itself, an overload, pacs.008, a cluster that was upgraded or restored and so looks up former names, and many machines.
