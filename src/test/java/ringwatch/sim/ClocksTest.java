@@ -55,6 +55,32 @@ class ClocksTest {
         assertNextStampIsTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {HOUR_MICROS, -HOUR_MICROS})
+    void twoWrongClocksAreOutvotedWhileTheOtherSeatsMove(long errorMicros) {
+        var hub = SimulatedCluster.withSeed(1, new Shape(7, 0, 8, ofMillis(500), ofSeconds(1)));
+        var leader = hub.leader();
+        var others = hub.witness.placement().seats().stream()
+                .map(hub.hosts::get)
+                .filter(host -> host != leader)
+                .toList();
+        others.subList(0, 2).forEach(host -> hub.faults.jumpClock(host, errorMicros));
+        hub.runFor(ofSeconds(1));
+        others.subList(2, 4).forEach(hub.faults::kill);
+
+        var errors = new ArrayList<Long>();
+        for (int step = 0; step < 500; step++) {
+            leader.call(
+                    node -> completedFuture(node.nowMicros() - leader.wallMicros()),
+                    answer -> errors.add(Math.abs(answer.orElseThrow())));
+            hub.runFor(ofMillis(10));
+        }
+
+        assertThat(hub.witness.placement().seats()).contains(5, 6);
+        assertThat(errors.stream().mapToLong(error -> error).max().orElseThrow())
+                .isLessThan(100_000L);
+    }
+
     @Test
     void aNodeWhoseClockIsWrongDatesActionsTruly() {
         var host = cluster.followers().getFirst();

@@ -17,11 +17,13 @@ import java.util.stream.LongStream;
  */
 public final class ClusterClock {
     /** A member read its clock at some moment between these two of this node's. */
-    private record Reading(long wallMicros, long askedNanos, long answeredNanos) {}
+    private record Reading(int member, long wallMicros, long askedNanos, long answeredNanos) {}
 
     private final int self;
     private final LongSupplier wallMicros;
     private final Supplier<List<Integer>> seats;
+
+    /** By seat. One that has moved keeps its last holder's reading until the new one is heard, or two wrong clocks could be most. */
     private final Map<Integer, Reading> readings = new ConcurrentHashMap<>();
 
     public ClusterClock(int self, LongSupplier wallMicros, Supplier<List<Integer>> seats) {
@@ -36,7 +38,11 @@ public final class ClusterClock {
     }
 
     public void hear(int member, long itsWallMicros, long askedNanos, long answeredNanos) {
-        readings.put(member, new Reading(itsWallMicros, askedNanos, answeredNanos));
+        int seat = seats.get().indexOf(member);
+        if (seat >= 0) {
+            readings.put(seat, new Reading(member, itsWallMicros, askedNanos, answeredNanos));
+            readings.entrySet().removeIf(old -> old.getKey() != seat && old.getValue().member == member);
+        }
     }
 
     /** The median is known only to within a round trip. This node's own clock stands wherever it could be the median. */
@@ -50,10 +56,8 @@ public final class ClusterClock {
 
     /** Of two in the middle it takes the earlier, since that mistake passes. */
     private long median(long own, ToLongFunction<Reading> time) {
-        var others = seats.get().stream()
-                .filter(seat -> seat != self && readings.containsKey(seat))
-                .map(readings::get)
-                .mapToLong(time);
+        var others =
+                readings.values().stream().filter(read -> read.member != self).mapToLong(time);
         long[] times = LongStream.concat(LongStream.of(own), others).toArray();
         Arrays.sort(times);
         return times[(times.length - 1) / 2];
