@@ -228,6 +228,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A flag that a spreadsheet had rewritten landed on another account](bug-names-changed-by-spreadsheets.md)
 - [Names that are wrongly one, and why they stay](bug-names-that-cannot-be-mended.md)
 - [`submit` named no cause for JSON from Windows](bug-ndjson-from-windows.md)
+- [A neighbour was shown with transfers that were forgotten](bug-neighbours-counted-forgotten-transfers.md)
 - [A lost node's copies went nowhere, or where they did not fit](bug-no-room-for-a-third-copy.md)
 - [With two links cut, nobody took a dead node's checks over](bug-nobody-took-a-check-over.md)
 - [`nodes add` started a node that was declared lost](bug-nodes-add-started-a-lost-node.md)
@@ -259,6 +260,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [An old cluster's `nodes.json` locked a restored node out](bug-roster-of-another-cluster.md)
 - [`token rotate` as root left the old token working, and the nodes unable to start](bug-rotate-as-root-locked-nodes-out.md)
 - [A node that could not be seated held up every replacement](bug-seat-offered-to-a-node-out-of-reach.md)
+- [While two seats moved, two wrong clocks moved all stamps](bug-seats-moved-past-wrong-clocks.md)
 - [`+3.000` was saved as 3.00, and `06.03.2026` ignored `--date-order`](bug-signed-amounts-and-dotted-dates.md)
 - [The simulator missed long rebuilds, and two planted bugs](bug-simulator-missed-rebuilds.md)
 - [Accounts above their header were skipped as a title](bug-sorted-accounts-taken-for-a-title.md)

@@ -20,6 +20,7 @@ import ringwatch.serve.backup.Horizon;
 import ringwatch.serve.casework.CaseQueue;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Sentence;
+import ringwatch.serve.casework.Surroundings;
 import ringwatch.serve.casework.TimeoutQueue;
 import ringwatch.serve.query.Results;
 import ringwatch.store.FactKey;
@@ -46,6 +47,29 @@ class RetentionTest {
                         cluster.leader(), cluster.world.rivalOf(late.legs().getFirst())))
                 .isInstanceOf(Outcome.Conflict.class);
         cluster.healAndCheck();
+    }
+
+    @Test
+    void aNeighbourIsNotCountedWithItsForgottenTransfers() {
+        cluster.retain(TWO_SECONDS);
+        var ring = cluster.openRing(3);
+        cluster.runUntil(
+                "its legs are forgotten",
+                () -> cluster.witness.cutoff.edges()
+                        >= cluster.witness
+                                .first(ring.legs().get(1).id())
+                                .orElseThrow()
+                                .position());
+        cluster.decide(cluster.leader(), ring.closingLeg());
+
+        var payer = new Surroundings.Thing(
+                Surroundings.Kind.ACCOUNT, ring.closingLeg().payer());
+        var around = cluster.ask(node -> node.casework().around(payer, null));
+
+        assertThat(around.groups())
+                .flatMap(Surroundings.Group::listed)
+                .map(Surroundings.Neighbour::transfers)
+                .containsExactly(1L);
     }
 
     @Test

@@ -39,6 +39,9 @@ final class Neighbours {
     /** A list of edges is in the order of their amounts, so finding the latest means reading it. */
     private static final int MAX_EDGES = 100_000;
 
+    /** One look counts the transfers of some eighty accounts. */
+    private static final int MAX_COUNTED_EDGES = 10_000;
+
     @WireId(707)
     record RefsOf(Name account, Direction direction, long position) implements Question.Query<Refs> {}
 
@@ -51,7 +54,7 @@ final class Neighbours {
     record Refs(long count, List<Long> refs) {}
 
     @WireId(708)
-    record GlanceAt(Name account, long position) implements Question.Query<Glance> {}
+    record GlanceAt(Name account, long position, long announcedThrough) implements Question.Query<Glance> {}
 
     record Glance(long transfers, boolean mule, @Nullable Name customer) {}
 
@@ -116,8 +119,20 @@ final class Neighbours {
     private Glance glance(GlanceAt ask) {
         long key = keys.key(ask.account);
         var state = reference.account(ask.account, Span.at(ask.position));
-        long transfers = edges.degree(key, Direction.OUT) + edges.degree(key, Direction.IN);
+        long transfers =
+                count(key, Direction.OUT, ask.announcedThrough) + count(key, Direction.IN, ask.announcedThrough);
         return new Glance(transfers, state.mule().set(), state.customer());
+    }
+
+    /** A degree includes what is forgotten but not yet erased, so it stands only for a list that is too long to read. */
+    private long count(long key, Direction direction, long position) {
+        long degree = edges.degree(key, direction);
+        if (degree > MAX_COUNTED_EDGES) {
+            return degree;
+        }
+        long[] count = {0};
+        edges.scan(key, direction, position, (_, _, _, _) -> ++count[0] < degree);
+        return count[0];
     }
 
     /** One look, from the query loop. */
@@ -227,7 +242,11 @@ final class Neighbours {
         }
 
         private void glanceAt(List<Name> names, Consumer<List<Glance>> then) {
-            reads.askAll(names, keys::shard, name -> new GlanceAt(name, moment.lastPosition()), then);
+            reads.askAll(
+                    names,
+                    keys::shard,
+                    name -> new GlanceAt(name, moment.lastPosition(), moment.announcedThrough()),
+                    then);
         }
     }
 
