@@ -3,12 +3,15 @@ package ringwatch.base.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
@@ -46,9 +49,26 @@ public final class ClusterFolder {
 
     /** Makes a new cluster, with fresh secrets. */
     public ClusterConfig create(Blueprint blueprint) {
-        var config = prepare(blueprint, new SecureRandom().nextLong(), blueprint.shards(), null);
-        complete(config, blueprint.tls());
-        return config;
+        try (var _ = lock()) {
+            var config = prepare(blueprint, new SecureRandom().nextLong(), blueprint.shards(), null);
+            complete(config, blueprint.tls());
+            return config;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Waits until no other command is creating the cluster, or starting or stopping its nodes, and keeps them out until closed. */
+    public Closeable lock() throws IOException {
+        Folders.create(dir);
+        var file = FileChannel.open(lockFile(), CREATE, WRITE);
+        takeFromRoot(lockFile());
+        var _ = file.lock();
+        return file;
+    }
+
+    public Path lockFile() {
+        return dir.resolve("up.lock");
     }
 
     /** Writes all of a new cluster but its settings. Until {@link #complete}, nothing takes the folder for a cluster. */
@@ -291,11 +311,20 @@ public final class ClusterFolder {
 
     /** The nodes must be able to read what root writes for them. A file keeps its owner, and a new one gets the folder's. */
     private void handOver(Path draft, Path file) throws IOException {
-        var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class, NOFOLLOW_LINKS);
         if (Files.exists(file)) {
-            view.setOwner(Files.getOwner(file));
-        } else if (view.getOwner().getName().equals("root")) {
-            view.setOwner(Files.getOwner(dir));
+            ownership(draft).setOwner(Files.getOwner(file));
+        } else {
+            takeFromRoot(draft);
         }
+    }
+
+    private void takeFromRoot(Path file) throws IOException {
+        if (ownership(file).getOwner().getName().equals("root")) {
+            ownership(file).setOwner(Files.getOwner(dir));
+        }
+    }
+
+    private static PosixFileAttributeView ownership(Path file) {
+        return Files.getFileAttributeView(file, PosixFileAttributeView.class, NOFOLLOW_LINKS);
     }
 }

@@ -45,6 +45,13 @@ public final class Restore {
     public static ClusterConfig into(ClusterFolder folder, Blueprint blueprint, Backup backup)
             throws IOException, InterruptedException, ExecutionException {
         backup.verify();
+        try (var _ = folder.lock()) {
+            return create(folder, blueprint, backup);
+        }
+    }
+
+    private static ClusterConfig create(ClusterFolder folder, Blueprint blueprint, Backup backup)
+            throws IOException, InterruptedException, ExecutionException {
         var snapshot = backup.snapshot();
         var lineage = backup.lineage();
         var end = Horizon.of(snapshot.ledger());

@@ -1,5 +1,6 @@
 package ringwatch.tools.cli;
 
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,7 +13,7 @@ final class DownCommand extends Printing implements Callable<Integer> {
     private DirOption dir = new DirOption();
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         out().println("Nodes stopped: " + new LocalNodes(dir.folder(), err()).down());
         return 0;
     }

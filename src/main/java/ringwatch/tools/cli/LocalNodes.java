@@ -1,14 +1,11 @@
 package ringwatch.tools.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,8 +52,7 @@ public final class LocalNodes {
 
     /** The lock keeps two commands from starting one node. It ends before the wait, which may need another command to start one. */
     private List<Started> startMissing(IntPredicate chosen) throws IOException, InterruptedException {
-        try (var lock = FileChannel.open(folder.dir().resolve("up.lock"), CREATE, WRITE);
-                var _ = lock.lock()) {
+        try (var _ = folder.lock()) {
             var started = new ArrayList<Started>();
             for (var claim : claims()) {
                 if (chosen.test(claim.id()) && claim.process().isEmpty()) {
@@ -70,7 +66,11 @@ public final class LocalNodes {
     }
 
     /** Stops every node that runs on this machine, and tells how many there were. Killing one loses nothing. */
-    public int down() throws InterruptedException {
+    public int down() throws IOException, InterruptedException {
+        // An `up` may be starting some. Where none has ever run, a full disk might refuse the lock's file.
+        if (Files.exists(folder.lockFile())) {
+            folder.lock().close();
+        }
         return stop(claims());
     }
 
