@@ -278,6 +278,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Trails that met at one account were tried in pairs, in one step](bug-trails-joined-in-pairs.md)
 - [Payments between two accounts that often pay each other timed out other banks](bug-two-accounts-that-pay-each-other.md)
 - [Two changes of the retention at once undid each other](bug-two-changes-of-retention-undid-each-other.md)
+- [Two commands created one cluster, and it refused its own admin token](bug-two-commands-created-one-cluster.md)
+- [Two statuses promised more than was true](bug-two-statuses-promised-too-much.md)
 - [Unicode forms, `(0)` in a phone, and padded customers](bug-unicode-forms-trunk-zeros-and-padded-customers.md)
 - [`up` waited for a node that had left](bug-up-waited-for-a-node-that-had-left.md)
 - [A copy could remember for good that a shard had no confirmation of fraud](bug-what-was-read-under-a-drop-was-remembered.md)

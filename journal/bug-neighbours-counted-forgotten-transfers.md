@@ -2,11 +2,11 @@
 
 **Found by** an independent tester (a model) of hubs and the heap, on five real nodes. A developer (a model) had suspected it from the code.
 
-**How it showed.** A retention had forgotten 200 of an account's 201 transfers. Its own page listed one. From its neighbour's page, `/v1/neighbours` gave it 201, and the console drew it as a hub.
+**How it showed.** A retention had forgotten 200 of an account's 201 transfers. Its own page listed one. From its neighbour's page, `/v1/neighbours` gave it 201, and the console drew it as a hub. An account with one transfer showed 100, after 99 resends and conflicts.
 
-**Cause.** The count was the store's degree, which is only an upper bound. It includes what is forgotten until a merge erases it.
+**Cause.** The count was the store's degree, which is only an upper bound. It includes void resends and what is forgotten, until a merge erases it.
 
-**Fix.** A list of up to 10,000 edges is counted by the scan that lists it, which leaves out what is forgotten.
+**Fix.** A list of up to 10,000 edges is counted by the scan that lists it, which leaves both out.
 
 **Test.** `RetentionTest.aNeighbourIsNotCountedWithItsForgottenTransfers`.
 

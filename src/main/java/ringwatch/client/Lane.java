@@ -259,6 +259,8 @@ final class Lane extends VerticleBase {
             } else if (isInDoubt() && (status == REFUSED || status == OVERTAKEN || isUnserved)) {
                 // Each of these would say that nothing was saved.
                 endInDoubt(link, "The last answer was " + status);
+            } else if (status == UNKNOWN && call.isChange() && !Link.isProblem(headers)) {
+                endInDoubt(link, "A proxy answered " + status);
             } else {
                 var told = maybeSaved && status == 200 && call.isTransfers() ? AnswerLines.allInDoubt(body) : body;
                 reply.complete(new Reply(status, told, link.url(), refusals, retries));

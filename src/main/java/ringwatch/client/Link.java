@@ -151,7 +151,11 @@ final class Link {
 
     /** A node says only 503, and as a problem document. A proxy also says these of a call that it has passed on. */
     static boolean isAwayByProxy(int status, MultiMap headers) {
-        return isAway(status) && !(status == UNAVAILABLE && headers.contains("content-type", PROBLEM, true));
+        return isAway(status) && !(status == UNAVAILABLE && isProblem(headers));
+    }
+
+    static boolean isProblem(MultiMap headers) {
+        return headers.contains("content-type", PROBLEM, true);
     }
 
     private Future<Integer> statusOf(String path) {

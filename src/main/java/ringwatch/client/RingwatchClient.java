@@ -24,7 +24,7 @@ import ringwatch.base.config.ClusterFolder;
  * Up to eight single transfers that are submitted at the same moment share a turn. A call that is refused (429) is sent again after {@code Retry-After}. One that is
  * {@linkplain Call#repeatable repeatable} also goes to another node after 503, 504, a broken connection or a node's
  * silence. When {@link ClientSettings#retryFor} has passed, the last answer stands, or else {@link CallFailed}. But transfers that an attempt may have
- * saved end with 504. A change that an attempt may have saved never ends with 412, 429, 502 or 503, but with {@link CallFailed}.
+ * saved end with 504. A change that an attempt may have saved never ends with 412, 429, 502, 503 or a proxy's 504, but with {@link CallFailed}.
  *
  * <p>A change carries the last position that the client knew when it was called, so a copy that is held up undoes nothing newer.
  * If a node says promptly that it was overtaken (412), it is sent again. To give a call up, cancel its future.

@@ -25,10 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DoubtTest {
     private static final Handler<FakeNode.Seen> HANG_UP =
             call -> call.request().connection().close();
-    private static final Handler<FakeNode.Seen> BEHIND = call -> {
-        call.request().response().putHeader("content-type", "application/problem+json");
-        call.answer(503, "{}");
-    };
+    private static final Handler<FakeNode.Seen> BEHIND = call -> call.problem(503);
     private static final Handler<FakeNode.Seen> NO_NODE = call -> call.answer(502, "<html>No node</html>");
     private static final Call CHANGE = Call.post("/v1/retention", Call.JSON, "{}".getBytes(UTF_8));
     private static final String DOUBT = "may or may not be saved";
@@ -112,7 +109,7 @@ class DoubtTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {502, 503})
+    @ValueSource(ints = {502, 503, 504})
     void aProxysErrorMayHideASavedChange(int status) {
         Handler<FakeNode.Seen> proxy = call -> call.answer(status, "upstream reset before headers");
 
@@ -174,7 +171,7 @@ class DoubtTest {
     @Test
     void aRevocationThatMayHaveBeenSavedIsNotSentAgain() {
         var calls = new AtomicInteger();
-        try (var node = new FakeNode(call -> call.answer(calls.getAndIncrement() == 0 ? 504 : 404, "{}"));
+        try (var node = new FakeNode(call -> call.problem(calls.getAndIncrement() == 0 ? 504 : 404));
                 var client = new RingwatchClient(FakeNode.settings(node))) {
             assertThat(client.call(Call.delete("/v1/tokens/1")).join().status()).isEqualTo(504);
         }

@@ -22,6 +22,12 @@ public final class FakeNode implements AutoCloseable {
         public void answer(int status, String text) {
             var _ = request.response().setStatusCode(status).end(text);
         }
+
+        /** As a node itself reports a failure, and no proxy does. */
+        public void problem(int status) {
+            request.response().putHeader("content-type", "application/problem+json");
+            answer(status, "{}");
+        }
     }
 
     public final List<Seen> seen = new CopyOnWriteArrayList<>();

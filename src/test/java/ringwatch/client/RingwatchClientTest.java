@@ -143,7 +143,7 @@ class RingwatchClientTest {
     @Test
     void neverRepeatsAChangeThatMayHaveBeenSaved() {
         var statuses = new ArrayDeque<>(List.of(429, 504));
-        try (var node = new FakeNode(call -> call.answer(statuses.remove(), "{}"));
+        try (var node = new FakeNode(call -> call.problem(statuses.remove()));
                 var breaking = new FakeNode(call -> call.request().connection().close());
                 var client = new RingwatchClient(FakeNode.settings(node));
                 var broken = new RingwatchClient(FakeNode.settings(breaking))) {

@@ -2,10 +2,13 @@ package ringwatch.serve.api;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
+import java.util.Set;
 import tools.jackson.core.JsonGenerator;
 
 /** Ends a call with an RFC 9457 problem document. The message is its {@code detail}. */
 final class Problem extends RuntimeException {
+    private static final Set<Integer> NOTHING_SAVED = Set.of(412, 429, 503);
+
     private final int status;
     private final Map<String, String> headers;
 
@@ -31,8 +34,10 @@ final class Problem extends RuntimeException {
         return new Problem(503, "This node cannot answer now: " + cause);
     }
 
-    Problem saying(String more) {
-        return new Problem(status, String.valueOf(getMessage()).replaceFirst("\\.$", "") + ". " + more, headers);
+    /** For a call that had saved some of its work by then, and so must not end with a status which says that nothing is saved. */
+    Problem afterSaving(String more) {
+        var detail = String.valueOf(getMessage()).replaceFirst("\\.$", "") + ". " + more;
+        return new Problem(NOTHING_SAVED.contains(status) ? 504 : status, detail, headers);
     }
 
     Answer answer() {

@@ -299,7 +299,7 @@ final class ResolutionRoutes {
                             MAX_TRIES)
                     .exceptionallyCompose(failure -> CompletableFuture.failedStage(
                             resolved > 0 && failure.getCause() instanceof Problem problem
-                                    ? problem.saying("Before that, this call resolved " + resolved)
+                                    ? problem.afterSaving("Before that, this call resolved " + resolved)
                                     : failure));
         }
 
