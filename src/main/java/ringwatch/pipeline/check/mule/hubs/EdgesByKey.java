@@ -3,6 +3,7 @@ package ringwatch.pipeline.check.mule.hubs;
 import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparator;
 import it.unimi.dsi.fastutil.longs.LongComparators;
@@ -16,28 +17,42 @@ import java.util.function.LongPredicate;
 final class EdgesByKey {
     private static final LongComparator NEWEST_FIRST = LongComparators.OPPOSITE_COMPARATOR;
 
-    /** About what an edge takes if its key has no other, which is the most. */
+    /** About what a key takes with its first edge. */
     static final int EDGE_BYTES = 100;
+
+    /** What a tree adds, with the first edge. A red-black one would take 400, for the paths that each keeps. */
+    private static final int TREE_BYTES = 112;
+
+    private static final int LATER_EDGE_BYTES = 32;
 
     private final Long2ObjectOpenHashMap<LongSortedSet> refsByKey = new Long2ObjectOpenHashMap<>();
     private final Long2LongSortedMap keysByNewestRef = new Long2LongRBTreeMap(NEWEST_FIRST);
+    private long bytes;
 
-    /** Returns whether the edge is new. Adding one twice changes nothing. */
-    boolean add(long key, long ref) {
+    /** Adding an edge twice changes nothing. */
+    void add(long key, long ref) {
         var refs = refsByKey.get(key);
         if (refs == null) {
             // Most keys never get a second edge, and a tree for each would double the memory.
             refs = LongSortedSets.singleton(ref, NEWEST_FIRST);
+            bytes += EDGE_BYTES;
         } else if (refs.contains(ref)) {
-            return false;
+            return;
         } else {
             keysByNewestRef.remove(refs.firstLong());
-            refs = refs.size() == 1 ? new LongRBTreeSet(refs) : refs;
+            if (refs.size() == 1) {
+                refs = new LongAVLTreeSet(refs);
+                bytes += TREE_BYTES;
+            }
             refs.add(ref);
+            bytes += LATER_EDGE_BYTES;
         }
         refsByKey.put(key, refs);
         keysByNewestRef.put(refs.firstLong(), key);
-        return true;
+    }
+
+    long bytes() {
+        return bytes;
     }
 
     /** The newest refs that the probe wants, among the keys that lead somewhere. */

@@ -42,7 +42,6 @@ final class KeptEdges {
     private volatile EdgePage.@Nullable Cursor unread;
     private Total total;
     private long size;
-    private long selected;
     private long countedBytes;
 
     /** It must be given every edge above {@code readAt}. It adds its size to {@code total}. */
@@ -99,8 +98,6 @@ final class KeptEdges {
         var selection = selections.get(wanted);
         if (selection == null) {
             selections.keySet().removeIf(WantedKeys::isClosed);
-            selected =
-                    selections.values().stream().mapToLong(open -> open.count).sum();
             selection = new Selection(wanted);
             selections.put(wanted, selection);
         }
@@ -115,7 +112,10 @@ final class KeptEdges {
     }
 
     private void countBytes() {
-        long bytes = log.bytes() + selected * EdgesByKey.EDGE_BYTES;
+        long bytes = log.bytes();
+        for (var selection : selections.values()) {
+            bytes += selection.edges.bytes();
+        }
         total.bytes.addAndGet(bytes - countedBytes);
         countedBytes = bytes;
     }
@@ -142,7 +142,6 @@ final class KeptEdges {
     private final class Selection {
         final EdgesByKey edges = new EdgesByKey();
         private final WantedKeys wanted;
-        private long count;
         private int nextEdge;
         private int nextArrival;
         private int edgesForArrivals;
@@ -187,10 +186,7 @@ final class KeptEdges {
         }
 
         private void take(int edge) {
-            if (edges.add(log.key(edge), log.number(edge))) {
-                count++;
-                selected++;
-            }
+            edges.add(log.key(edge), log.number(edge));
         }
     }
 }

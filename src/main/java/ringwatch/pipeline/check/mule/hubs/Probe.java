@@ -1,6 +1,7 @@
 package ringwatch.pipeline.check.mule.hubs;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongComparators;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -57,6 +58,9 @@ public record Probe(
     static final int QUICK_ATTEMPTS = 16;
     private static final int LONGEST_PAUSE_MILLIS = 20;
 
+    /** An answer may look at millions of keys. One that has many edges is judged again only after so many others. */
+    private static final int MOST_JUDGED = 16_384;
+
     public static Probe first(long account, @Nullable Long target, Subject subject, int maxLeads) {
         long position = subject.position();
         return new Probe(
@@ -108,7 +112,7 @@ public record Probe(
         return Ref.position(ref) <= forgottenThrough;
     }
 
-    /** For one answer. It judges each key once, since that can take as long as the key's transfers with mules are many. */
+    /** For one answer. It remembers its verdicts, since one can take as long as the key's transfers with mules are many. */
     LongPredicate leadsTo(WantedKeys wanted) {
         return new LongPredicate() {
             private @Nullable Map<Long, Boolean> judged;
@@ -118,7 +122,7 @@ public record Probe(
                 if (!wanted.everHas(key) || Arrays.binarySearch(spent, key) >= 0) {
                     return false;
                 }
-                judged = judged == null ? new HashMap<>() : judged;
+                judged = judged == null || judged.size() > MOST_JUDGED ? new HashMap<>() : judged;
                 return judged.computeIfAbsent(key, _ -> wanted.has(key, forgottenThrough, position));
             }
         };
@@ -126,6 +130,12 @@ public record Probe(
 
     boolean isSettledBy(Leads leads) {
         return leads.beforeRef != beforeRef || (leads.refs.length > 0 && attempt == 0);
+    }
+
+    /** Leaves the newest {@code maxLeads}, newest first. */
+    void keepNewest(LongArrayList refs) {
+        refs.unstableSort(LongComparators.OPPOSITE_COMPARATOR);
+        refs.size(Math.min(refs.size(), maxLeads));
     }
 
     /** From no more than {@code maxLeads} refs, newest first. */

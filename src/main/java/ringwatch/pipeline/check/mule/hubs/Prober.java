@@ -1,7 +1,6 @@
 package ringwatch.pipeline.check.mule.hubs;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongComparators;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -135,6 +134,9 @@ public final class Prober {
             public boolean visit(long other, long amountMinor, long timeMicros, long ref) {
                 if (probe.wants(ref) && leads.test(other)) {
                     refs.add(ref);
+                    if (refs.size() > 2 * probe.maxLeads()) {
+                        probe.keepNewest(refs);
+                    }
                 }
                 return --left >= 0 && (probe.attempt() > 0 || refs.size() < probe.maxLeads());
             }
@@ -146,8 +148,7 @@ public final class Prober {
         } else if (scan.refs.isEmpty()) {
             return Probe.Leads.NONE;
         }
-        scan.refs.unstableSort(LongComparators.OPPOSITE_COMPARATOR);
-        scan.refs.size(Math.min(scan.refs.size(), probe.maxLeads()));
+        probe.keepNewest(scan.refs);
         return probe.answer(scan.refs, isWhole);
     }
 

@@ -10,6 +10,8 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.pipeline.check.mule.filter.WantedKeys;
 import ringwatch.store.Ref;
 
@@ -47,6 +49,15 @@ class KeptEdgesTest {
         assertThat(total.bytes()).hasValue(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 50})
+    void selectedEdgesCountForWhatTheyTake(int edgesOfAKey) throws IllegalAccessException {
+        var edges = new EdgesByKey();
+        IntStream.range(0, MANY * edgesOfAKey).forEach(i -> edges.add(i % MANY, Ref.of(i + 1, 0)));
+
+        assertThat(Footprint.of(edges)).isBetween(edges.bytes() * 3 / 4, edges.bytes());
+    }
+
     @Test
     void aScanJudgesEachKeyOnce() {
         wanted.keys.add(PROVIDER);
@@ -55,6 +66,22 @@ class KeptEdgesTest {
         assertThat(LongStream.generate(() -> PROVIDER).limit(MANY).filter(leads))
                 .isEmpty();
         assertThat(wanted.judged).isOne();
+    }
+
+    @Test
+    void aScanDoesNotRememberEveryKeyOfAHub() {
+        var everyKey = new Neighbours() {
+            @Override
+            public boolean everHas(long key) {
+                return true;
+            }
+        };
+        var leads = probe(0, MANY, 1).leadsTo(everyKey);
+
+        assertThat(LongStream.concat(LongStream.range(0, 100_000), LongStream.of(0))
+                        .filter(leads))
+                .isEmpty();
+        assertThat(everyKey.judged).isEqualTo(100_001);
     }
 
     @Test
@@ -98,7 +125,7 @@ class KeptEdgesTest {
                 1, null, after, through, Ref.of(through + 1, 0), new long[0], maxLeads, 0, Probe.Retry.AT_ONCE);
     }
 
-    private static final class Neighbours implements WantedKeys {
+    private static class Neighbours implements WantedKeys {
         final List<Long> keys = new ArrayList<>();
         LongPredicate leads = _ -> false;
         int looks;
