@@ -29,12 +29,17 @@ class HeapBudgetTest {
     }
 
     @Test
-    void threeGibibytesGiveEachItsFullSize() {
+    void threeGibibytesGiveTheCachesAndTheHubsTheirFullSize() {
         assertThat(Stream.of(HeapBudget.values()).map(cache -> cache.bound(3072 * MIB)))
                 .containsExactly(4_000_000, 4096, 1 << 18, 500_000, 8);
         assertThat(HeapBudget.edgesBesideLive(3072 * MIB)).isEqualTo(6_000_000);
-        assertThat(HeapBudget.muleBytes(3072 * MIB)).isGreaterThan(FULL_SIZE_MULE_BYTES * 2 / 3);
         assertThat(edgesKept(3072 * MIB, FULL_SIZE_MULE_BYTES)).isGreaterThan(2 * 6_000_000);
+    }
+
+    @Test
+    void threeGibibytesGiveTheTableAndAFilterLessThanASixthButEnoughForFullSize() {
+        assertThat(HeapBudget.muleBytes(3072 * MIB) / MIB).isEqualTo(427);
+        assertThat(HeapBudget.muleBytes(3072 * MIB)).isGreaterThan(FULL_SIZE_MULE_BYTES * 2 / 3);
     }
 
     @Test
