@@ -100,6 +100,19 @@ class MuleOracleTest {
         assertThat(found.get(Reason.NEAR_MULE)).isPositive();
     }
 
+    /** Quiet mules become hubs too, and filters are replaced for their size. */
+    @Test
+    void agreesWhileFiltersRunOutOfRoom() {
+        var found = new EnumMap<Reason, Long>(Reason.class);
+        for (long seed = 0; seed < WORLDS; seed++) {
+            var world = new World(seed, found, (int) (seed % 3), 500L << (seed % 7));
+            world.preparePercent = seed % 2 == 0 ? 0 : 4;
+            world.keptPositions = seed % 5 == 0 ? 50 : Long.MAX_VALUE;
+            world.run();
+        }
+        assertThat(found.get(Reason.NEAR_MULE)).isPositive();
+    }
+
     private record Node(MuleCheck check, MemoryDisk disk) {}
 
     private static final class World {
@@ -135,6 +148,10 @@ class MuleOracleTest {
         }
 
         World(long seed, Map<Reason, Long> found, int suspects) {
+            this(seed, found, suspects, Long.MAX_VALUE);
+        }
+
+        World(long seed, Map<Reason, Long> found, int suspects, long sharedBytes) {
             this.suspects = suspects;
             this.seed = seed;
             this.found = found;
@@ -154,7 +171,7 @@ class MuleOracleTest {
                     oneOf(300, 3_000, 1 << 20, 1 << 20),
                     oneOf(suspects > 0 && chance(70) ? 3 : 0, 10, 1_000),
                     oneOf(5, 9, 20),
-                    Long.MAX_VALUE);
+                    sharedBytes);
             graph = new OneProcessGraph(
                     new Keys(seed, oneOf(1, 5), oneOf(suspects > 0 ? Long.SIZE : 4, 7, Long.SIZE)), seed);
         }

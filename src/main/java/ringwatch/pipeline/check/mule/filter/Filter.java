@@ -203,6 +203,9 @@ public final class Filter {
      * for a change which is still to be saved: the new filter would lack it.
      */
     long betterFloor() {
+        if (wasComplete && legs.haveOutgrownSketches() && context.notices().through > graph.floor) {
+            return context.notices().through;
+        }
         int end = Math.min(expected.endBefore(graph.log.end()), expectedLinks.endBefore(graph.log.end()));
         long waste = end - soundBytes + staleBytes + BYTES_FOR_A_QUESTION * misled.sum();
         boolean isWorth = lastRemoval > graph.floor

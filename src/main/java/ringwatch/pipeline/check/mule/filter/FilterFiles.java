@@ -33,6 +33,11 @@ public final class FilterFiles {
         boolean wasFullBelow(int newMaxBytes) {
             return maxBytes < newMaxBytes && Math.max(table.bytes(), filter.bytes()) >= maxBytes;
         }
+
+        /** One that a larger heap has stored may not. The indexes add about half. */
+        boolean fits(long bytes) {
+            return (table.bytes() + filter.bytes()) * 3 / 2 <= bytes;
+        }
     }
 
     private record Listing(int chunkBits, List<String> chunks, byte[] tail) {
@@ -62,9 +67,10 @@ public final class FilterFiles {
         }
     }
 
-    Optional<Filters.Image> read(int maxBytes) {
+    Optional<Filters.Image> read(Thresholds limits) {
         return open(SEALED_HEAD, HEAD)
-                .filter(head -> head.cluster.equals(cluster) && !head.wasFullBelow(maxBytes))
+                .filter(head -> head.cluster.equals(cluster) && !head.wasFullBelow(limits.maxBytes()))
+                .filter(head -> head.fits(limits.sharedBytes()))
                 .flatMap(head -> read(head.table)
                         .flatMap(table -> read(head.filter)
                                 .map(filter -> new Filters.Image(head.through, table, head.state, filter))));

@@ -51,7 +51,7 @@ public final class Filters {
         this.keys = keys;
         this.limits = limits;
         this.files = files;
-        var stored = files.flatMap(kept -> kept.read(limits.maxBytes()));
+        var stored = files.flatMap(kept -> kept.read(limits));
         context = newContext(stored.map(Image::table).orElse(EntryLog.Image.empty(limits.chunkBits())));
         loader = newLoader();
         stored.ifPresent(image -> {

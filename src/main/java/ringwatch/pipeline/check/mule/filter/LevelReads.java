@@ -76,6 +76,11 @@ final class LevelReads {
         return queued.isEmpty() && settled == pass.size();
     }
 
+    /** The reads that are planned, and have no answer yet. */
+    int backlog() {
+        return ready.size() + unanswered;
+    }
+
     /** The other reads anew for the entries that are unfinished here, and answers that are still to come are dropped. */
     void handOverTo(LevelReads other) {
         isHandedOver = true;

@@ -1,12 +1,12 @@
 package ringwatch.pipeline.check.mule.filter;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
@@ -14,7 +14,8 @@ import ringwatch.store.Ref;
 
 /**
  * The transfers of a filter's mules. An ordinary mule's are kept whole, so they are evidence as they stand. Of a hub's, only
- * the keys at the far ends are kept: a sketch for the earlier ones, and an entry for each that comes later.
+ * the keys at the far ends are kept: a sketch for the earlier ones, and an entry for each that comes later. The less room
+ * the filter has left, the fewer transfers make a hub.
  */
 public final class MuleLegs {
     /** A mule with too many transfers to keep. A new sketch makes a new one of these. */
@@ -69,12 +70,23 @@ public final class MuleLegs {
 
     private static final int MOST_FAR_ENDS = 16_384;
 
+    /** About what the entries of a leg and of its neighbour take. */
+    private static final int LEG_BYTES = 160;
+
+    /** A full filter takes a mule for a hub at so many times fewer transfers. */
+    private static final int FULL_DIVISOR = 32;
+
+    /** Addresses of entries end at 2 GiB. */
+    private static final long MOST_BYTES = 3L << 29;
+
     private final LinkGraph.Context context;
     private final Keys keys;
     private final LinkGraph graph;
     private final EntryLog log;
     private final Long2IntOpenHashMap followedLegs = new Long2IntOpenHashMap();
+    private final Map<Name, Hub> hubsByName = new LinkedHashMap<>();
     private volatile List<Hub> hubs = List.of();
+    private long hubEdgeBytes;
 
     /** Sketches are not stored, so the hubs among stored entries are read again. */
     MuleLegs(LinkGraph.Context context, LinkGraph graph) {
@@ -86,6 +98,8 @@ public final class MuleLegs {
             if (log.kind(entry) == HUB) {
                 put(new Hub(log.name(entry, 0), log.key(entry)));
                 graph.read(Level.MULE, log.name(entry, 0), context.notices().through);
+            } else if (log.kind(entry) == HUB_EDGE) {
+                hubEdgeBytes += log.after(entry) - entry;
             }
         }
     }
@@ -144,13 +158,20 @@ public final class MuleLegs {
         var hub = find(mule);
         if (hub == null) {
             add(graph.needed, mule, other, leg);
-            if (followedLegs.addTo(key, 1) >= context.limits().muleEdges()) {
+            if (followedLegs.addTo(key, 1) >= mostLegs(0)) {
                 makeHub(mule, key);
             }
         } else if (!hasFollowed(hub, keys.key(other))) {
             // The sketch is no excuse: it may say yes by chance, and be replaced by one that was read before this leg.
-            log.add(HUB_EDGE, keys.key(other), key);
+            int entry = log.add(HUB_EDGE, keys.key(other), key);
+            hubEdgeBytes += log.end() - entry;
         }
+    }
+
+    /** Whether the filter is full, and largely of keys that a new one would have in its sketches. */
+    boolean haveOutgrownSketches() {
+        int most = context.limits().maxBytes();
+        return log.end() >= most && hubEdgeBytes >= most / 2;
     }
 
     /** Adds the reads for a mule's earlier transfers. */
@@ -159,16 +180,19 @@ public final class MuleLegs {
         long key = log.key(entry);
         var stage = via.at(Level.MULE);
         stage.add(keys.shard(key), lane -> new LoadQuestions.MuleEdges(key, context.notices().through, lane), found -> {
+            int legs = found.refs().length;
+            int words = legs > mostLegs(stage.backlog() + legs) ? Sketch.wordsFor(legs) : found.sketchWords();
+            if (words > 0) {
+                makeHub(mule, key);
+                long since = Math.min(log.number(entry), context.notices().through);
+                fetch(stage, new Hub(mule, key, new Sketch(words), since));
+                return;
+            }
             for (long ref : found.refs()) {
                 stage.add(
                         Ref.idShard(ref),
                         lane -> new LoadQuestions.MuleLeg(Ref.position(ref), lane),
                         kept -> add(via, mule, kept.leg()));
-            }
-            if (found.sketchWords() > 0) {
-                makeHub(mule, key);
-                long since = Math.min(log.number(entry), context.notices().through);
-                fetch(stage, new Hub(mule, key, new Sketch(found.sketchWords()), since));
             }
         });
     }
@@ -177,6 +201,21 @@ public final class MuleLegs {
         return hubs.stream()
                 .mapToLong(hub -> hub.sketch == null ? 0 : (long) Long.BYTES * hub.sketch.words())
                 .sum();
+    }
+
+    /**
+     * How many of one mule's transfers are kept whole, if so many legs are still to enter. Each hub makes every check dearer, so
+     * quiet mules are spared for as long as the table and two such filters would fit.
+     */
+    private int mostLegs(int coming) {
+        var limits = context.limits();
+        long comingBytes = (long) coming * LEG_BYTES;
+        if (log.end() + comingBytes < limits.maxBytes()) {
+            return limits.muleEdges();
+        }
+        long room = Math.min(
+                MOST_BYTES, (limits.sharedBytes() - context.table().log().bytes()) / 2);
+        return log.bytes() + comingBytes < room ? limits.muleEdges() / FULL_DIVISOR : 0;
     }
 
     private void fetch(LevelReads stage, Hub hub) {
@@ -231,12 +270,7 @@ public final class MuleLegs {
     }
 
     private @Nullable Hub find(Name mule) {
-        for (var hub : hubs) {
-            if (hub.name.equals(mule)) {
-                return hub;
-            }
-        }
-        return null;
+        return hubsByName.get(mule);
     }
 
     /** Fetches end in any order, and an older sketch lacks the transfers that were made between two flags. */
@@ -245,7 +279,7 @@ public final class MuleLegs {
         if (known != null && known.sketchedThrough > hub.sketchedThrough) {
             return;
         }
-        hubs = Stream.concat(hubs.stream().filter(other -> !other.name.equals(hub.name)), Stream.of(hub))
-                .toList();
+        hubsByName.put(hub.name, hub);
+        hubs = List.copyOf(hubsByName.values());
     }
 }

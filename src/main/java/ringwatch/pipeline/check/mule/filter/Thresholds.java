@@ -7,7 +7,7 @@ import ringwatch.base.memory.HeapBudget;
  *
  * @param scanEdges an account with more edges is a hub: they are kept in memory, and not scanned for each check
  * @param keptEdges of all hubs together. One that finds no room is scanned for each check
- * @param muleEdges the neighbours of a mule with more edges are known only by a sketch of their keys
+ * @param muleEdges the neighbours of a mule with more edges are known only by a sketch of their keys. Fewer do in a full filter
  * @param pageNames the most names that a quick question lists. An identifier with more holders is wide
  * @param sliceEdges the most edges in one quick slice of long work
  * @param waveReads the most reads that one level has under way

@@ -29,6 +29,7 @@ class FilterFilesTest {
     private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, SHARDS), 1);
     private final MemoryDisk disk = new MemoryDisk();
     private int maxBytes = 1 << 30;
+    private long sharedBytes = 1 << 30;
     private MuleCheck check = graph.start(newCheck(disk, "ours"));
     private int transfers;
 
@@ -164,6 +165,16 @@ class FilterFilesTest {
         assertThat(readsToRestart(disk, "ours", List.of())).isGreaterThan(NEIGHBOURS);
     }
 
+    @Test
+    void filesThatDoNotFitASmallerHeapArePassedOver() {
+        maxBytes = 1000;
+        sharedBytes = 6000;
+        readsToRestart(disk, "ours", List.of());
+
+        assertThat(check.filterBytes()).isLessThan(sharedBytes);
+        assertThat(pathFrom("N7")).contains(List.of(Name.of("N7"), Name.of("M")));
+    }
+
     /** If this fails, raise the format. */
     @Test
     void theStoredBytesArePinned() {
@@ -199,7 +210,7 @@ class FilterFilesTest {
 
     private MuleCheck newCheck(MemoryDisk from, String cluster) {
         var files = Optional.of(new FilterFiles(from, cluster));
-        var limits = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, maxBytes, 2, 10, 1 << 30);
+        var limits = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, maxBytes, 2, 10, sharedBytes);
         return new MuleCheck(graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files, Turns.UNCOUNTED);
     }
 

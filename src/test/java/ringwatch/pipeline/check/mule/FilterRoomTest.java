@@ -1,0 +1,80 @@
+package ringwatch.pipeline.check.mule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Flag;
+import ringwatch.pipeline.check.Turns;
+import ringwatch.pipeline.check.mule.filter.Thresholds;
+
+/** However many transfers the mules have, a filter keeps no more of them than it has room for. */
+class FilterRoomTest extends MuleStory {
+    private static final int FULL_BYTES = 40_000;
+    private static final int SHARED_BYTES = 300_000;
+    private static final Thresholds SMALL =
+            new Thresholds(100, 10_000, 2_000, 100, 64, 64, 0, 10, FULL_BYTES, 2, 10, SHARED_BYTES);
+
+    @BeforeEach
+    void start() {
+        graph.stop(check);
+        check = graph.start(new MuleCheck(
+                graph.keys(), graph.edges(), graph.facts(), holdings, SMALL, Optional.empty(), Turns.UNCOUNTED));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 1900", "200, 50"})
+    void mulesThatAreFlaggedAfterTheirTransfers(int mules, int each) {
+        payMules(mules, each);
+        flagMules(mules);
+
+        assertThat(check.filterBytes()).isLessThan(SHARED_BYTES);
+        assertExact(mules, each);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 1900", "200, 50", "1, 20000"})
+    void mulesThatAreFlaggedBeforeTheirTransfers(int mules, int each) {
+        flagMules(mules);
+        payMules(mules, each);
+
+        assertThat(check.filterBytes()).isLessThan(SHARED_BYTES);
+        assertExact(mules, each);
+    }
+
+    @Test
+    void theLiveCheckKeepsSixMillionEdges() {
+        assertThat(Thresholds.DEFAULT.keptEdges()).isEqualTo(6_000_000);
+    }
+
+    private void flagMules(int mules) {
+        IntStream.range(0, mules).forEach(mule -> flag("M" + mule, Flag.MULE));
+        graph.settle();
+    }
+
+    private void payMules(int mules, int each) {
+        for (int i = 0; i < mules * each; i++) {
+            pay("P" + i, "M" + i % mules);
+            if (i % 200 == 199) {
+                graph.settle();
+            }
+        }
+        for (int notices = 0; notices < 5; notices++) {
+            pay("A", "B");
+            graph.settle();
+        }
+    }
+
+    private void assertExact(int mules, int each) {
+        for (int i = 0; i < mules * each; i += 97) {
+            assertThat(judge(pay("P" + i, "F" + i)).map(Evidence::accounts))
+                    .contains(names("F" + i, "P" + i, "M" + i % mules));
+            assertThat(judge(pay("F" + i, "G" + i))).isEmpty();
+        }
+    }
+}
