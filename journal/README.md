@@ -219,6 +219,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Long text in a pacs.008 held a node's workers, or got the whole message refused](bug-long-text-in-a-pacs008.md)
 - [An exporter that was lost in the middle of a page locked out the others](bug-lost-exporter-locked-out-the-others.md)
 - [A command whose output could not be written exited 0](bug-lost-output-passed-for-success.md)
+- [Flagging many busy accounts ended nodes, and again at each start](bug-many-busy-mules-ended-every-node.md)
 - [Many readers of cases at one node all failed](bug-many-readers-of-cases-all-failed.md)
 - [An upgrade with a million respelt phones ran out of heap](bug-many-phones-ended-the-upgrade.md)
 - [Marks for none still linked strangers](bug-marks-for-none-that-linked.md)
@@ -251,6 +252,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Refusals outlast a stall of all writers (open)](bug-refusals-outlast-a-stall.md)
 - [*Release anyway* counted above a later confirmation of fraud](bug-release-counted-above-a-confirmation.md)
 - [Removing all five members of the log never ended](bug-removing-all-members-never-ended.md)
+- [A hub whose payers had paid twice ended every copy of its shard](bug-repeat-payers-ended-a-hubs-shard.md)
 - [Two banks' floods kept a third bank's search from starting](bug-resting-searches-kept-their-leases.md)
 - [A restore held every node's edges in its own memory](bug-restore-held-all-edges.md)
 - [A graph node that returned after a loan was ready with no shards](bug-returned-node-held-nothing.md)
