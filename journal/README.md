@@ -211,6 +211,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Four leads in casework and the client](bug-four-leads-in-casework-and-the-client.md)
 - [A node whose disk hung stayed ready, and pinned the log](bug-hung-disk-pinned-the-log.md)
 - [A member whose log volume hung stayed ready, and kept its seat](bug-hung-log-volume-kept-its-seat.md)
+- [`import` misjudged how earlier releases had learnt a file's spellings](bug-import-and-how-earlier-releases-learnt.md)
 - [After an upgrade, `import` called unsaved rows saved, and known files new](bug-import-counts-across-an-upgrade.md)
 - [Joined empty values linked strangers, and quotes became part of an account](bug-joined-empty-values-and-quoted-names.md)
 - [*Release all clean* paid legs of a confirmed ring, and a mule's own payments](bug-known-fraud-was-called-clean.md)

@@ -55,11 +55,21 @@ final class AmountCells {
         return BOTH_WAYS.matcher(text).matches();
     }
 
+    /** As against a sign, or groups of two digits. */
+    static boolean hasOldestForm(String text) {
+        return SINCE_ALWAYS.matcher(text).matches();
+    }
+
+    /** For an amount that reads both ways. */
+    Optional<DecimalMark> markOf(String text) {
+        return mark.convention(isPointUsual && text.contains(".") ? Optional.of(DecimalMark.POINT) : Optional.empty());
+    }
+
     /** Whether every release takes the cell, also without the option that only says what the file shows. */
     boolean wasAlwaysTaken(String cell) {
         var text = cell.strip();
         return cell.length() <= MAX_CHARS
-                && SINCE_ALWAYS.matcher(text).matches()
+                && hasOldestForm(text)
                 && !EXPONENT.matcher(text).matches()
                 && !(readsBothWays(text) && mark.isDisputed());
     }
@@ -90,10 +100,7 @@ final class AmountCells {
         } else if (readsBothWays(text)) {
             return readWith(
                     text,
-                    mark.convention(
-                                    isPointUsual && text.contains(".")
-                                            ? Optional.of(DecimalMark.POINT)
-                                            : Optional.empty())
+                    markOf(text)
                             .orElseThrow(() -> new BadInput("amount: \"" + text + "\" may have a decimal mark or a"
                                     + " thousands mark. Give --decimal-mark point or --decimal-mark comma")));
         } else if (mark.stated().isPresent()

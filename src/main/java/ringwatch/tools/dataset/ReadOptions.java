@@ -1,5 +1,6 @@
 package ringwatch.tools.dataset;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -42,18 +43,25 @@ public record ReadOptions(
                 Map.of());
     }
 
-    /** As if the user had given no mark and no order. */
-    ReadOptions withoutSpellings() {
+    /** As if the user had left out the mark, the order or both. Empty if neither is given. */
+    List<ReadOptions> withFewerSpellings() {
+        return Stream.of(
+                        with(Optional.empty(), Optional.empty()),
+                        with(decimalMark, Optional.empty()),
+                        with(Optional.empty(), dateOrder))
+                .filter(fewer -> !fewer.equals(this))
+                .distinct()
+                .toList();
+    }
+
+    /** Whether there is an option for amounts or times that release 0.1.0 did not have. */
+    boolean hasLaterOnes() {
+        return timeUnit.isPresent() || roundTo.isPresent() || exactExponents;
+    }
+
+    private ReadOptions with(Optional<DecimalMark> mark, Optional<DateOrder> order) {
         return new ReadOptions(
-                columns,
-                Optional.empty(),
-                Optional.empty(),
-                timeUnit,
-                roundTo,
-                exactExponents,
-                quotes,
-                hasThreeDecimals,
-                headerLines);
+                columns, mark, order, timeUnit, roundTo, exactExponents, quotes, hasThreeDecimals, headerLines);
     }
 
     Optional<Long> headerLine(DataFile file) {

@@ -31,8 +31,8 @@ final class Table {
     private final int namedWidth;
     private final Spellings spellings;
 
-    /** Those of an earlier run that had no option for them. An option for one may settle the other too. */
-    private final Spellings unaided;
+    /** Those of an earlier run that lacked an option for them. An option for one may settle the other too. */
+    private final List<Spellings> unaided;
 
     Table(DataFile file, FileKind kind, ReadOptions options, EventParser parser) throws IOException {
         this.file = file;
@@ -42,11 +42,16 @@ final class Table {
         header = layout.header();
         namedWidth = header.namedWidth();
         this.options = options;
-        spellings = new Spellings(options, header.separator() == ',', this::passOver);
-        var without = options.withoutSpellings();
-        unaided =
-                without.equals(options) ? spellings : new Spellings(without, header.separator() == ',', this::passOver);
+        spellings = spellingsWith(options);
+        var fewer = options.withFewerSpellings();
+        unaided = fewer.isEmpty()
+                ? List.of(spellings)
+                : fewer.stream().map(this::spellingsWith).toList();
         quotes = options.quotes().isPresent() && hasStrayQuotes() ? options.quotes() : Optional.empty();
+    }
+
+    private Spellings spellingsWith(ReadOptions given) {
+        return new Spellings(given, header.separator() == ',', this::passOver);
     }
 
     /** The option is meant for such files alone, and must not make a new file of the data set's others. */
@@ -108,6 +113,15 @@ final class Table {
         return options;
     }
 
+    /** Whether it has amounts and times. */
+    boolean hasValues() {
+        return kind.columns().contains("amount");
+    }
+
+    Spellings spellings() {
+        return spellings;
+    }
+
     /** Empty if the user has not said, or the file does not need it. */
     Optional<Quotes> quotes() {
         return quotes;
@@ -118,13 +132,30 @@ final class Table {
     }
 
     private void passOver(Predicate<Row> goesOn) throws IOException {
+        passOverAll(row -> !row.fits() || goesOn.test(row));
+    }
+
+    /** Also over the rows that do not fit the header. */
+    void passOverAll(Predicate<Row> goesOn) throws IOException {
         try (var rows = new Rows(file.copy())) {
             var row = rows.next();
-            while (row != null && (!row.fits() || goesOn.test(row))) {
+            while (row != null && goesOn.test(row)) {
                 row = rows.next();
             }
         } catch (BadInput _) {
             // The reading that counts stops at the same place, and says why after the rows before it.
+        }
+    }
+
+    /** As earlier releases read: every quote counts, and a repeated header is a row, as is all of another table. */
+    void passOverPlainly(Predicate<Row> goesOn) throws IOException {
+        try (var lines = new CsvLines(file.copy(), header.separator(), header.padded(), Quotes.CSV)) {
+            var line = lines.next();
+            while (line != null && (line.number() <= header.line() || goesOn.test(new Row(line, false)))) {
+                line = lines.next();
+            }
+        } catch (BadInput _) {
+            // They too went by the rows before it.
         }
     }
 
@@ -212,7 +243,7 @@ final class Table {
             return isRecounted;
         }
 
-        /** Whether every release that read the file took this row, given that this one does. */
+        /** Whether every release that read the file took this row, given that this one does, and that they {@linkplain EarlierSpellings settle it alike}. */
         boolean wasAlwaysTaken() {
             if (joined.values().stream().flatMap(List::stream).anyMatch(NonValues::isNone)) {
                 return false;
@@ -220,8 +251,9 @@ final class Table {
             for (int i = 0; i < cells.length; i++) {
                 var cell = cells[i];
                 boolean taken = switch (kind.columns().get(i)) {
-                    case "amount" -> unaided.amounts().wasAlwaysTaken(cell);
-                    case "time" -> unaided.times().wasAlwaysTaken(cell);
+                    case "amount" ->
+                        unaided.stream().allMatch(it -> it.amounts().wasAlwaysTaken(cell));
+                    case "time" -> unaided.stream().allMatch(it -> it.times().wasAlwaysTaken(cell));
                     case "country", "payee_country", "currency", "remove" ->
                         cell.isBlank() || isCode(kind.columns().get(i), cell.strip());
                     case "bank", "value" -> true;

@@ -51,6 +51,7 @@ final class TableImport {
     private final Importer.Listener listener;
     private final Table table;
     private final Run run;
+    private final EarlierSpellings earlierSpellings;
     private final String ownDigest;
     private final ChunkLoader loader;
     private final boolean isOwnReading;
@@ -85,7 +86,8 @@ final class TableImport {
         this.listener = listener;
         this.table = table;
         this.run = run;
-        var digests = FileDigests.of(table);
+        earlierSpellings = new EarlierSpellings(table);
+        var digests = FileDigests.of(table, earlierSpellings);
         ownDigest = digests.own();
         var own = new ChunkLoader(client, ownDigest);
         var furthest = Stream.concat(
@@ -213,7 +215,11 @@ final class TableImport {
     }
 
     private boolean isInDoubt(Table.Row row, int chunk, Set<Integer> saved) {
-        return row.isRecounted() || (saved.contains(chunk) && (!row.wasAlwaysTaken() || removesWhatCannotBeAdded(row)));
+        return row.isRecounted()
+                || (saved.contains(chunk)
+                        && (!row.wasAlwaysTaken()
+                                || !earlierSpellings.settleAlike(row)
+                                || removesWhatCannotBeAdded(row)));
     }
 
     /** An earlier release refused such a name in a removal too. */

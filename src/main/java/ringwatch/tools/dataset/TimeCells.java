@@ -66,6 +66,16 @@ final class TimeCells {
         return Optional.of(number(parts, "a") > MONTHS ? DateOrder.DMY : DateOrder.MDY);
     }
 
+    /** Whether it is a date with slashes or dashes, and the year last. */
+    static boolean hasEitherFirst(String cell) {
+        return EITHER_FIRST.matcher(cell.strip()).matches();
+    }
+
+    /** For such a date that reads both ways. */
+    Optional<DateOrder> eitherFirstOrder() {
+        return order.convention(Optional.empty());
+    }
+
     /** Of a date with slashes or dashes. */
     static boolean readsBothWays(String cell) {
         var parts = EITHER_FIRST.matcher(cell.strip());
@@ -83,7 +93,7 @@ final class TimeCells {
         }
         return DOTTED.matcher(cell.strip()).matches()
                 ? !dottedOrder.hints().contains(DateOrder.MDY)
-                : !(EITHER_FIRST.matcher(cell.strip()).matches() && order.isDisputed());
+                : !(hasEitherFirst(cell) && order.isDisputed());
     }
 
     /** Safe on any thread. */
@@ -131,7 +141,7 @@ final class TimeCells {
 
     private boolean dayFirst(String text, boolean isDotted, int first, int second) {
         boolean bothWays = readsBothWays(first, second);
-        var known = !bothWays ? order.stated() : isDotted ? dottedConvention() : order.convention(Optional.empty());
+        var known = !bothWays ? order.stated() : isDotted ? dottedConvention() : eitherFirstOrder();
         if (known.isEmpty() && bothWays) {
             throw new BadInput("time: in \"" + BadInput.shown(text)
                     + "\" the day or the month may come first. Give --date-order dmy or --date-order mdy");
