@@ -27,6 +27,9 @@ public final class EventParser {
     /** Optional: {@code key} if a first transfer with no key is another payment. */
     public static final String RESEND_MATCH = "resend_match";
 
+    /** Optional: two times with a slash between. A first transfer with no key may also have any time from one to the other. */
+    public static final String RESEND_KEYLESS_TIMES = "resend_keyless_times";
+
     private static final int MAX_DECIMALS = 3;
 
     /** That of the last transaction of the largest message that a node takes. */
@@ -102,16 +105,39 @@ public final class EventParser {
         throw new BadInput(TIME_OFFSET, String.valueOf(text), "a whole number of microseconds, from 0");
     }
 
-    private static @Nullable Resend resend(Fields row, int offsetMicros) {
+    private @Nullable Resend resend(Fields row, int offsetMicros) {
         var text = optional(row, RESEND_TIME, (_, given) -> Names.keyword(given));
         boolean needsKey = needsKey(row);
+        var keyless = keylessTimes(row);
         return switch (text == null ? "same" : text) {
             // Release 0.1.0 stored a time without its offset.
-            case "same" -> offsetMicros == 0 && !needsKey ? null : new Resend(-offsetMicros, offsetMicros, needsKey);
-            case "any_offset" -> new Resend(-offsetMicros, Math.max(0, LAST_OFFSET_MICROS - offsetMicros), needsKey);
-            case "any" -> new Resend(Long.MIN_VALUE, Long.MAX_VALUE, needsKey);
+            case "same" ->
+                offsetMicros == 0 && !needsKey && keyless == null
+                        ? null
+                        : new Resend(-offsetMicros, offsetMicros, needsKey, keyless);
+            case "any_offset" ->
+                new Resend(-offsetMicros, Math.max(0, LAST_OFFSET_MICROS - offsetMicros), needsKey, keyless);
+            case "any" -> new Resend(Long.MIN_VALUE, Long.MAX_VALUE, needsKey, keyless);
             default -> throw new BadInput(RESEND_TIME, String.valueOf(text), "same, any_offset or any");
         };
+    }
+
+    private Resend.@Nullable Stretch keylessTimes(Fields row) {
+        var text = optional(row, RESEND_KEYLESS_TIMES, (_, given) -> given);
+        if (text == null) {
+            return null;
+        }
+        int slash = text.indexOf('/');
+        try {
+            long firstMicros = Times.parse(text.substring(0, Math.max(0, slash)), zone);
+            long lastMicros = Times.parse(text.substring(slash + 1), zone);
+            if (firstMicros <= lastMicros) {
+                return new Resend.Stretch(firstMicros, lastMicros);
+            }
+        } catch (BadInput _) {
+            // Refused below, under this field's name.
+        }
+        throw new BadInput(RESEND_KEYLESS_TIMES, text, "two RFC 3339 times with a slash between, the earlier first");
     }
 
     private static boolean needsKey(Fields row) {

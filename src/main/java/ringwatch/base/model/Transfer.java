@@ -86,7 +86,7 @@ public record Transfer(
                 && payer.equals(first.payer)
                 && payee.equals(first.payee)
                 && amountMinor == first.amountMinor
-                && hasTimeOf(first)
+                && (hasTimeOf(first) || hasKeylessTimeOf(first))
                 && Objects.equals(payeeCountry(), first.payeeCountry())
                 && hasKeyOf(first);
     }
@@ -104,12 +104,17 @@ public record Transfer(
                 : first.timeMicros >= earliestFirstMicros() && first.timeMicros <= latestFirstMicros();
     }
 
-    /** No transfer that this one repeats has an earlier time. */
+    private boolean hasKeylessTimeOf(Transfer first) {
+        var times = resend == null ? null : resend.keylessTimes();
+        return times != null && first.key() == null && times.includes(first.timeMicros);
+    }
+
+    /** No transfer that this one repeats has an earlier time, but for {@link Resend#keylessTimes}. */
     public long earliestFirstMicros() {
         return stamped ? 0 : timeMicros + (resend == null ? 0 : Math.max(resend.fromMicros(), -MAX_TIME_MICROS));
     }
 
-    /** No transfer that this one repeats has a later time. */
+    /** No transfer that this one repeats has a later time, but for {@link Resend#keylessTimes}. */
     public long latestFirstMicros() {
         return stamped
                 ? MAX_TIME_MICROS

@@ -17,6 +17,8 @@ enum Part {
     /** An attribute of the amount. */
     CURRENCY,
     ACCEPTED("AccptncDtTm"),
+    /** Where version 13 has it. */
+    NESTED_ACCEPTED("AddtlDtTm/AccptncDtTm"),
     PAYER_IBAN("DbtrAcct/Id/IBAN"),
     PAYER_OTHER("DbtrAcct/Id/Othr/Id"),
     PAYER_BIC("DbtrAgt/FinInstnId/BICFI", "DbtrAgt/FinInstnId/BIC"),

@@ -54,6 +54,15 @@ final class Parts {
         return texts.get(part);
     }
 
+    Parts without(Part part) {
+        var rest = new Parts();
+        rest.texts.putAll(texts);
+        rest.faults.putAll(faults);
+        rest.texts.remove(part);
+        rest.faults.remove(part);
+        return rest;
+    }
+
     private void readBelow(Step parent, XmlEvents xml) throws XMLStreamException {
         for (int event = xml.next(); event != END_ELEMENT; event = xml.next()) {
             if (event != START_ELEMENT) {

@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.Accounts;
@@ -11,6 +12,7 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.input.CountryCodes;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
+import ringwatch.base.input.Times;
 
 /** One transaction of a pacs.008, under the names of a transfer's fields. Asking for one that it lacks throws {@link BadInput}. */
 public final class Transaction implements Fields {
@@ -55,8 +57,15 @@ public final class Transaction implements Fields {
         return new Transaction(header, parts, number, amongTwins);
     }
 
+    /** As the releases that saved no keys read it, if that gave it the message's time in place of its own. */
+    Optional<Transaction> asMisread() {
+        return hasOwnTime() && parts.get(Part.ACCEPTED) == null
+                ? Optional.of(new Transaction(header, parts.without(Part.NESTED_ACCEPTED), number))
+                : Optional.empty();
+    }
+
     /** What its place in the message adds to its time. */
-    private int offsetMicros() {
+    int offsetMicros() {
         return hasOwnTime() ? 0 : number - 1;
     }
 
@@ -72,11 +81,12 @@ public final class Transaction implements Fields {
             case "payee" -> account(name, PAYEE);
             case "amount" -> required(parts.get(Part.AMOUNT), name, "IntrBkSttlmAmt");
             case "currency" -> required(parts.get(Part.CURRENCY), name, "the attribute Ccy of IntrBkSttlmAmt");
-            case "time" -> asRfc3339(either(parts.get(Part.ACCEPTED), header.get(Part.CREATED)));
+            case "time" -> asRfc3339(either(ownTime(), header.get(Part.CREATED)));
             case EventParser.TIME_OFFSET -> offsetMicros() == 0 ? null : Integer.toString(offsetMicros());
             case EventParser.RESEND_TIME -> resendTime();
             case EventParser.RESEND_KEY -> resendKey();
             case EventParser.RESEND_MATCH -> place.needsKey() ? "key" : null;
+            case EventParser.RESEND_KEYLESS_TIMES -> keylessTimes();
             case "payee_country" -> payeeCountry();
             default -> null;
         };
@@ -117,8 +127,18 @@ public final class Transaction implements Fields {
         return mark.isEmpty() ? endToEnd : " " + mark + " " + endToEnd;
     }
 
+    private @Nullable String keylessTimes() {
+        var times = place.keylessTimes();
+        return times == null ? null : Times.format(times.firstMicros()) + "/" + Times.format(times.lastMicros());
+    }
+
     boolean hasOwnTime() {
-        return parts.get(Part.ACCEPTED) != null;
+        return ownTime() != null;
+    }
+
+    private @Nullable String ownTime() {
+        var accepted = parts.get(Part.ACCEPTED);
+        return accepted != null ? accepted : parts.get(Part.NESTED_ACCEPTED);
     }
 
     /** A number that is no IBAN means something only at its own bank. */

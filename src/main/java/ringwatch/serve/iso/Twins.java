@@ -2,11 +2,13 @@ package ringwatch.serve.iso;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Resend.Stretch;
 import ringwatch.base.model.Transfer;
 
 /**
@@ -32,9 +34,13 @@ final class Twins {
 
     private record UnderUetr(Likeness likeness, @Nullable String txId) {}
 
-    /** @param needsKey a saved transfer with no key could be an earlier payment's */
-    record Place(int earlierTwins, boolean needsKey) {
-        static final Place FIRST = new Place(0, false);
+    /**
+     * @param needsKey a saved transfer with no key could be an earlier payment's
+     * @param keylessTimes those that an earlier release may have saved it with in place of its own
+     */
+    record Place(
+            int earlierTwins, boolean needsKey, @Nullable Stretch keylessTimes) {
+        static final Place FIRST = new Place(0, false, null);
     }
 
     private final EventParser parser;
@@ -65,24 +71,52 @@ final class Twins {
         long ownMicros = transaction.hasOwnTime() ? it.timeMicros() : 0;
         var likeness = new Likeness(values, ownMicros, transaction.resendKey(), isValid);
         if (!transaction.hasUetr()) {
-            return transaction.at(nextPlace(likeness, it));
+            return transaction.at(nextPlace(likeness, transaction, it));
         }
         var copy = new UnderUetr(likeness, transaction.parts().get(Part.TRANSACTION_ID));
-        return transaction.at(originals.computeIfAbsent(copy, _ -> nextPlace(likeness, it)));
-    }
-
-    private Place nextPlace(Likeness likeness, Transfer it) {
-        return new Place(counts.merge(likeness, 1, Integer::sum) - 1, !claimTimes(likeness.values, it));
+        return transaction.at(originals.computeIfAbsent(copy, _ -> nextPlace(likeness, transaction, it)));
     }
 
     /** Takes the times that its first transfer may have, unless an earlier payment has one of them. */
-    private boolean claimTimes(Values values, Transfer it) {
-        var taken = claims.computeIfAbsent(values, _ -> new TreeMap<>());
-        var before = taken.floorEntry(it.latestFirstMicros());
-        if (before != null && before.getValue() >= it.earliestFirstMicros()) {
-            return false;
+    private Place nextPlace(Likeness likeness, Transaction transaction, Transfer it) {
+        int earlierTwins = counts.merge(likeness, 1, Integer::sum) - 1;
+        var taken = claims.computeIfAbsent(likeness.values, _ -> new TreeMap<>());
+        var own = new Stretch(it.earliestFirstMicros(), it.latestFirstMicros());
+        if (!isFree(own, taken)) {
+            return new Place(earlierTwins, true, null);
         }
-        taken.put(it.earliestFirstMicros(), it.latestFirstMicros());
-        return true;
+        var misread = transaction
+                .asMisread()
+                .flatMap(old -> misreadTimes(old, it.timeMicros()))
+                .filter(times -> isFree(times, taken))
+                .orElse(null);
+        if (misread != null) {
+            taken.put(misread.firstMicros(), misread.lastMicros());
+        }
+        // With a misread time, its own stretch is a single microsecond.
+        if (misread == null || !misread.includes(own.firstMicros())) {
+            taken.put(own.firstMicros(), own.lastMicros());
+        }
+        return new Place(earlierTwins, false, misread);
+    }
+
+    /**
+     * The times that it would match with no time of its own, less those of other messages that were made before it was accepted.
+     * Those held another payment.
+     */
+    private Optional<Stretch> misreadTimes(Transaction misread, long acceptedMicros) {
+        return parser.transferWithAnyNames(misread, "")
+                .filter(old -> !old.stamped())
+                .map(old -> {
+                    long createdMicros = old.timeMicros() - misread.offsetMicros();
+                    return new Stretch(
+                            Math.max(old.earliestFirstMicros(), Math.min(acceptedMicros, createdMicros)),
+                            Math.min(old.latestFirstMicros(), Transfer.MAX_TIME_MICROS));
+                });
+    }
+
+    private static boolean isFree(Stretch times, TreeMap<Long, Long> taken) {
+        var before = taken.floorEntry(times.lastMicros());
+        return before == null || before.getValue() < times.firstMicros();
     }
 }

@@ -30,7 +30,8 @@ final class TransferReader {
                             EventParser.TIME_OFFSET,
                             EventParser.RESEND_TIME,
                             EventParser.RESEND_KEY,
-                            EventParser.RESEND_MATCH))
+                            EventParser.RESEND_MATCH,
+                            EventParser.RESEND_KEYLESS_TIMES))
             .toList();
     private static final String UTF8_MARK = "\357\273\277";
     private static final List<String> UTF16_MARKS = List.of("\377\376", "\376\377");

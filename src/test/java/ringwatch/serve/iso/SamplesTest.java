@@ -93,14 +93,14 @@ class SamplesTest {
                 .toUpperCase(Locale.ROOT);
     }
 
-    private static Pacs002Writer.Report read(byte[] xml) {
+    static Pacs002Writer.Report read(byte[] xml) {
         var transactions = new ArrayList<Transaction>();
         var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
         int version = Pacs008Reader.read(new ByteArrayInputStream(xml), parser, transactions::add);
         return new Pacs002Writer.Report("R1", 0, version, transactions);
     }
 
-    private static void validate(Pacs002Writer.Report report, Status status) throws Exception {
+    static void validate(Pacs002Writer.Report report, Status status) throws Exception {
         var out = new ByteArrayOutputStream();
         Pacs002Writer.write(report, Collections.nCopies(report.transactions().size(), status), out);
         SchemaFactory.newDefaultInstance()

@@ -1,7 +1,6 @@
 package ringwatch.serve.iso;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static ringwatch.serve.iso.Messages.document;
 import static ringwatch.serve.iso.Messages.transaction;
 import static ringwatch.serve.iso.Pacs008ReaderTest.read;
 import static ringwatch.serve.iso.Pacs008ReaderTest.stored;
@@ -17,6 +16,7 @@ import ringwatch.base.model.Transfer;
 /** Messages whose payments have one amount and one pair of accounts, and any mix of ids and times. */
 class TwinsTest {
     private static final int SEEDS = 3000;
+    private static final String OWN_TIME = "<AccptncDtTm>[^<]*</AccptncDtTm>";
 
     /** An empty text is an element that is left out. */
     private record Payment(String uetr, String txId, String endToEnd, String ownTime) {
@@ -113,6 +113,32 @@ class TwinsTest {
                 .containsExactly(true, false, true, false);
     }
 
+    @Test
+    void noSavedTransferAnswersTwoPaymentsOfVersion13() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var random = new Random(seed);
+            var payments = somePayments(random);
+            var message = sentAs13(payments);
+            var readEarlier = read(document(payments).replaceAll(OWN_TIME, ""));
+            var candidates = Stream.of(message, readEarlier, sentAs13(somePayments(random)))
+                    .flatMap(List::stream)
+                    .flatMap(it -> Stream.of(stored(it), withNoKey(it)));
+
+            for (var saved : candidates.toList()) {
+                assertThat(answered(payments, message, saved))
+                        .as("seed %d: %s against %s", seed, payments, saved)
+                        .hasSizeLessThan(2);
+            }
+            var ids = message.stream().map(Transfer::id).toList();
+            for (var id : ids) {
+                int first = ids.indexOf(id);
+                assertThat(message.get(first).repeats(withNoKey(readEarlier.get(first))))
+                        .as("seed %d: number %d of %s", seed, first, payments)
+                        .isTrue();
+            }
+        }
+    }
+
     /** Exact copies under a UETR are one payment. */
     private static List<Object> answered(List<Payment> payments, List<Transfer> message, Transfer saved) {
         return IntStream.range(0, message.size())
@@ -129,7 +155,15 @@ class TwinsTest {
     }
 
     private static List<Transfer> sent(List<Payment> payments) {
-        return read(document("M", payments.stream().map(Payment::xml).toArray(String[]::new)));
+        return read(document(payments));
+    }
+
+    private static List<Transfer> sentAs13(List<Payment> payments) {
+        return read(document(payments).replaceAll(OWN_TIME, "<AddtlDtTm>$0</AddtlDtTm>"));
+    }
+
+    private static String document(List<Payment> payments) {
+        return Messages.document("M", payments.stream().map(Payment::xml).toArray(String[]::new));
     }
 
     private static Transfer alone(Payment payment) {

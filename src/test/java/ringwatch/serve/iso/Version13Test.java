@@ -1,0 +1,131 @@
+package ringwatch.serve.iso;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static ringwatch.serve.iso.Messages.document;
+import static ringwatch.serve.iso.Messages.transaction;
+import static ringwatch.serve.iso.Pacs008ReaderTest.read;
+import static ringwatch.serve.iso.Pacs008ReaderTest.stored;
+
+import java.time.ZoneOffset;
+import java.util.Currency;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.EventParser;
+import ringwatch.base.input.Times;
+import ringwatch.base.model.Transfer;
+
+/** Version 13 has a payment's own time in {@code AddtlDtTm}, where earlier releases did not read it. */
+class Version13Test {
+    private static final String OTHER = transaction("T0", "1");
+
+    @Test
+    void aPaymentHasItsOwnTimeAndIsAResendInALaterMessage() {
+        var saved = stored(last("10:00:00", OTHER, payment("T1", "09:00:00")));
+
+        assertThat(Times.format(saved.timeMicros())).startsWith("2027-01-05T09:00:00");
+        assertThat(last("12:00:00", payment("T1", "09:00:00")).repeats(saved)).isTrue();
+    }
+
+    @Test
+    void paymentsThatDifferOnlyInTheirOwnTimesAreTwo() {
+        for (var uetr : List.of("", "U")) {
+            var saved = stored(last("10:00:00", withUetr(uetr, payment("T1", "10:00:00"))));
+
+            assertThat(last("10:00:00", withUetr(uetr, payment("T1", "09:00:00")))
+                            .repeats(saved))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void aMessageThatAnEarlierReleaseSavedIsAResend() {
+        for (var accepted : List.of("09:00:00", "10:00:00", "11:00:00")) {
+            for (var it :
+                    List.of(payment("", accepted), payment("T1", accepted), withUetr("U", payment("T1", accepted)))) {
+                var again = last("10:00:00", OTHER, it);
+
+                assertThat(again.repeats(savedEarlier("10:00:00.000001", again)))
+                        .as(it)
+                        .isTrue();
+                // Release 0.1.0 added nothing for the place.
+                assertThat(again.repeats(savedEarlier("10:00:00", again)))
+                        .as(it)
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void whatAnEarlierReleaseSavedNeedsAUetrToBeAResendInALaterMessage() {
+        var plain = last("12:00:00", payment("T1", "09:00:00"));
+        var unique = last("12:00:00", withUetr("U", payment("T1", "09:00:00")));
+
+        assertThat(plain.repeats(savedEarlier("10:00:00", plain))).isFalse();
+        assertThat(unique.repeats(savedEarlier("10:00:00", unique))).isTrue();
+    }
+
+    @Test
+    void aPaymentThatWasAcceptedAfterTheSavedMessageWasMadeIsAnother() {
+        var second = last("12:00:00", withUetr("U", payment("T1", "10:00:00.000001")));
+
+        assertThat(second.repeats(savedEarlier("10:00:00", second))).isFalse();
+    }
+
+    @Test
+    void whatAnEarlierReleaseSavedIsOnlyTheFirstOfEqualPayments() {
+        var both = sent("10:00:00", payment("T1", "09:00:00"), payment("T1", "09:30:00"));
+
+        assertThat(both).map(it -> it.repeats(savedEarlier("10:00:00", it))).containsExactly(true, false);
+        assertThat(both).map(it -> it.repeats(savedEarlier("09:30:00", it))).containsExactly(false, true);
+    }
+
+    @Test
+    void theMessagesTimeIsNotNeeded() {
+        var it = payment("T1", "09:00:00");
+
+        assertThat(stored(last("noon", it))).isEqualTo(stored(last("10:00:00", it)));
+    }
+
+    @Test
+    void keylessTimesAreTwoTimesInOrder() {
+        var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
+        var early = "2027-01-05T09:00:00Z";
+        for (var text : List.of(early, "/", early + "/", "/" + early, "2027-01-05T09:00:01Z/" + early)) {
+            var row = Map.of("id", "T", "payer", "A", "payee", "B", "amount", "1", "resend_keyless_times", text);
+
+            assertThatThrownBy(() -> parser.transfer(row::get))
+                    .isInstanceOf(BadInput.class)
+                    .hasMessageStartingWith("resend_keyless_times");
+        }
+    }
+
+    private static String payment(String txId, String accepted) {
+        return transaction(txId, "900")
+                .replace(
+                        "<DbtrAcct>",
+                        "<AddtlDtTm><AccptncDtTm>2027-01-05T" + accepted + "Z</AccptncDtTm></AddtlDtTm><DbtrAcct>");
+    }
+
+    private static String withUetr(String uetr, String payment) {
+        return payment.replace("</PmtId>", "<UETR>" + uetr + "</UETR></PmtId>");
+    }
+
+    private static List<Transfer> sent(String created, String... payments) {
+        return read(document("M", payments)
+                .replace("001.08", "001.13")
+                .replace("10:00:00Z</CreDtTm>", created + "Z</CreDtTm>"));
+    }
+
+    private static Transfer last(String created, String... payments) {
+        return sent(created, payments).getLast();
+    }
+
+    /** With no key, and at this time. */
+    private static Transfer savedEarlier(String time, Transfer it) {
+        long micros = last(time, OTHER).timeMicros();
+        return new Transfer(it.id(), it.payer(), it.payee(), it.amountMinor(), micros, false, it.payeeCountry());
+    }
+}
