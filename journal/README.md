@@ -285,4 +285,5 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Two statuses promised more than was true](bug-two-statuses-promised-too-much.md)
 - [Unicode forms, `(0)` in a phone, and padded customers](bug-unicode-forms-trunk-zeros-and-padded-customers.md)
 - [`up` waited for a node that had left](bug-up-waited-for-a-node-that-had-left.md)
+- [In version 13 of pacs.008, a payment's own time was not read](bug-version-13-had-its-time-elsewhere.md)
 - [A copy could remember for good that a shard had no confirmation of fraud](bug-what-was-read-under-a-drop-was-remembered.md)
