@@ -8,8 +8,11 @@ import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.exc.WstxLazyException;
 import com.ctc.wstx.stax.WstxInputFactory;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import org.codehaus.stax2.XMLInputFactory2;
@@ -31,9 +34,9 @@ public final class Pacs008Reader {
     private int version;
     private int transactions;
 
-    private Pacs008Reader(XmlEvents xml, EventParser parser, Consumer<Transaction> each) {
+    private Pacs008Reader(XmlEvents xml, Twins twins, Consumer<Transaction> each) {
         this.xml = xml;
-        this.twins = new Twins(parser);
+        this.twins = twins;
         this.each = each;
     }
 
@@ -46,8 +49,37 @@ public final class Pacs008Reader {
      * @throws BadInput if the document is not well formed, or does not hold exactly one message with a transaction
      */
     public static int read(InputStream document, EventParser parser, Consumer<Transaction> each) {
+        return read(document, parser, _ -> true, each);
+    }
+
+    /**
+     * A first reading for a document of any size, which takes a few bytes for each transaction.
+     *
+     * @return what the second reading has to remember
+     * @throws BadInput as a reading does
+     */
+    public static IntPredicate survey(InputStream document, EventParser parser) {
+        var seen = IntStream.builder();
+        IntPredicate note = hash -> {
+            seen.accept(hash);
+            return false;
+        };
+        read(document, parser, note, _ -> {});
+        int[] all = seen.build().toArray();
+        Arrays.sort(all);
+        int[] recurring = IntStream.range(1, all.length)
+                .filter(i -> all[i] == all[i - 1])
+                .map(i -> all[i])
+                .toArray();
+        return hash -> Arrays.binarySearch(recurring, hash) >= 0;
+    }
+
+    /** Gives the same transactions as the plain reading, if {@code mayRecur} is this document's {@link #survey}. */
+    public static int read(
+            InputStream document, EventParser parser, IntPredicate mayRecur, Consumer<Transaction> each) {
         try {
-            return new Pacs008Reader(new XmlEvents(FACTORY.createXMLStreamReader(document)), parser, each)
+            return new Pacs008Reader(
+                            new XmlEvents(FACTORY.createXMLStreamReader(document)), new Twins(parser, mayRecur), each)
                     .readEnvelope();
         } catch (XMLStreamException | WstxLazyException e) {
             throw new BadInput("XML: " + String.valueOf(e.getMessage()).replace('\n', ' '));

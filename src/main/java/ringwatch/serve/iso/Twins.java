@@ -2,8 +2,10 @@ package ringwatch.serve.iso;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
@@ -44,14 +46,17 @@ final class Twins {
     }
 
     private final EventParser parser;
+    private final IntPredicate mayRecur;
     private final Map<Likeness, Integer> counts = new HashMap<>();
     private final Map<UnderUetr, Place> originals = new HashMap<>();
 
     /** Stretches of time that do not overlap, each from its first microsecond to its last. */
-    private final Map<Values, TreeMap<Long, Long>> claims = new HashMap<>();
+    private final Map<Values, NavigableMap<Long, Long>> claims = new HashMap<>();
 
-    Twins(EventParser parser) {
+    /** @param mayRecur is asked once for each payment, with a hash of its values. One that it denies is not remembered */
+    Twins(EventParser parser, IntPredicate mayRecur) {
         this.parser = parser;
+        this.mayRecur = mayRecur;
     }
 
     /** Takes the message's transactions in order. */
@@ -70,6 +75,9 @@ final class Twins {
         var values = new Values(it.id(), it.payer(), it.payee(), it.amountMinor(), it.payeeCountry());
         long ownMicros = transaction.hasOwnTime() ? it.timeMicros() : 0;
         var likeness = new Likeness(values, ownMicros, transaction.resendKey(), isValid);
+        if (!mayRecur.test(values.hashCode())) {
+            return transaction.at(claim(0, new TreeMap<>(), transaction, it));
+        }
         if (!transaction.hasUetr()) {
             return transaction.at(nextPlace(likeness, transaction, it));
         }
@@ -77,10 +85,13 @@ final class Twins {
         return transaction.at(originals.computeIfAbsent(copy, _ -> nextPlace(likeness, transaction, it)));
     }
 
-    /** Takes the times that its first transfer may have, unless an earlier payment has one of them. */
     private Place nextPlace(Likeness likeness, Transaction transaction, Transfer it) {
         int earlierTwins = counts.merge(likeness, 1, Integer::sum) - 1;
-        var taken = claims.computeIfAbsent(likeness.values, _ -> new TreeMap<>());
+        return claim(earlierTwins, claims.computeIfAbsent(likeness.values, _ -> new TreeMap<>()), transaction, it);
+    }
+
+    /** Takes the times that its first transfer may have, unless an earlier payment has one of them. */
+    private Place claim(int earlierTwins, NavigableMap<Long, Long> taken, Transaction transaction, Transfer it) {
         var own = new Stretch(it.earliestFirstMicros(), it.latestFirstMicros());
         if (!isFree(own, taken)) {
             return new Place(earlierTwins, true, null);
@@ -115,7 +126,7 @@ final class Twins {
                 });
     }
 
-    private static boolean isFree(Stretch times, TreeMap<Long, Long> taken) {
+    private static boolean isFree(Stretch times, NavigableMap<Long, Long> taken) {
         var before = taken.floorEntry(times.lastMicros());
         return before == null || before.getValue() < times.firstMicros();
     }

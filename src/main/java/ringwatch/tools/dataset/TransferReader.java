@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -160,8 +161,9 @@ final class TransferReader {
 
     /** A message is read to its end first, because one that is not well formed is refused whole. */
     private void readMessage() throws IOException {
+        IntPredicate mayRecur;
         try (var in = file.open()) {
-            Pacs008Reader.read(in, parser, _ -> {});
+            mayRecur = Pacs008Reader.survey(in, parser);
         } catch (BadInput e) {
             throw new BadInput(file.path() + ": " + e.getMessage());
         }
@@ -170,6 +172,7 @@ final class TransferReader {
             Pacs008Reader.read(
                     in,
                     parser,
+                    mayRecur,
                     fields -> each.accept(
                             entry(file.path() + ": transaction " + numbers.incrementAndGet() + ": ", fields)));
         }

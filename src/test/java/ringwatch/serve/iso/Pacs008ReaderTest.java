@@ -27,7 +27,7 @@ import ringwatch.base.wire.Codec;
 import ringwatch.store.Transfers;
 
 class Pacs008ReaderTest {
-    private static final EventParser PARSER = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
+    static final EventParser PARSER = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
     private static final String MESSAGE = document("M", transaction("T1", "12.50"));
 
     static List<Transfer> read(String xml) {

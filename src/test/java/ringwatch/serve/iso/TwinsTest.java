@@ -1,11 +1,16 @@
 package ringwatch.serve.iso;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.iso.Messages.transaction;
+import static ringwatch.serve.iso.Pacs008ReaderTest.PARSER;
 import static ringwatch.serve.iso.Pacs008ReaderTest.read;
 import static ringwatch.serve.iso.Pacs008ReaderTest.stored;
 import static ringwatch.serve.iso.Pacs008ReaderTest.withNoKey;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -139,6 +144,41 @@ class TwinsTest {
         }
     }
 
+    @Test
+    void aSurveyChangesNoPayment() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var payments = somePayments(new Random(seed));
+            var xml = seed % 2 == 0 ? document(payments) : as13(document(payments));
+            var surveyed = new ArrayList<Transfer>();
+            Pacs008Reader.read(
+                    stream(xml),
+                    PARSER,
+                    Pacs008Reader.survey(stream(xml), PARSER),
+                    it -> surveyed.add(PARSER.transfer(it)));
+
+            assertThat(surveyed).as("seed %d", seed).isEqualTo(read(xml));
+        }
+    }
+
+    @Test
+    void afterASurveyOnlyEqualPaymentsAreRemembered() {
+        var xml = Messages.document(
+                "M", transaction("A", "1"), transaction("B", "1"), transaction("A", "2"), transaction("A", "1"));
+        var mayRecur = Pacs008Reader.survey(stream(xml), PARSER);
+        var hashes = new ArrayList<Integer>();
+        Pacs008Reader.read(stream(xml), PARSER, hashes::add, _ -> {});
+
+        assertThat(hashes).map(mayRecur::test).containsExactly(true, false, false, true);
+    }
+
+    private static InputStream stream(String xml) {
+        return new ByteArrayInputStream(xml.getBytes(UTF_8));
+    }
+
+    private static String as13(String xml) {
+        return xml.replaceAll(OWN_TIME, "<AddtlDtTm>$0</AddtlDtTm>");
+    }
+
     /** Exact copies under a UETR are one payment. */
     private static List<Object> answered(List<Payment> payments, List<Transfer> message, Transfer saved) {
         return IntStream.range(0, message.size())
@@ -159,7 +199,7 @@ class TwinsTest {
     }
 
     private static List<Transfer> sentAs13(List<Payment> payments) {
-        return read(document(payments).replaceAll(OWN_TIME, "<AddtlDtTm>$0</AddtlDtTm>"));
+        return read(as13(document(payments)));
     }
 
     private static String document(List<Payment> payments) {
