@@ -269,6 +269,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Accounts above their header were skipped as a title](bug-sorted-accounts-taken-for-a-title.md)
 - [A node deleted sound files on a suspicion](bug-sound-files-were-deleted.md)
 - [`submit` printed 429, "Not saved", for saved transfers](bug-submit-called-saved-transfers-refused.md)
+- [`submit` ran out of heap on a pacs.008 of a million payments](bug-submit-held-a-whole-message.md)
 - [`submit` ignored its options for NDJSON and XML](bug-submit-ignored-its-options.md)
 - [The answer to `take` vouched for a release that its author had not seen](bug-taking-a-case-vouches-for-a-release.md)
 - [Over a slow link the Java client took healthy nodes for frozen](bug-the-client-floods-a-slow-link.md)
