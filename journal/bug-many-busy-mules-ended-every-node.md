@@ -21,7 +21,13 @@ In the tester's case no node ended, and all 560 transfers between strangers were
 
 **Cost.** Each check looks at every flagged hub's sketch, and lists its payee's links while there is one.
 At 384 MiB, on a busy machine, 10,000 mules of 200 payers each were flagged at once. Checks timed out for 25 s while they were read, and then kept up with 20 a second. We tried no higher rate.
-With 120 mules flagged first and 3 million transfers imported after, no node ended and no answer was wrong. But 7 of 350 transfers were refused soon after, with heaps at 300 to 350 MiB, garbage included, and none after a restart.
-With 5 million, that import had not ended when we stopped the run after 280 s, under a load of 150. We traced neither.
 
-**Left.** Sketches, a few hundred bytes for each mule, and the accounts that share a customer or an identifier with a mule still enter whatever the size.
+## Still open
+
+With 120 mules flagged first and 3 million transfers imported after, no node of 384 MiB ended and no answer was wrong. But heaps stayed at 270 to 330 MiB after collections, and 7 and 12 of 350 transfers were refused in two runs. A restart ended that.
+With 5 million, the import had not ended when we stopped the run after 280 s, on a busy machine.
+
+The likely cause is that a replaced filter goes on following the hubs' new payers until no check has used it for 2,000 notices. `FilterRoomTest.aFilterThatWasReplacedStopsGrowingAtOnce` shows that, and is expected to fail.
+`Filters.renew` could drop an outgrown filter as soon as the newest is complete. There was no time to try that on real nodes.
+
+Sketches, a few hundred bytes for each mule, and the accounts that share a customer or an identifier with a mule also enter whatever the size.

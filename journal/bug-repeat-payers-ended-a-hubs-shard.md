@@ -11,7 +11,7 @@ The tester also read two more of the kind. The scan of a hub that has no room he
 **Fix.** The tree is an AVL tree, which has one small array, and `EdgesByKey` counts keys, trees and later edges each for what they take. A scan holds at most twice the leads that it was asked for, and about 16,384 verdicts.
 
 **Tests.** `KeptEdgesTest.selectedEdgesCountForWhatTheyTake` holds the count against the objects' sizes, and `aScanDoesNotRememberEveryKeyOfAHub` bounds the verdicts. The bound on a scan's leads has no test of its own; `MuleOracleTest` holds the answers.
-In the tester's case at 512 MiB, no node ended and nothing was refused. The 5 s after the flag timed out, on a busy machine, and 6 of the next 1,250 payments.
+In the tester's case at 512 MiB, no node ended and nothing was refused. The 5 s after the flag timed out, on a busy machine, and 6 of the next 1,250 payments. At 800 MiB too, no node ended and nothing was refused.
 A hub of two million payers is still kept at 800 MiB: after its first reading, none of 800 payments timed out.
 
 **Cost.** A key with two edges counts 244 bytes, so such a hub gives way a little sooner.

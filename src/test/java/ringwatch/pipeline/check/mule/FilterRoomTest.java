@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
 import ringwatch.pipeline.check.Turns;
@@ -45,6 +46,19 @@ class FilterRoomTest extends MuleStory {
 
         assertThat(check.filterBytes()).isLessThan(SHARED_BYTES);
         assertExact(mules, each);
+    }
+
+    @Test
+    @KnownBug("A replaced filter follows a flagged hub's new payers until it has been idle for long")
+    void aFilterThatWasReplacedStopsGrowingAtOnce() {
+        var patient = new Thresholds(100, 10_000, 2_000, 100, 64, 64, 0, 10, FULL_BYTES, 2_000, 10, SHARED_BYTES);
+        graph.stop(check);
+        check = graph.start(new MuleCheck(
+                graph.keys(), graph.edges(), graph.facts(), holdings, patient, Optional.empty(), Turns.UNCOUNTED));
+        flagMules(1);
+        payMules(1, 20_000);
+
+        assertThat(check.filterBytes()).isLessThan(SHARED_BYTES);
     }
 
     @Test
