@@ -199,6 +199,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The console paid from stale pages, and paid a case that was not on screen](bug-console-paid-from-stale-pages.md)
 - [The console said untrue things](bug-console-said-untrue-things.md)
 - [Disks that filled one after another ended three nodes](bug-dead-full-disks-did-not-count.md)
+- [`down` depends on the folder's lock, and does not hold it (open)](bug-down-and-the-folders-lock.md)
 - [Correcting a short `records` left `edges` short](bug-edges-stayed-short.md)
 - [A cursor from an empty feed never got 410](bug-empty-feed-cursor-missed-the-retention.md)
 - [The install recipe put every key on every host](bug-every-host-got-every-key.md)
@@ -209,6 +210,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [An exporter kept to nodes that had left](bug-exporter-kept-to-nodes-that-had-left.md)
 - [Former members started a second log](bug-former-members-started-a-second-log.md)
 - [Four leads in casework and the client](bug-four-leads-in-casework-and-the-client.md)
+- [On two cores, hard searches made another bank's alert late (open)](bug-hard-searches-on-two-cores.md)
 - [A node whose disk hung stayed ready, and pinned the log](bug-hung-disk-pinned-the-log.md)
 - [A member whose log volume hung stayed ready, and kept its seat](bug-hung-log-volume-kept-its-seat.md)
 - [`import` misjudged how earlier releases had learnt a file's spellings](bug-import-and-how-earlier-releases-learnt.md)
@@ -284,6 +286,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Two changes of the retention at once undid each other](bug-two-changes-of-retention-undid-each-other.md)
 - [Two commands created one cluster, and it refused its own admin token](bug-two-commands-created-one-cluster.md)
 - [Two statuses promised more than was true](bug-two-statuses-promised-too-much.md)
+- [Two wrong clocks can still decide the stamps (open)](bug-two-wrong-clocks-can-still-win.md)
 - [Unicode forms, `(0)` in a phone, and padded customers](bug-unicode-forms-trunk-zeros-and-padded-customers.md)
 - [`up` waited for a node that had left](bug-up-waited-for-a-node-that-had-left.md)
 - [In version 13 of pacs.008, a payment's own time was not read](bug-version-13-had-its-time-elsewhere.md)

@@ -11,4 +11,4 @@ A restore takes it only once the backup is verified, since a damaged backup must
 
 **Test.** `FolderLockIT`, which holds the lock as the first command would.
 
-**Cost.** `down` can wait for as long as an `up` takes to launch its nodes, 15 s at the most. The second `up` fails, and must be run again to wait for the nodes.
+**Cost.** `down` can wait for as long as an `up` takes to launch its nodes, 15 s at the most unless it is suspended. That brought [bugs of its own](bug-down-and-the-folders-lock.md). The second `up` fails, and must be run again to wait for the nodes.
