@@ -82,6 +82,12 @@ final class JsonRow implements Fields {
     }
 
     @Nullable
+    String decimal(String name) {
+        var value = values.get(name);
+        return value != null && value.token().isNumeric() ? withoutExponent(value.text()) : get(name);
+    }
+
+    @Nullable
     Boolean bool(String name) {
         var value = values.get(name);
         var text = value != null && value.token().isBoolean() ? value.text() : get(name);

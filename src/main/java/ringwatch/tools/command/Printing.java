@@ -10,6 +10,10 @@ public abstract class Printing {
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
+    protected final CommandSpec spec() {
+        return spec;
+    }
+
     protected final PrintWriter out() {
         return spec.commandLine().getOut();
     }
