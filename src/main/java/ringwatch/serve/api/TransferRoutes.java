@@ -25,9 +25,9 @@ import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.serve.Service;
+import ringwatch.serve.iso.Item;
 import ringwatch.serve.iso.Pacs002Writer;
 import ringwatch.serve.iso.Pacs008Reader;
-import ringwatch.serve.iso.Transaction;
 
 /** The main job: a bank submits transfers and is told their decisions. It never sees an id outside its own space. */
 final class TransferRoutes {
@@ -147,10 +147,10 @@ final class TransferRoutes {
 
     /** Adds the message's transactions to the batch, and returns the way to answer them with a pacs.002. */
     private Function<List<Outcome>, Reply> readXml(byte[] message, RequestRows<Transfer> batch) {
-        var transactions = new ArrayList<Transaction>();
-        int version = Pacs008Reader.read(new ByteArrayInputStream(message), parser, transaction -> {
-            transactions.add(transaction);
-            batch.add(transaction);
+        var items = new ArrayList<Item>();
+        int version = Pacs008Reader.read(new ByteArrayInputStream(message), parser, item -> {
+            items.add(item);
+            batch.add(item);
         });
         return outcomes -> {
             var id = UUID.randomUUID().toString().replace("-", "");
@@ -158,7 +158,7 @@ final class TransferRoutes {
             var statuses =
                     batch.results(outcomes.stream().map(OutcomeViews::status).toList(), OutcomeViews::status);
             var out = new ByteArrayOutputStream();
-            Pacs002Writer.write(new Pacs002Writer.Report(id, nowMicros, version, transactions), statuses, out);
+            Pacs002Writer.write(new Pacs002Writer.Report(id, nowMicros, version, items), statuses, out);
             return Reply.ok(Reply.XML, out.toByteArray());
         };
     }

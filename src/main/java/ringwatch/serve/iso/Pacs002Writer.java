@@ -25,14 +25,19 @@ public final class Pacs002Writer {
      *
      * @param version that of the pacs.008
      */
-    public record Report(String id, long createdMicros, int version, List<Transaction> transactions) {
+    public record Report(String id, long createdMicros, int version, List<Item> items) {
         /** The report that schemes pair with the message: SEPA's old one, that of CBPR+ and the Fed, or a newer. */
         String ownVersion() {
-            return version <= 2 ? "03" : version < 10 ? "10" : "12";
+            // SEPA's can answer only one message.
+            return version <= 2 && isOfOneMessage() ? "03" : version < 10 ? "10" : "12";
         }
 
         boolean hasUetr() {
             return version > 2;
+        }
+
+        boolean isOfOneMessage() {
+            return items.stream().map(Item::message).allMatch(items.getFirst().message()::equals);
         }
     }
 
@@ -58,43 +63,54 @@ public final class Pacs002Writer {
         xml.writeStartElement("Document");
         xml.writeDefaultNamespace("urn:iso:std:iso:20022:tech:xsd:pacs.002.001." + report.ownVersion());
         xml.writeStartElement("FIToFIPmtStsRpt");
-        headers();
+        xml.writeStartElement("GrpHdr");
+        element("MsgId", report.id());
+        element("CreDtTm", Times.format(report.createdMicros()));
+        xml.writeEndElement();
+        boolean isOfOneMessage = report.isOfOneMessage();
+        if (isOfOneMessage) {
+            original("OrgnlGrpInfAndSts", report.items().getFirst().message());
+        }
         for (int i = 0; i < statuses.size(); i++) {
-            transaction(report.transactions().get(i).parts(), statuses.get(i));
+            var item = report.items().get(i);
+            xml.writeStartElement("TxInfAndSts");
+            if (!isOfOneMessage) {
+                original("OrgnlGrpInf", item.message());
+            }
+            if (item instanceof Transaction transaction) {
+                references(transaction.parts());
+            }
+            status(statuses.get(i));
+            xml.writeEndElement();
         }
         xml.writeEndDocument();
         xml.close();
     }
 
-    private void headers() throws XMLStreamException {
-        xml.writeStartElement("GrpHdr");
-        element("MsgId", report.id());
-        element("CreDtTm", Times.format(report.createdMicros()));
-        xml.writeEndElement();
-
-        var original = reference(report.transactions().getFirst().header(), Part.MESSAGE_ID);
-        xml.writeStartElement("OrgnlGrpInfAndSts");
-        element("OrgnlMsgId", Objects.requireNonNullElse(original, "NOTPROVIDED"));
-        element("OrgnlMsgNmId", (report.version() < 10 ? "pacs.008.001.0" : "pacs.008.001.") + report.version());
+    private void original(String name, Message message) throws XMLStreamException {
+        xml.writeStartElement(name);
+        element("OrgnlMsgId", Objects.requireNonNullElse(reference(message.id()), "NOTPROVIDED"));
+        element("OrgnlMsgNmId", Objects.requireNonNullElse(reference(message.type()), "NOTPROVIDED"));
         xml.writeEndElement();
     }
 
-    private void transaction(Parts parts, Status status) throws XMLStreamException {
-        xml.writeStartElement("TxInfAndSts");
-        element("OrgnlInstrId", reference(parts, Part.INSTRUCTION_ID));
-        element("OrgnlEndToEndId", reference(parts, Part.END_TO_END_ID));
-        element("OrgnlTxId", reference(parts, Part.TRANSACTION_ID));
+    private void references(Parts parts) throws XMLStreamException {
+        element("OrgnlInstrId", reference(parts.first(Part.INSTRUCTION_ID)));
+        element("OrgnlEndToEndId", reference(parts.first(Part.END_TO_END_ID)));
+        element("OrgnlTxId", reference(parts.first(Part.TRANSACTION_ID)));
         var uetr = parts.first(Part.UETR);
         if (report.hasUetr() && uetr != null && UETR.matcher(uetr).matches()) {
             element("OrgnlUETR", uetr);
         }
+    }
+
+    private void status(Status status) throws XMLStreamException {
         element("TxSts", status.code().name());
         xml.writeStartElement("StsRsnInf");
         xml.writeStartElement("Rsn");
         element("Prtry", status.reason());
         xml.writeEndElement();
         details(status.details());
-        xml.writeEndElement();
         xml.writeEndElement();
     }
 
@@ -116,8 +132,7 @@ public final class Pacs002Writer {
         }
     }
 
-    private static @Nullable String reference(Parts parts, Part part) {
-        var text = parts.first(part);
+    private static @Nullable String reference(@Nullable String text) {
         boolean fits = text != null
                 && text.length() <= MAX_REFERENCE_CHARS
                 && BadInput.shown(text).equals(text);

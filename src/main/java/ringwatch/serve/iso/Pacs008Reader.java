@@ -1,16 +1,19 @@
 package ringwatch.serve.iso;
 
 import static javax.xml.stream.XMLStreamConstants.DTD;
-import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
 import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.exc.WstxLazyException;
 import com.ctc.wstx.stax.WstxInputFactory;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.xml.stream.XMLInputFactory;
@@ -19,36 +22,65 @@ import org.codehaus.stax2.XMLInputFactory2;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 
-/** Reads one pacs.008 of any version, in any envelope and under any prefix, without holding more than a transaction and its {@link Twins}. */
+/**
+ * Reads each pacs.008 of a document, of any version, in any envelope and under any prefix, without holding more than a
+ * transaction and its {@link Twins}.
+ */
 public final class Pacs008Reader {
     private static final String MESSAGE = "FIToFICstmrCdtTrf";
+    static final String A_MESSAGE = "a pacs.008: " + MESSAGE + " with one transaction or more";
+
+    private static final Pattern TYPE = Pattern.compile("(?!head|nvlp)[a-z]{4}\\.\\d{3}\\.\\d{3}\\.\\d\\d");
     private static final Pattern VERSION = Pattern.compile("pacs\\.008\\.001\\.(\\d\\d)");
-    private static final int USUAL_VERSION = 8;
+
+    /** The messages that clearing files usually hold. They are known by name, whatever they contain. */
+    private static final Set<String> OTHER_MESSAGES = Set.of(
+            "PmtRtr",
+            "FICdtTrf",
+            "FinInstnCdtTrf",
+            "FIDrctDbt",
+            "FIToFICstmrDrctDbt",
+            "FIToFIPmtRvsl",
+            "FIToFIPmtStsRpt",
+            "FIToFIPmtStsReq",
+            "FIToFIPmtCxlReq",
+            "RsltnOfInvstgtn",
+            "CstmrCdtTrfInitn");
+
+    /** Any other element with such a child is a message, unless it is the envelope of one. */
+    private static final Set<String> HEADERS = Set.of("GrpHdr", "Assgnmt");
+
+    private static final Set<String> TRANSACTIONS =
+            Set.of("CdtTrfTxInf", "DrctDbtTxInf", "TxInf", "TxInfAndSts", "PmtInf", "Undrlyg");
+
+    private static final String USUAL_VERSION = "08";
     private static final int MAX_DEPTH = 64;
+    private static final int MAX_UNREAD = 10_000;
     private static final XMLInputFactory FACTORY = factory();
 
     private final XmlEvents xml;
-    private final Twins twins;
-    private final Consumer<Transaction> each;
+    private final Supplier<Twins> newTwins;
+    private final Consumer<Item> each;
+    private final List<UnreadMessage> unread = new ArrayList<>();
 
     private int version;
-    private int transactions;
+    private long transactions;
 
-    private Pacs008Reader(XmlEvents xml, Twins twins, Consumer<Transaction> each) {
+    private Pacs008Reader(XmlEvents xml, Supplier<Twins> newTwins, Consumer<Item> each) {
         this.xml = xml;
-        this.twins = twins;
+        this.newTwins = newTwins;
         this.each = each;
     }
 
     /**
-     * Hands over the transactions in order. A later part of the document may still turn out bad, so act on them only
-     * after this returns.
+     * Hands over the transactions in order, and then the messages that are not read. A later part of the document may still
+     * turn out bad, so act on them only after this returns.
      *
      * @param parser says which transactions are equal, however they are spelled
-     * @return the version that the message's namespace names, such as 8 for pacs.008.001.08, which is also the default
-     * @throws BadInput if the document is not well formed, or does not hold exactly one message with a transaction
+     * @return the highest version that a message's namespace names, such as 8 for pacs.008.001.08, which is also the default
+     * @throws BadInput if the document is not well formed, or holds no pacs.008 with a transaction
      */
-    public static int read(InputStream document, EventParser parser, Consumer<Transaction> each) {
+    public static int read(InputStream document, EventParser parser, Consumer<Item> each) {
         return read(document, parser, _ -> true, each);
     }
 
@@ -75,57 +107,108 @@ public final class Pacs008Reader {
     }
 
     /** Gives the same transactions as the plain reading, if {@code mayRecur} is this document's {@link #survey}. */
-    public static int read(
-            InputStream document, EventParser parser, IntPredicate mayRecur, Consumer<Transaction> each) {
+    public static int read(InputStream document, EventParser parser, IntPredicate mayRecur, Consumer<Item> each) {
         try {
             return new Pacs008Reader(
-                            new XmlEvents(FACTORY.createXMLStreamReader(document)), new Twins(parser, mayRecur), each)
-                    .readEnvelope();
+                            new XmlEvents(FACTORY.createXMLStreamReader(document)),
+                            () -> new Twins(parser, mayRecur),
+                            each)
+                    .readDocument();
         } catch (XMLStreamException | WstxLazyException e) {
             throw new BadInput("XML: " + String.valueOf(e.getMessage()).replace('\n', ' '));
         }
     }
 
-    private int readEnvelope() throws XMLStreamException {
+    private int readDocument() throws XMLStreamException {
         while (xml.hasNext()) {
             int event = xml.next();
             if (event == DTD) {
                 throw new BadInput("XML: got a DOCTYPE, expected none");
-            } else if (event == START_ELEMENT && xml.getLocalName().equals(MESSAGE)) {
-                readMessage();
+            } else if (event == START_ELEMENT) {
+                readElement("");
             }
         }
         if (transactions == 0) {
-            throw BadInput.missing("CdtTrfTxInf", "a pacs.008: " + MESSAGE + " with one transaction or more");
+            throw unread.isEmpty()
+                    ? BadInput.missing("CdtTrfTxInf", A_MESSAGE)
+                    : unread.getFirst().refusal();
         }
+        unread.forEach(each);
         return version;
     }
 
-    private void readMessage() throws XMLStreamException {
-        if (transactions > 0) {
-            throw new BadInput(MESSAGE + ": came twice, expected one message at a time");
+    /** From a start tag to its end tag. A pacs.008 that another message quotes is no payment. */
+    private void readElement(String parent) throws XMLStreamException {
+        var name = xml.getLocalName();
+        int line = xml.getLocation().getLineNumber();
+        if (name.equals(MESSAGE)) {
+            readMessage(line);
+            return;
         }
-        var named = VERSION.matcher(String.valueOf(xml.getNamespaceURI()));
-        version = named.find() ? Integer.parseInt(named.group(1)) : USUAL_VERSION;
-        var header = new Parts();
-        for (int event = xml.next(); event != END_ELEMENT; event = xml.next()) {
-            if (event != START_ELEMENT) {
-                continue;
+        var type = TYPE.matcher(namespace());
+        boolean isTyped = parent.equals("Document") && !name.equals("AppHdr") && type.find();
+        boolean isOther =
+                OTHER_MESSAGES.contains(name) || (isTyped && !type.group().startsWith("pacs.008"));
+        boolean hasTransactions = false;
+        long before = transactions + unread.size();
+        Parts header = null;
+        while (xml.nextChild()) {
+            var child = xml.getLocalName();
+            if (HEADERS.contains(child)) {
+                header = Parts.read(xml);
+            } else if (isOther || TRANSACTIONS.contains(child)) {
+                hasTransactions = true;
+                xml.skipElement();
+            } else {
+                readElement(name);
             }
-            switch (xml.getLocalName()) {
-                case "GrpHdr" -> header = readHeader();
-                case "CdtTrfTxInf" ->
-                    each.accept(twins.toldApart(new Transaction(header, Parts.read(xml), ++transactions)));
-                default -> xml.skipElement();
-            }
+        }
+        if (isOther || hasTransactions || (header != null && transactions + unread.size() == before)) {
+            var id = header == null ? null : header.first(Part.MESSAGE_ID);
+            noteUnread(new UnreadMessage(new Message(isTyped ? type.group() : name, id), name, line));
         }
     }
 
-    private Parts readHeader() throws XMLStreamException {
-        if (transactions > 0) {
-            throw new BadInput("GrpHdr: came after a transaction, expected it first");
+    private void readMessage(int line) throws XMLStreamException {
+        var named = VERSION.matcher(namespace());
+        var ownVersion = named.find() ? named.group(1) : USUAL_VERSION;
+        version = Math.max(version, Integer.parseInt(ownVersion));
+        var message = new Message("pacs.008.001." + ownVersion, null);
+        var header = new Parts();
+        var twins = newTwins.get();
+        int number = 0;
+        while (xml.nextChild()) {
+            switch (xml.getLocalName()) {
+                case "GrpHdr" -> {
+                    if (number > 0) {
+                        throw new BadInput("GrpHdr: came after a transaction, expected it first");
+                    }
+                    header = Parts.read(xml);
+                    message = new Message(message.type(), header.first(Part.MESSAGE_ID));
+                }
+                case "CdtTrfTxInf" ->
+                    each.accept(twins.toldApart(new Transaction(message, header, Parts.read(xml), ++number)));
+                case "SplmtryData" -> xml.skipElement();
+                default -> readElement(MESSAGE);
+            }
         }
-        return Parts.read(xml);
+        transactions += number;
+        if (number == 0) {
+            noteUnread(new UnreadMessage(message, MESSAGE, line));
+        }
+    }
+
+    /** Cut short, since it may be declared once and then be searched for each element. */
+    private String namespace() {
+        var uri = String.valueOf(xml.getNamespaceURI());
+        return uri.substring(0, Math.min(uri.length(), XmlEvents.MAX_VALUE_CHARS));
+    }
+
+    private void noteUnread(UnreadMessage message) {
+        if (unread.size() == MAX_UNREAD) {
+            throw new BadInput("XML: got over " + MAX_UNREAD + " other messages, expected " + A_MESSAGE);
+        }
+        unread.add(message);
     }
 
     private static XMLInputFactory factory() {

@@ -1,8 +1,5 @@
 package ringwatch.serve.iso;
 
-import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
-import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
-
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -64,10 +61,7 @@ final class Parts {
     }
 
     private void readBelow(Step parent, XmlEvents xml) throws XMLStreamException {
-        for (int event = xml.next(); event != END_ELEMENT; event = xml.next()) {
-            if (event != START_ELEMENT) {
-                continue;
-            }
+        while (xml.nextChild()) {
             var step = parent.below.get(xml.getLocalName());
             if (step == null) {
                 xml.skipElement();

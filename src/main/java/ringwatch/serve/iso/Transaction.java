@@ -11,11 +11,10 @@ import ringwatch.base.input.Accounts;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.CountryCodes;
 import ringwatch.base.input.EventParser;
-import ringwatch.base.input.Fields;
 import ringwatch.base.input.Times;
 
 /** One transaction of a pacs.008, under the names of a transfer's fields. Asking for one that it lacks throws {@link BadInput}. */
-public final class Transaction implements Fields {
+public final class Transaction implements Item {
     /** Where one side's account is named. The agent's ids are in the order of preference. */
     private record Party(String tag, Part iban, Part other, List<Part> agent) {}
 
@@ -37,16 +36,18 @@ public final class Transaction implements Fields {
 
     private static final Pattern ZONE_ALONE = Pattern.compile("(\\.0+)?([Z+-].*)?");
 
+    private final Message message;
     private final Parts header;
     private final Parts parts;
     private final int number;
     private final Twins.Place place;
 
-    Transaction(Parts header, Parts parts, int number) {
-        this(header, parts, number, Twins.Place.FIRST);
+    Transaction(Message message, Parts header, Parts parts, int number) {
+        this(message, header, parts, number, Twins.Place.FIRST);
     }
 
-    private Transaction(Parts header, Parts parts, int number, Twins.Place place) {
+    private Transaction(Message message, Parts header, Parts parts, int number, Twins.Place place) {
+        this.message = message;
         this.header = header;
         this.parts = parts;
         this.number = number;
@@ -54,13 +55,13 @@ public final class Transaction implements Fields {
     }
 
     Transaction at(Twins.Place amongTwins) {
-        return new Transaction(header, parts, number, amongTwins);
+        return new Transaction(message, header, parts, number, amongTwins);
     }
 
     /** As the releases that saved no keys read it, if that gave it the message's time in place of its own. */
     Optional<Transaction> asMisread() {
         return hasOwnTime() && parts.get(Part.ACCEPTED) == null
-                ? Optional.of(new Transaction(header, parts.without(Part.NESTED_ACCEPTED), number))
+                ? Optional.of(new Transaction(message, header, parts.without(Part.NESTED_ACCEPTED), number))
                 : Optional.empty();
     }
 
@@ -92,8 +93,9 @@ public final class Transaction implements Fields {
         };
     }
 
-    Parts header() {
-        return header;
+    @Override
+    public Message message() {
+        return message;
     }
 
     Parts parts() {

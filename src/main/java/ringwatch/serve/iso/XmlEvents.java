@@ -46,6 +46,15 @@ final class XmlEvents extends StreamReaderDelegate {
         return event;
     }
 
+    /** Moves to the start tag of the next child, or else to its parent's end tag. */
+    boolean nextChild() throws XMLStreamException {
+        int event = next();
+        while (event != START_ELEMENT && event != END_ELEMENT) {
+            event = next();
+        }
+        return event == START_ELEMENT;
+    }
+
     /** From a start tag to its end tag, without holding any text. */
     void skipElement() throws XMLStreamException {
         for (int depth = 1; depth > 0; ) {

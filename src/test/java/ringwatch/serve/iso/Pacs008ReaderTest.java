@@ -40,8 +40,8 @@ class Pacs008ReaderTest {
                 .toList();
     }
 
-    private static List<Transaction> transactions(String xml) {
-        var all = new ArrayList<Transaction>();
+    static List<Item> transactions(String xml) {
+        var all = new ArrayList<Item>();
         Pacs008Reader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), PARSER, all::add);
         return all;
     }
@@ -152,7 +152,6 @@ class Pacs008ReaderTest {
         assertRefused(MESSAGE.replace("CdtrAgt", "InstdAgt"), "payee: missing, expected CdtrAgt");
         assertRefused(MESSAGE.replace(" Ccy=\"EUR\"", ""), "currency: missing");
         assertRefused(MESSAGE.replace("<DbtrAcct>", "<IntrBkSttlmAmt>1</IntrBkSttlmAmt><DbtrAcct>"), "came twice");
-        assertRefused("<Two>" + MESSAGE + MESSAGE + "</Two>", "one message at a time");
         assertRefused(MESSAGE.replace("FIToFICstmrCdtTrf", "FICdtTrf"), "expected a pacs.008");
     }
 

@@ -45,9 +45,9 @@ class SamplesTest {
         var report = read(Files.readAllBytes(SAMPLES.resolve("pacs008").resolve(file)));
         var rows = expected().filter(row -> row.get("file").equals(file)).toList();
 
-        assertThat(report.transactions()).hasSameSizeAs(rows);
+        assertThat(report.items()).hasSameSizeAs(rows);
         for (int i = 0; i < rows.size(); i++) {
-            check(report.transactions().get(i), rows.get(i), i);
+            check(report.items().get(i), rows.get(i), i);
         }
         validate(report, new Status(Status.Code.ACCP, "approve", ""));
     }
@@ -63,7 +63,16 @@ class SamplesTest {
         }
     }
 
-    private static void check(Transaction transaction, Map<String, String> row, int earlier) {
+    @Test
+    void theReportOnAClearingFileIsValid() throws Exception {
+        for (var version : List.of("02", "08", "13")) {
+            var one = Messages.document("M1", Messages.transaction("T", "1")).replace("001.08", "001." + version);
+            var file = "<File>" + one + "<PmtRtr/>" + one.replace("M1", "M2") + "</File>";
+            validate(read(file.getBytes(UTF_8)), new Status(Status.Code.RJCT, "invalid", "cause"));
+        }
+    }
+
+    private static void check(Item transaction, Map<String, String> row, int earlier) {
         var currency = Currency.getInstance(row.get("currency"));
         var parser = new EventParser(currency, ZoneOffset.UTC);
         if (row.get("payer_account").isEmpty() || row.get("payee_account").isEmpty()) {
@@ -94,7 +103,7 @@ class SamplesTest {
     }
 
     static Pacs002Writer.Report read(byte[] xml) {
-        var transactions = new ArrayList<Transaction>();
+        var transactions = new ArrayList<Item>();
         var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
         int version = Pacs008Reader.read(new ByteArrayInputStream(xml), parser, transactions::add);
         return new Pacs002Writer.Report("R1", 0, version, transactions);
@@ -102,7 +111,7 @@ class SamplesTest {
 
     static void validate(Pacs002Writer.Report report, Status status) throws Exception {
         var out = new ByteArrayOutputStream();
-        Pacs002Writer.write(report, Collections.nCopies(report.transactions().size(), status), out);
+        Pacs002Writer.write(report, Collections.nCopies(report.items().size(), status), out);
         SchemaFactory.newDefaultInstance()
                 .newSchema(SAMPLES.resolve("xsd/pacs.002.001." + report.ownVersion() + ".xsd")
                         .toFile())

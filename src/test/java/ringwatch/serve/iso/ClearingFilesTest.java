@@ -1,0 +1,59 @@
+package ringwatch.serve.iso;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static ringwatch.serve.iso.Messages.document;
+import static ringwatch.serve.iso.Messages.transaction;
+import static ringwatch.serve.iso.Pacs008ReaderTest.read;
+import static ringwatch.serve.iso.Pacs008ReaderTest.transactions;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.input.Times;
+
+class ClearingFilesTest {
+    private static final String FIRST = document("M1", transaction("", "1"), transaction("", "2"));
+
+    @Test
+    void eachMessageIsReadUnderItsOwnHeader() {
+        var second = document("M2", transaction("", "3")).replace("10:00:00", "11:00:00");
+
+        assertThat(read("<File>" + FIRST + second + "</File>"))
+                .map(it -> it.id() + " " + Times.format(it.timeMicros()))
+                .containsExactly(
+                        "M1:1 2027-01-05T10:00:00.000000Z",
+                        "M1:2 2027-01-05T10:00:00.000001Z",
+                        "M2:1 2027-01-05T11:00:00.000000Z");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            <PmtRtr><GrpHdr><MsgId>R1</MsgId></GrpHdr><TxInf/></PmtRtr>                            | PmtRtr R1
+            <PmtRtr><SplmtryData>%s</SplmtryData></PmtRtr>                                         | PmtRtr
+            <Batch><FIToFIPmtStsRptS2><GrpHdr/></FIToFIPmtStsRptS2></Batch>                        | FIToFIPmtStsRptS2
+            <ClmNonRct><Assgnmt/></ClmNonRct>                                                      | ClmNonRct
+            <Document xmlns="urn:iso:std:iso:20022:tech:xsd:admi.004.001.02"><SysEvtNtfctn/></Document> | SysEvtNtfctn
+            <FICdtTrf><CdtTrfTxInf/></FICdtTrf>                                                    | FICdtTrf
+            <FIToFICstmrCdtTrf><GrpHdr><MsgId>M0</MsgId></GrpHdr></FIToFICstmrCdtTrf>              | FIToFICstmrCdtTrf M0
+            <CdtTrfTxInf/>                                                                         | File
+            """)
+    void aMessageThatIsNotReadIsNamedAfterTheTransactions(String other, String name) {
+        var items = transactions("<File>" + other.replace("%s", FIRST) + FIRST + "</File>");
+
+        assertThat(items).hasSize(3);
+        assertThatThrownBy(() -> items.getLast().get("id")).hasMessageStartingWith(name + " at line 1: not read");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<File><GrpHdr><MsgId>F</MsgId></GrpHdr>%s</File>",
+                "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:head.002.001.01'><Xchg><Pyld>%s</Pyld></Xchg></Document>",
+                "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08'><AppHdr/><Body>%s</Body><Sgntr/></Document>"
+            })
+    void anEnvelopeIsNoMessage(String envelope) {
+        assertThat(read(envelope.formatted(FIRST))).isEqualTo(read(FIRST));
+    }
+}
