@@ -121,7 +121,7 @@ public final class Node implements Service {
 
     @Override
     public long nowMicros() {
-        return parts.clock.nowMicros(parts.front.nowNanos());
+        return parts.clock.read(parts.front.nowNanos()).micros();
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
@@ -108,6 +109,16 @@ public final class LeaderPoll {
         pingedNanos = loop.nowNanos();
         movedNanos = loop.nowNanos();
         mesh.listen(Pong.class, loop, this::onPong);
+    }
+
+    /** Stands in for a member that does nothing but tell the time, as the third of a rehearsal does. */
+    public static void onlyTellTime(Mesh mesh, LongSupplier wallMicros) {
+        mesh.listen(Pong.class, Runnable::run, (_, _) -> {});
+        mesh.listen(
+                Ping.class,
+                Runnable::run,
+                (from, ping) -> mesh.send(from, new Pong(ping.sentNanos, 0, 0, 1, wallMicros.getAsLong())));
+        mesh.open();
     }
 
     static long gapNanos(Ledger ledger) {

@@ -1,6 +1,7 @@
 package ringwatch.cluster.ledger;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Saved;
 
@@ -19,10 +20,13 @@ public sealed interface Change
      * Batches counted, and these are their events in order. A batch has none if it was empty, or a chunk that was saved before.
      *
      * @param senders of each batch, as are the sequences and the sizes
+     * @param unstamped why live transfers without a time were left out. They are not saved, now or ever
      */
-    record Accepted(long[] senders, long[] sequences, int[] sizes, SavedEvents events) implements Change {
+    record Accepted(
+            long[] senders, long[] sequences, int[] sizes, SavedEvents events, Stamps.@Nullable Refusal unstamped)
+            implements Change {
         public Accepted(BatchId id, SavedEvents events) {
-            this(new long[] {id.sender()}, new long[] {id.sequence()}, new int[] {events.size()}, events);
+            this(new long[] {id.sender()}, new long[] {id.sequence()}, new int[] {events.size()}, events, null);
         }
     }
 

@@ -21,7 +21,6 @@ import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
-import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.OwedChecks.Moment;
 
 /** A pure function of the log's entries. Owned by the front loop; the placement and the tokens may be read anywhere. */
@@ -30,7 +29,7 @@ public final class Ledger {
     private long index;
     private long term;
     private long lastPosition;
-    private long lastStampMicros;
+    private Stamps stamps;
     private long announcedThrough;
     private long placementIndex;
     private long trimmedThrough;
@@ -55,7 +54,7 @@ public final class Ledger {
         index = state.index();
         term = state.term();
         lastPosition = state.lastPosition();
-        lastStampMicros = state.lastStampMicros();
+        stamps = new Stamps(state.lastStampMicros());
         announcedThrough = state.announcedThrough();
         placementIndex = state.placementIndex();
         unannounced = new Unannounced();
@@ -78,7 +77,7 @@ public final class Ledger {
                 index,
                 term,
                 lastPosition,
-                lastStampMicros,
+                stamps.lastMicros(),
                 announcedThrough,
                 kept(),
                 owed.state(),
@@ -107,6 +106,7 @@ public final class Ledger {
         oldNamesEnd.onEntry(entry, lastPosition);
         age(entry, changes);
         long wallMicros = entry.wallMicros();
+        stamps.onEntry(wallMicros, Agreement.UNCHECKED);
         if (entry.term() > term && entry.format() == Envelope.FORMAT_0_1_0) {
             // That release showed a timeout for all that a change of leader found undecided.
             owed.onOverdue(lastPosition, new Moment(wallMicros, announcedThrough, changes));
@@ -115,10 +115,9 @@ public final class Ledger {
         for (var proposal : entry.proposals()) {
             var moment = new Moment(wallMicros, announcedThrough, changes);
             switch (proposal) {
-                case Proposal.Transfers(var packed) -> save(packed, wallMicros, changes);
-                case Proposal.Batch batch -> save(batch, wallMicros, changes);
-                case Proposal.Provided(var batch, var proviso)
-                when holds(proviso, batch) -> save(batch, wallMicros, changes);
+                case Proposal.Transfers(var packed) -> save(packed, changes);
+                case Proposal.Batch batch -> save(batch, changes);
+                case Proposal.Provided(var batch, var proviso) when holds(proviso, batch) -> save(batch, changes);
                 case Proposal.Provided(var batch, var _) -> pass(batch.id(), new Change.Lapsed(batch.id()), changes);
                 case Proposal.Turn(var id, long ticket, var wishes) ->
                     pass(id, new Change.Turn(id, ticket, wishes), changes);
@@ -180,6 +179,10 @@ public final class Ledger {
 
     public Policy policy() {
         return policy;
+    }
+
+    public Stamps stamps() {
+        return stamps;
     }
 
     public Aging aging() {
@@ -270,35 +273,38 @@ public final class Ledger {
     }
 
     /** Makes no object for a batch or a transfer. */
-    private void save(byte[] packed, long wallMicros, List<Change> changes) {
+    private void save(byte[] packed, List<Change> changes) {
         var senders = new LongArrayList();
         var sequences = new LongArrayList();
         var sizes = new IntArrayList();
         var offsets = new IntArrayList();
-        var stamps = new LongArrayList();
+        var times = new LongArrayList();
+        var unstamped = stamps.refusal();
         for (var batch = new LiveBatches(packed); batch.nextBatch(); ) {
             boolean counts = isInTurn(batch.sender, batch.sequence, changes);
+            int before = offsets.size();
+            for (int i = 0; i < batch.size; i++) {
+                int offset = batch.passTransfer();
+                if (counts && (unstamped == null || !batch.needsStamp)) {
+                    offsets.add(offset);
+                    times.add(batch.needsStamp ? stamps.next() : 0);
+                }
+            }
             if (counts) {
                 senders.add(batch.sender);
                 sequences.add(batch.sequence);
-                sizes.add(batch.size);
-            }
-            for (int i = 0; i < batch.size; i++) {
-                int offset = batch.passTransfer();
-                if (counts) {
-                    offsets.add(offset);
-                    stamps.add(batch.needsStamp ? nextStamp(wallMicros) : 0);
-                }
+                sizes.add(offsets.size() - before);
             }
         }
-        var transfers = new SavedEvents.Batch(new Events.Live(packed, offsets.toIntArray(), stamps.elements()));
+        var transfers = new SavedEvents.Batch(new Events.Live(packed, offsets.toIntArray(), times.elements()));
         var events = SavedEvents.of(lastPosition + 1, transfers);
         if (!events.isEmpty()) {
             owed.add(new Block(lastPosition + 1, transfers, policy), BatchId.ANY);
             unannounced.add(events);
             lastPosition += events.size();
         }
-        changes.add(new Change.Accepted(senders.toLongArray(), sequences.toLongArray(), sizes.toIntArray(), events));
+        changes.add(new Change.Accepted(
+                senders.toLongArray(), sequences.toLongArray(), sizes.toIntArray(), events, unstamped));
     }
 
     private boolean isInTurn(long sender, long sequence, List<Change> changes) {
@@ -308,12 +314,12 @@ public final class Ledger {
         return repeats.take(sender, sequence);
     }
 
-    private void save(Proposal.Batch batch, long wallMicros, List<Change> changes) {
+    private void save(Proposal.Batch batch, List<Change> changes) {
         if (!isInTurn(batch.id().sender(), batch.id().sequence(), changes)) {
             return;
         }
         boolean isNew = batch.chunk() == null || repeats.take(batch.chunk());
-        var stamped = isNew ? stamp(batch.events(), wallMicros) : new Events.Plain(List.of());
+        var stamped = isNew ? stamp(batch.events()) : new Events.Plain(List.of());
         var events = SavedEvents.of(lastPosition + 1, stamped);
         repeats.trails().note(stamped, batch.chunk(), lastPosition);
         lastPosition += events.size();
@@ -323,27 +329,22 @@ public final class Ledger {
         changes.add(new Change.Accepted(batch.id(), events));
     }
 
-    private Events stamp(Events events, long wallMicros) {
+    private Events stamp(Events events) {
         if (!(events instanceof Events.Plain(var plain))) {
             return events;
         }
         var stamped = new ArrayList<Event>(plain.size());
-        plain.forEach(event -> stamped.add(stamp(event, wallMicros)));
+        plain.forEach(event -> stamped.add(stamp(event)));
         conditions.rule(lastPosition + 1, stamped, policy.cutoff());
         return new Events.Plain(stamped);
     }
 
-    private Event stamp(Event event, long wallMicros) {
+    /** Only 0.1.0 sent live transfers among other events. */
+    private Event stamp(Event event) {
         if (event instanceof Event.Live(var transfer) && transfer.stamped()) {
-            return new Event.Live(transfer.stampedAt(nextStamp(wallMicros)));
+            return new Event.Live(transfer.stampedAt(stamps.next()));
         }
         return event;
-    }
-
-    /** Half the range is kept free, so that not even a clock set centuries ahead can use up the stamps. */
-    private long nextStamp(long wallMicros) {
-        lastStampMicros = Math.max(lastStampMicros + 1, Math.min(wallMicros, Transfer.MAX_TIME_MICROS / 2));
-        return lastStampMicros;
     }
 
     private void takeEffect(Saved saved, BatchId batch) {

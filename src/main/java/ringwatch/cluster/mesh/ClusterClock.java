@@ -2,32 +2,62 @@ package ringwatch.cluster.mesh;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.ledger.Agreement;
 
 /**
- * The time of day by the median of the seats' wall clocks, so that no one or two wrong clocks can move it. Stamps never go
- * back, so a single wrong reading would last for as long as it was ahead. Any thread may call.
+ * The time of day by the wall clocks of the log's members. It is the median of their fresh readings, and is <i>agreed</i> if three
+ * of them lie close to it, which no two wrong clocks can bring about. While none is agreed, the last agreed time runs on by the
+ * monotonic clock: that is good enough for dates, but nothing is stamped by it. One thread tells it, and any may ask.
  */
 public final class ClusterClock {
-    /** A member read its clock at some moment between these two of this node's. */
-    private record Reading(int member, long wallMicros, long askedNanos, long answeredNanos) {}
+    private static final int QUORUM = ClusterConfig.LOG_SEATS / 2 + 1;
 
-    private final int self;
+    /** Longer than the gap between two pings, in the largest cluster too. */
+    private static final long FRESH_NANOS = Nanos.seconds(2);
+
+    public record Time(long micros, Agreement agreement) {}
+
+    /** A member read its clock at some moment between these two of this node's. */
+    private record Reading(long wallMicros, long askedNanos, long answeredNanos) {
+        /** One that was asked for in the future answers an earlier start of this node. */
+        boolean isFresh(long nowNanos) {
+            return answeredNanos - askedNanos >= 0 && nowNanos - askedNanos <= FRESH_NANOS;
+        }
+
+        long earliestMicros(long nowNanos) {
+            return wallMicros + NANOSECONDS.toMicros(nowNanos - answeredNanos);
+        }
+
+        long latestMicros(long nowNanos) {
+            return wallMicros + NANOSECONDS.toMicros(nowNanos - askedNanos);
+        }
+
+        /** How far the clock is certainly ahead of a time, or behind it if that is negative. */
+        long aheadOf(long micros, long nowNanos) {
+            return Math.clamp(micros, earliestMicros(nowNanos), latestMicros(nowNanos)) - micros;
+        }
+    }
+
     private final LongSupplier wallMicros;
     private final Supplier<List<Integer>> seats;
 
-    /** By seat. One that has moved keeps its last holder's reading until the new one is heard, or two wrong clocks could be most. */
+    /** By member. A node that has a seat pings itself like the others. */
     private final Map<Integer, Reading> readings = new ConcurrentHashMap<>();
 
+    private volatile @Nullable Reading lastAgreed;
+
     public ClusterClock(int self, LongSupplier wallMicros, Supplier<List<Integer>> seats) {
-        this.self = self;
         this.wallMicros = wallMicros;
         this.seats = seats;
     }
@@ -38,28 +68,52 @@ public final class ClusterClock {
     }
 
     public void hear(int member, long itsWallMicros, long askedNanos, long answeredNanos) {
-        int seat = seats.get().indexOf(member);
-        if (seat >= 0) {
-            readings.put(seat, new Reading(member, itsWallMicros, askedNanos, answeredNanos));
-            readings.entrySet().removeIf(old -> old.getKey() != seat && old.getValue().member == member);
+        var reading = new Reading(itsWallMicros, askedNanos, answeredNanos);
+        if (reading.isFresh(answeredNanos)) {
+            readings.put(member, reading);
+            var time = read(answeredNanos);
+            if (time.agreement == Agreement.AGREED) {
+                lastAgreed = new Reading(time.micros, answeredNanos, answeredNanos);
+            }
         }
     }
 
     /** The median is known only to within a round trip. This node's own clock stands wherever it could be the median. */
-    public long nowMicros(long nowNanos) {
-        long own = ownMicros();
-        long earliest = median(own, read -> read.wallMicros + NANOSECONDS.toMicros(nowNanos - read.answeredNanos));
-        long latest = median(own, read -> read.wallMicros + NANOSECONDS.toMicros(nowNanos - read.askedNanos));
-        // A reading may be replaced between the two, so they can cross.
-        return Math.min(Math.max(own, earliest), latest);
+    public Time read(long nowNanos) {
+        var fresh = seats.get().stream()
+                .map(readings::get)
+                .filter(Objects::nonNull)
+                .filter(reading -> reading.isFresh(nowNanos))
+                .toList();
+        long median = fresh.isEmpty()
+                ? ownMicros()
+                : Math.clamp(
+                        ownMicros(),
+                        median(fresh, reading -> reading.earliestMicros(nowNanos)),
+                        median(fresh, reading -> reading.latestMicros(nowNanos)));
+        long agreeing = fresh.stream()
+                .filter(reading -> Math.abs(reading.aheadOf(median, nowNanos)) <= Agreement.TOLERANCE_MICROS)
+                .count();
+        if (agreeing >= QUORUM) {
+            return new Time(median, Agreement.AGREED);
+        }
+        var last = lastAgreed;
+        return new Time(
+                last == null ? median : last.earliestMicros(nowNanos),
+                fresh.size() < QUORUM ? Agreement.UNHEARD : Agreement.DISPUTED);
     }
 
-    /** Of two in the middle it takes the earlier, since that mistake passes. */
-    private long median(long own, ToLongFunction<Reading> time) {
-        var others =
-                readings.values().stream().filter(read -> read.member != self).mapToLong(time);
-        long[] times = LongStream.concat(LongStream.of(own), others).toArray();
-        Arrays.sort(times);
+    /** How far a member's clock is ahead of the cluster's. Empty without a fresh reading. */
+    public OptionalLong offsetMicros(int member, long nowNanos) {
+        var reading = readings.get(member);
+        return reading != null && reading.isFresh(nowNanos)
+                ? OptionalLong.of(reading.aheadOf(read(nowNanos).micros, nowNanos))
+                : OptionalLong.empty();
+    }
+
+    /** Of two in the middle it takes the earlier. Any three that agree include both. */
+    private static long median(List<Reading> readings, ToLongFunction<Reading> time) {
+        long[] times = readings.stream().mapToLong(time).sorted().toArray();
         return times[(times.length - 1) / 2];
     }
 }

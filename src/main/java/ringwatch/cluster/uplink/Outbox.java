@@ -4,8 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
@@ -19,6 +17,7 @@ import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.ledger.Proviso;
 import ringwatch.cluster.ledger.SavedEvents;
+import ringwatch.cluster.ledger.Stamps;
 import ringwatch.cluster.ledger.Wishes;
 
 /**
@@ -49,23 +48,29 @@ public final class Outbox {
 
     /** Hears of each batch of live transfers that this start of the node sends, and so will own. */
     public interface Owner {
-        Fate onSent(List<Transfer> transfers, long deadlineNanos);
+        Consumer<Fate> onSent(List<Transfer> transfers, long deadlineNanos);
     }
 
-    /** One of the two is run. The first gets the first transfer's position. */
-    public record Fate(LongConsumer onSaved, Runnable onLapsed) {}
-
     /**
-     * @param then gets all the events that were saved with it, and the index of its first
-     * @param deadlineNanos null unless it has live transfers
+     * What the log made of a batch: so many of these events are its own, from an index on. None are if it was given up.
+     *
+     * @param unstamped why its transfers without a time were left out, if they were
      */
+    public record Fate(SavedEvents events, int from, int size, Stamps.@Nullable Refusal unstamped) {
+        /** There must be one. */
+        public long firstPosition() {
+            return events.firstPosition() + from;
+        }
+    }
+
+    /** It has a deadline only if it has live transfers. */
     private record Sent(
             BatchId id,
             byte[] bytes,
             boolean isChunk,
             long sentNanos,
             @Nullable Long deadlineNanos,
-            ObjIntConsumer<SavedEvents> then,
+            Consumer<Fate> then,
             Runnable onLapsed) {}
 
     private final Loop loop;
@@ -75,7 +80,7 @@ public final class Outbox {
     private final List<Runnable> sources = new ArrayList<>();
     private final ArrayDeque<Sent> unsaved = new ArrayDeque<>();
     private final ArrayDeque<Sent> unsent = new ArrayDeque<>();
-    private Owner owner = (_, _) -> new Fate(_ -> {}, () -> {});
+    private Owner owner = (_, _) -> _ -> {};
     private List<Runnable> barriers = new ArrayList<>();
     private boolean isGathering;
     private long sequence;
@@ -114,20 +119,11 @@ public final class Outbox {
         uplink.wake();
     }
 
-    /** They time out at the deadline. {@code then} gets the position of the first, and the others follow it. */
-    public void sendTransfers(List<Transfer> transfers, long deadlineNanos, LongConsumer then, Runnable onLapsed) {
+    /** They time out at the deadline. */
+    public void sendTransfers(List<Transfer> transfers, long deadlineNanos, Consumer<Fate> then) {
         var id = new BatchId(sender, ++sequence);
-        var fate = owner.onSent(transfers, deadlineNanos);
-        var onSaved = fate.onSaved.andThen(then);
-        send(
-                id,
-                new Proposal.Transfers(id, transfers),
-                deadlineNanos,
-                (events, from) -> onSaved.accept(events.firstPosition() + from),
-                () -> {
-                    fate.onLapsed.run();
-                    onLapsed.run();
-                });
+        var onFate = owner.onSent(transfers, deadlineNanos).andThen(then);
+        send(id, new Proposal.Transfers(id, transfers), deadlineNanos, onFate, () -> {});
     }
 
     /** For any events but live transfers. {@code then} gets them as they were saved. */
@@ -135,13 +131,13 @@ public final class Outbox {
             @Nullable Chunk chunk, List<Event> events, Proviso proviso, Consumer<List<Saved>> then, Runnable onLapsed) {
         var id = new BatchId(sender, ++sequence);
         var batch = new Proposal.Provided(new Proposal.Batch(id, chunk, events), proviso);
-        send(id, batch, null, (saved, _) -> then.accept(saved), onLapsed);
+        send(id, batch, null, fate -> then.accept(fate.events), onLapsed);
     }
 
     /** It comes back as a {@link Change.Turn}, which must be passed to {@link #onLapsed}. */
     public void sendTurn(long ticket, Wishes wishes) {
         var id = new BatchId(sender, ++sequence);
-        send(id, new Proposal.Turn(id, ticket, wishes), null, (_, _) -> {}, () -> {});
+        send(id, new Proposal.Turn(id, ticket, wishes), null, _ -> {}, () -> {});
     }
 
     public boolean isOwn(long batchSender) {
@@ -149,11 +145,7 @@ public final class Outbox {
     }
 
     private void send(
-            BatchId id,
-            Proposal batch,
-            @Nullable Long deadlineNanos,
-            ObjIntConsumer<SavedEvents> then,
-            Runnable onLapsed) {
+            BatchId id, Proposal batch, @Nullable Long deadlineNanos, Consumer<Fate> then, Runnable onLapsed) {
         var bytes = Proposal.CODEC.encode(batch);
         boolean isChunk = batch instanceof Proposal.Provided(var events, var _) && events.chunk() != null;
         var sent = new Sent(id, bytes, isChunk, loop.nowNanos(), deadlineNanos, then, onLapsed);
@@ -177,12 +169,9 @@ public final class Outbox {
     public void onAccepted(Change.Accepted accepted) {
         for (int i = 0, from = 0; i < accepted.sizes().length; from += accepted.sizes()[i++]) {
             if (accepted.senders()[i] == sender) {
-                var sent = takeBack(accepted.sequences()[i]);
-                if (sent.deadlineNanos != null && accepted.sizes()[i] == 0) {
-                    sent.onLapsed.run();
-                } else {
-                    sent.then.accept(accepted.events(), from);
-                }
+                takeBack(accepted.sequences()[i])
+                        .then
+                        .accept(new Fate(accepted.events(), from, accepted.sizes()[i], accepted.unstamped()));
             }
         }
     }
@@ -270,7 +259,7 @@ public final class Outbox {
             var waiting = barriers;
             barriers = new ArrayList<>();
             var id = new BatchId(sender, ++sequence);
-            send(id, new Proposal.Transfers(id, List.of()), null, (_, _) -> waiting.forEach(Runnable::run), () -> {});
+            send(id, new Proposal.Transfers(id, List.of()), null, _ -> waiting.forEach(Runnable::run), () -> {});
         }
         isGathering = false;
         for (var sent = unsent.poll(); sent != null; sent = unsent.poll()) {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Reason;
@@ -69,12 +70,13 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     }
 
     @Override
-    public Outbox.Fate onSent(List<Transfer> transfers, long deadlineNanos) {
+    public Consumer<Outbox.Fate> onSent(List<Transfer> transfers, long deadlineNanos) {
         long sentNanos = loop.nowNanos();
-        int size = transfers.size();
-        var early = headStarts.onSent(transfers, deadlineNanos);
-        return new Outbox.Fate(
-                early.onSaved().andThen(first -> onSaved(first, size, sentNanos, deadlineNanos)), early.onLapsed());
+        return headStarts.onSent(transfers, deadlineNanos).andThen(fate -> {
+            if (fate.size() > 0) {
+                onSaved(fate.firstPosition(), fate.size(), sentNanos, deadlineNanos);
+            }
+        });
     }
 
     private void onSaved(long firstPosition, int transfers, long sentNanos, long deadlineNanos) {

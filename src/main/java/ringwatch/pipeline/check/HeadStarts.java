@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
@@ -65,14 +66,17 @@ public final class HeadStarts {
     }
 
     /** For a batch that leaves now. */
-    Outbox.Fate onSent(List<Transfer> transfers, long deadlineNanos) {
-        int size = transfers.size();
-        if (transfers.stream().anyMatch(Transfer::stamped)) {
-            // Their times are not known yet.
-            return new Outbox.Fate(first -> place(begin(savedAt(first, size), deadlineNanos), first), () -> {});
-        }
-        var lots = begin(transfers, deadlineNanos);
-        return new Outbox.Fate(first -> place(lots, first), () -> lots.forEach(this::drop));
+    Consumer<Outbox.Fate> onSent(List<Transfer> transfers, long deadlineNanos) {
+        boolean awaitsStamps = transfers.stream().anyMatch(Transfer::stamped);
+        var lots = awaitsStamps ? List.<Lot>of() : begin(transfers, deadlineNanos);
+        return fate -> {
+            if (fate.size() == 0) {
+                lots.forEach(this::drop);
+            } else {
+                long first = fate.firstPosition();
+                place(awaitsStamps ? begin(savedAt(first, fate.size()), deadlineNanos) : lots, first);
+            }
+        };
     }
 
     /** Comes before the notice's checks are given out. */

@@ -266,18 +266,29 @@ public final class Ingest implements Intake {
         var transfers = new ArrayList<Transfer>(tickets.size());
         long earliestNanos = tickets.getFirst().arrivedNanos;
         for (var ticket : tickets) {
-            transfers.add(ticket.transfer);
+            if (!ticket.lacksStamp(
+                    ticket.submission.unstamped != null
+                            ? ticket.submission.unstamped
+                            : ledger.stamps().refusal())) {
+                transfers.add(ticket.transfer);
+            }
             earliestNanos = ticket.arrivedNanos - earliestNanos < 0 ? ticket.arrivedNanos : earliestNanos;
         }
-        outbox.sendTransfers(
-                transfers,
-                earliestNanos + Timeline.BUDGET_NANOS,
-                first -> {
-                    for (int i = 0; i < tickets.size(); i++) {
-                        replies.onSaved(tickets.get(i), first + i);
-                    }
-                },
-                () -> tickets.forEach(ticket -> ticket.submission.refuseRest(GIVEN_UP)));
+        // Even an empty batch leaves, so that a resend among those held back is looked up in a current ledger.
+        outbox.sendTransfers(transfers, earliestNanos + Timeline.BUDGET_NANOS, fate -> onLogged(tickets, fate));
+    }
+
+    private void onLogged(List<Ticket> tickets, Outbox.Fate fate) {
+        int saved = 0;
+        for (var ticket : tickets) {
+            if (ticket.lacksStamp(fate.unstamped())) {
+                replies.onUnstamped(ticket);
+            } else if (fate.size() == 0) {
+                ticket.submission.refuseRest(GIVEN_UP);
+            } else {
+                replies.onSaved(ticket, fate.firstPosition() + saved++);
+            }
+        }
     }
 
     private void onAnswered(Ticket ticket, Outcome outcome) {

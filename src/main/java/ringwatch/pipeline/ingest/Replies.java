@@ -51,6 +51,13 @@ final class Replies {
         }
     }
 
+    /** It is refused only if its id is new. A resend needs no stamp, and gets the first one's row. */
+    void onUnstamped(Ticket ticket) {
+        if (!ticket.answered) {
+            askShard(ticket);
+        }
+    }
+
     void onAnnounced(Change.Announced notice) {
         for (long position : notice.voids()) {
             var resend = byPosition.remove(position);
@@ -103,7 +110,12 @@ final class Replies {
     private void ask(Ticket ticket, Job job) {
         lookup.find(ticket.transfer.id(), Question.Lane.QUICK, job, found -> {
             if (found.isEmpty()) {
-                answer(ticket, new Outcome.Unknown()); // The first with its id has been forgotten since the ruling.
+                // If it was saved, the first with its id has been forgotten since the ruling.
+                answer(
+                        ticket,
+                        ticket.unstamped == null
+                                ? new Outcome.Unknown()
+                                : new Outcome.Refused(ticket.unstamped.cause()));
                 return;
             }
             var first = found.get();

@@ -3,7 +3,9 @@ package ringwatch.pipeline.ingest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.Stamps;
 
 /** One request's transfers, and their outcomes as they come. Owned by the front loop, once it is handed over. */
 final class Submission {
@@ -13,6 +15,9 @@ final class Submission {
     final CompletableFuture<List<Outcome>> result = new CompletableFuture<>();
 
     private final Outcome[] outcomes;
+
+    /** Why a line got no stamp. No later line then asks for one, since its stamp would come before that of the line's resend. */
+    Stamps.@Nullable Refusal unstamped;
 
     /** No line before this one waits. */
     private int next;

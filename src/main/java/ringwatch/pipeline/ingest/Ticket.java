@@ -2,6 +2,7 @@ package ringwatch.pipeline.ingest;
 
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.Stamps;
 import ringwatch.cluster.reads.Job;
 
 /** One transfer that was let in, until its sender has an answer. Owned by the front loop. */
@@ -21,6 +22,9 @@ final class Ticket {
     @Nullable
     Job lookup;
 
+    /** Why it got no stamp, and so is not saved. */
+    Stamps.@Nullable Refusal unstamped;
+
     boolean answered;
 
     Ticket(Submission submission, int line, Transfer transfer, long arrivedNanos) {
@@ -28,5 +32,14 @@ final class Ticket {
         this.line = line;
         this.transfer = transfer;
         this.arrivedNanos = arrivedNanos;
+    }
+
+    /** Notes a refusal of stamps, if there is one and the transfer needs a stamp. Returns whether it has met one, now or before. */
+    boolean lacksStamp(Stamps.@Nullable Refusal refusal) {
+        if (refusal != null && transfer.stamped()) {
+            unstamped = refusal;
+            submission.unstamped = refusal;
+        }
+        return unstamped != null;
     }
 }

@@ -47,7 +47,7 @@ public final class Sequencer {
     private final Ledger ledger;
     private final int self;
     private final int maxUnderWay;
-    private final ClusterClock clock;
+    private final Dating dating;
     private final Stopwatch stopwatch;
     private final Announcer announcer;
     private final Backstop backstop = new Backstop();
@@ -79,7 +79,7 @@ public final class Sequencer {
         this.log = log;
         this.ledger = ledger;
         this.self = mesh.self();
-        this.clock = clock;
+        this.dating = new Dating(clock);
         this.stopwatch = new Stopwatch(ledger, presence, loop.nowNanos());
         this.announcer = new Announcer(ledger.placement().copies().size());
         long gapNanos = Math.min(ledger.placement().members().size() * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS);
@@ -145,11 +145,13 @@ public final class Sequencer {
             term = state.term();
             underWayNanos.clear();
             backstop.restart(now);
+            dating.onNewTerm();
         }
         while (!underWayNanos.isEmpty() && now - underWayNanos.firstLong() > LOST_NANOS) {
             underWayNanos.dequeueLong();
         }
-        if (isBulk && waitingBytes < ENTRY_BYTES && now - appendedNanos < BULK_GAP_NANOS) {
+        if ((isBulk && waitingBytes < ENTRY_BYTES && now - appendedNanos < BULK_GAP_NANOS)
+                || dating.awaitsReadings(now)) {
             return;
         }
         // A full entry gains nothing by waiting, and it takes longer to commit.
@@ -161,8 +163,9 @@ public final class Sequencer {
             if (isFirst || entry.bytes() > 0) {
                 // Read afresh, since this thread may have stood still while it filled the entry.
                 long sealedNanos = loop.nowNanos();
+                var time = dating.read(sealedNanos);
                 entry.add(stopwatch.read(sealedNanos));
-                log.append(entry.seal(clock.nowMicros(sealedNanos)));
+                log.append(entry.seal(time.micros()));
                 underWayNanos.enqueue(now);
                 appendedNanos = now;
             }

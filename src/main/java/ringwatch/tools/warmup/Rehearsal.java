@@ -33,7 +33,9 @@ import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Member;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
+import ringwatch.cluster.leader.LeaderPoll;
 import ringwatch.cluster.log.ratis.ElectionDrill;
+import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Node;
 import ringwatch.node.machine.RealMachine;
@@ -47,6 +49,7 @@ import ringwatch.tools.generate.Rows;
 /**
  * Runs a private cluster inside this process, with real stores in a scratch folder, and sends it transfers over HTTP.
  * It has four holders, of which two run: between them they hold every shard, and must ask each other for some.
+ * A third member only tells the time, so that transfers can be stamped.
  */
 public final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
@@ -163,6 +166,7 @@ public final class Rehearsal {
         var url = new URI(tls.isPresent() ? "https" : "http", null, self.host(), self.port(), null, null, null);
         try (var first = machine(0);
                 var second = machine(1)) {
+            LeaderPoll.onlyTellTime(new Mesh(2, new InProcessTransport(2, receivers)), first::wallMicros);
             var node = new Node(config, 0, first);
             node.start();
             new Node(config, 1, second).start();
