@@ -15,9 +15,15 @@ public interface Codec<T> {
      * The codec of a record, enum or sealed interface. Components may be those too, or {@code long}, {@code int},
      * {@code boolean}, their boxes, {@code String}, {@code byte[]}, {@code int[]}, {@code long[]} or a {@code List}, and
      * may be {@code @Nullable}. Components go in their declared order and kinds by their declared number, with no names.
+     * Those marked {@link ringwatch.base.model.Since} are only in the bytes of that format and later ones.
      */
     static <T> Codec<T> of(Class<T> type) {
-        return DerivedCodecs.of(type);
+        return TaggedCodec.of(type);
+    }
+
+    /** One that writes no later format than this. It leaves out later components, and throws at a later kind or constant. */
+    default Codec<T> upTo(int format) {
+        return this;
     }
 
     default byte[] encode(T value) {

@@ -10,17 +10,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
-/** Works out a type's codec from its declaration, once. */
+/** Works out a type's layout in one format from its declaration, once. */
 final class DerivedCodecs {
-    private static final ClassValue<Codec<?>> KNOWN = new ClassValue<>() {
-        @Override
-        protected Codec<?> computeValue(Class<?> type) {
-            return derive(type);
-        }
-    };
-
     private static final Codec<Long> LONG = codec((out, n) -> out.writeVarLong(n, true), in -> in.readVarLong(true));
     private static final Codec<Integer> INT = codec((out, n) -> out.writeVarInt(n, true), in -> in.readVarInt(true));
     private static final Codec<Boolean> BOOLEAN = codec(Output::writeBoolean, Input::readBoolean);
@@ -42,49 +35,77 @@ final class DerivedCodecs {
                     DerivedCodecs.<long[]>codec(
                             (out, a) -> sized(out, a.length).writeLongs(a, 0, a.length), in -> in.readLongs(size(in))));
 
-    private DerivedCodecs() {}
+    private static final List<DerivedCodecs> OF_FORMATS = IntStream.rangeClosed(Formats.LAST_UNTAGGED, Formats.NEWEST)
+            .mapToObj(DerivedCodecs::new)
+            .toList();
 
-    @SuppressWarnings("unchecked") // Each codec is filed under the type that it was derived from.
-    static <T> Codec<T> of(Class<?> type) {
-        return (Codec<T>) KNOWN.get(type);
+    private final int format;
+    private final ClassValue<Codec<?>> known = new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+            return derive(type);
+        }
+    };
+
+    private DerivedCodecs(int format) {
+        this.format = format;
     }
 
-    static Codec<Object> of(AnnotatedType type) {
+    static DerivedCodecs in(int format) {
+        return OF_FORMATS.get(format - Formats.LAST_UNTAGGED);
+    }
+
+    @SuppressWarnings("unchecked") // Each codec is filed under the type that it was derived from.
+    <T> Codec<T> of(Class<?> type) {
+        return (Codec<T>) known.get(type);
+    }
+
+    Codec<Object> of(AnnotatedType type) {
         if (type instanceof AnnotatedParameterizedType list) {
             return listOf(of(list.getAnnotatedActualTypeArguments()[0]));
         }
         return of((Class<?>) type.getType());
     }
 
-    private static Codec<?> derive(Class<?> type) {
+    private Codec<?> derive(Class<?> type) {
         var plain = PLAIN.get(type);
         if (plain != null) {
             return plain;
         } else if (type.isRecord()) {
-            return new RecordCodec(type);
+            return new RecordCodec(type, Declared.components(type, format), this);
         } else if (type.isEnum()) {
-            Object[] constants = Objects.requireNonNull(type.getEnumConstants());
-            return DerivedCodecs.<Object>codec(
-                    (out, value) -> out.writeByte(((Enum<?>) value).ordinal()), in -> constants[in.readByte()]);
+            return constantOf(type);
         } else if (type.isSealed()) {
-            return oneOf(kindsOf(type).distinct().toList());
+            return oneOf(Declared.kinds(type, format));
         }
         throw new IllegalArgumentException("No codec can be derived for " + type);
     }
 
-    private static Stream<Class<?>> kindsOf(Class<?> type) {
-        return type.isInterface()
-                ? Arrays.stream(Objects.requireNonNull(type.getPermittedSubclasses()))
-                        .flatMap(DerivedCodecs::kindsOf)
-                : Stream.of(type);
+    private Codec<Object> constantOf(Class<?> type) {
+        Object[] constants = Arrays.copyOf(
+                Objects.requireNonNull(type.getEnumConstants()),
+                Declared.constants(type, format).size());
+        return codec(
+                (out, value) -> {
+                    int number = ((Enum<?>) value).ordinal();
+                    requireHeld(number < constants.length, value);
+                    out.writeByte(number);
+                },
+                in -> constants[in.readByte()]);
     }
 
-    private static Codec<Object> oneOf(List<Class<?>> kinds) {
-        List<Codec<Object>> codecs =
-                kinds.stream().map(DerivedCodecs::<Object>of).toList();
+    private void requireHeld(boolean isHeld, Object what) {
+        if (!isHeld) {
+            throw new IllegalStateException("Format " + format + " has no " + what);
+        }
+    }
+
+    private Codec<Object> oneOf(List<Class<?>> kinds) {
+        List<Codec<Object>> codecs = kinds.stream().map(this::<Object>of).toList();
         return codec(
                 (out, value) -> {
                     int kind = kinds.indexOf(value.getClass());
+                    requireHeld(kind >= 0, value.getClass());
                     out.writeByte(kind);
                     codecs.get(kind).write(out, value);
                 },

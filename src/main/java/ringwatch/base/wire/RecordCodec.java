@@ -7,9 +7,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.model.Unstored;
 
 /**
  * A record as its components, one after another. Writing and reading are each one composed method handle, which the
@@ -24,7 +24,9 @@ final class RecordCodec implements Codec<Object> {
     /** Takes (Input) and gives Object. */
     private final MethodHandle reader;
 
-    RecordCodec(Class<?> type) {
+    /** The components that are not among the {@code stored} read as blank. */
+    RecordCodec(Class<?> type, List<RecordComponent> stored, DerivedCodecs codecs) {
+        var names = stored.stream().map(RecordComponent::getName).toList();
         RecordComponent[] components = Objects.requireNonNull(type.getRecordComponents());
         try {
             var access = MethodHandles.privateLookupIn(type, LOOKUP);
@@ -34,14 +36,13 @@ final class RecordCodec implements Codec<Object> {
             read = MethodHandles.dropArguments(read, types.length, Input.class);
             // Each fold runs before those made earlier, so the last component is folded first.
             for (int i = components.length - 1; i >= 0; i--) {
-                if (components[i].isAnnotationPresent(Unstored.class)) {
-                    read = MethodHandles.foldArguments(read, i, MethodHandles.zero(types[i]));
+                if (!names.contains(components[i].getName())) {
+                    read = MethodHandles.foldArguments(
+                            read, i, MethodHandles.constant(types[i], Declared.blank(components[i])));
                     continue;
                 }
-                var field = new Field(
-                        DerivedCodecs.of(components[i].getAnnotatedType()),
-                        components[i].getAnnotatedType().isAnnotationPresent(Nullable.class));
-                var getter = access.unreflect(components[i].getAccessor()).asType(MethodType.genericMethodType(1));
+                var field = new Field(codecs.of(components[i].getAnnotatedType()), Declared.isOptional(components[i]));
+                var getter = Declared.getter(components[i]);
                 var put = LOOKUP.bind(field, "write", MethodType.methodType(void.class, Output.class, Object.class));
                 var get = LOOKUP.bind(field, "read", MethodType.methodType(Object.class, Input.class));
                 write = MethodHandles.foldArguments(write, MethodHandles.filterArguments(put, 1, getter));
@@ -72,7 +73,7 @@ final class RecordCodec implements Codec<Object> {
         }
     }
 
-    private static RuntimeException unchecked(Throwable thrown) {
+    static RuntimeException unchecked(Throwable thrown) {
         if (thrown instanceof Error error) {
             throw error;
         }

@@ -7,6 +7,7 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.FormatTag;
 
 /**
  * Reads batches of live transfers in place, one after another. Each is its sender, its sequence number and its size, and then
@@ -16,7 +17,7 @@ import ringwatch.base.wire.Codec;
 final class LiveBatches {
     private static final Codec<Transfer> TRANSFER = Codec.of(Transfer.class);
 
-    /** A transfer's bytes begin with its id, its payer and its payee. */
+    /** A transfer's bytes begin, after any {@link FormatTag}, with its id, its payer and its payee. */
     static final int NAMES = 3;
 
     private static final int USUAL_TRANSFER_BYTES = 80;
@@ -54,6 +55,7 @@ final class LiveBatches {
 
     static Name unpackId(byte[] packed, int offset) {
         var in = new Input(packed, offset, packed.length - offset);
+        FormatTag.pass(in);
         return new Name(in.readBytes(in.readVarInt(true)));
     }
 
@@ -63,6 +65,7 @@ final class LiveBatches {
         var in = new Input(packed);
         for (int i = 0; i < offsets.length; i++) {
             in.setPosition(offsets[i]);
+            FormatTag.pass(in);
             for (int name = 0; name < NAMES; name++) {
                 int length = in.readVarInt(true);
                 all[NAMES * i + name] = keys.key(packed, in.position(), length);

@@ -1,0 +1,11 @@
+package ringwatch.base.wire;
+
+/** Sound bytes that a later release wrote. They are no damage, and must be left as they are. */
+public final class NewerFormat extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    NewerFormat(String what, int format) {
+        super(what + " is in format " + format + ", and this release reads formats 1 to " + Formats.NEWEST
+                + ". Use the release that wrote it, or a later one");
+    }
+}
