@@ -6,7 +6,7 @@ import ringwatch.base.model.Name;
 
 /** The one spelling of an account that banks write in several ways. Ids come here in upper case and without spaces. */
 public final class Accounts {
-    private static final int SHORTEST_IBAN = 15;
+    static final int SHORTEST_IBAN = 15;
     private static final int UUID_CHARS = 36;
     private static final int BIC_CHARS = 8;
     private static final int BRANCH_BIC_CHARS = 11;
@@ -14,7 +14,7 @@ public final class Accounts {
 
     private Accounts() {}
 
-    /** In Unicode's composed form. An IBAN loses its dashes, its dots and a bank's id before it, a head office's BIC its {@code XXX}. */
+    /** In Unicode's composed form. An IBAN loses its dashes, its dots and the words beside it, a head office's BIC its {@code XXX}. */
     static String spelling(String given) {
         var id = Names.composed(given);
         int colon = id.lastIndexOf(':');
@@ -22,9 +22,35 @@ public final class Accounts {
         if (!iban.isEmpty()) {
             return iban;
         }
-        return id.startsWith("XXX:", BIC_CHARS) && isBic(id, BIC_CHARS)
-                ? id.substring(0, BIC_CHARS).concat(id.substring(BRANCH_BIC_CHARS))
-                : id;
+        var labelled = LabelledIban.in(id);
+        if (labelled != null && labelled.beside() != LabelledIban.Beside.NUMBERS) {
+            return labelled.iban();
+        }
+        var local = withoutSlash(id, colon);
+        return local.startsWith("XXX:", BIC_CHARS) && isBic(local, BIC_CHARS)
+                ? local.substring(0, BIC_CHARS).concat(local.substring(BRANCH_BIC_CHARS))
+                : local;
+    }
+
+    /** An MT103 writes one before a number. */
+    private static String withoutSlash(String id, int colon) {
+        boolean hasSlash =
+                id.startsWith(":/", colon) && colon + 2 < id.length() && Character.isDigit(id.charAt(colon + 2));
+        return hasSlash ? id.substring(0, colon + 1).concat(id.substring(colon + 2)) : id;
+    }
+
+    /** Whether {@link #spelling} would leave the text as it is. It spares nearly every id that work. */
+    static boolean isSpelt(String text) {
+        return Names.isPlainUpperCase(text) && (Iban.hasItsCountrysLength(text) || LabelledIban.in(text) == null);
+    }
+
+    /** Whether it holds an IBAN beside something that is no label, and that may or may not make it another account. */
+    static boolean hasDoubtfulIban(String text) {
+        if (text.length() <= SHORTEST_IBAN || Iban.hasItsCountrysLength(text)) {
+            return false;
+        }
+        var labelled = LabelledIban.in(Names.isPlainUpperCase(text) ? text : Names.upperCaseWithoutSpaces(text));
+        return labelled != null && labelled.beside() != LabelledIban.Beside.LABELS;
     }
 
     /**
@@ -39,14 +65,14 @@ public final class Accounts {
                 : Optional.empty();
     }
 
-    /** Whether an id is no mark for "none" and no rounded number, and, as {@code bank:number}, has neither on either side. */
+    /** Whether an id is no mark for "none", rounded number, mask or filler, and, as {@code bank:number}, has none as a part. */
     static boolean isNamed(String id) {
-        return !NonValues.hasNone(id) && !NonValues.hasRounded(id);
+        return !NonValues.hasNone(id) && !NonValues.hasRounded(id) && !Masks.hideAnId(id) && !Fillers.isId(id);
     }
 
-    /** Takes the text in any letter case, and with any spaces, dashes and dots. */
+    /** Takes the text in any letter case, and with any spaces, dashes, dots and labels. */
     public static boolean isIban(String text) {
-        return !ibanFrom(Names.upperCaseWithoutSpaces(text), 0).isEmpty();
+        return Iban.isValid(spelling(Names.upperCaseWithoutSpaces(text))) && !hasDoubtfulIban(text);
     }
 
     /** The code of a BIC's country, or the empty text if this is no BIC. */
@@ -81,7 +107,7 @@ public final class Accounts {
         return c == ':' || isSeparator(c);
     }
 
-    private static boolean isSeparator(char c) {
+    static boolean isSeparator(char c) {
         return c == '-' || c == '.' || (c > 0x7f && Character.getType(c) == Character.DASH_PUNCTUATION);
     }
 

@@ -56,7 +56,7 @@ public final class EventParser {
         return transfer(row, idPrefix, true);
     }
 
-    /** With any printable ids and any two letters as a country, as release 0.1.0 took them. Empty if it is bad even so. */
+    /** With any printable ids, any two letters as a country and no qualifiers, as release 0.1.0 took them. Empty if it is bad even so. */
     public Optional<Transfer> transferWithAnyNames(Fields row, String idPrefix) {
         try {
             return Optional.of(transfer(row, idPrefix, false));
@@ -73,9 +73,12 @@ public final class EventParser {
         var payee = Name.of(asAccount.apply("payee", required(row, "payee", Names.AN_ID)));
         var amount = required(row, "amount", Amounts.AN_AMOUNT);
         var code = optional(row, "currency", (_, text) -> text.strip());
-        if (code != null && !code.equalsIgnoreCase(currency.getCurrencyCode())) {
-            throw new BadInput("currency", code, currency + ", the settlement currency");
+        if (code != null) {
+            Currencies.require(currency, "currency", code);
         }
+        var qualifiers = strict ? row.qualifiers() : Qualifiers.NONE;
+        qualifiers.requireCurrency(row, currency, code != null);
+        qualifiers.requireState(row, States.LIVE);
         long amountMinor = Amounts.parse(amount, currency);
         var time = optional(row, "time", (_, text) -> text);
         int offsetMicros = time == null ? 0 : offsetMicros(row);
@@ -85,7 +88,7 @@ public final class EventParser {
                 payer,
                 payee,
                 amountMinor,
-                time == null ? 0 : Math.min(Times.parse(time, zone) + offsetMicros, Transfer.MAX_TIME_MICROS),
+                time == null ? 0 : Math.min(qualifiers.time(row, time, zone) + offsetMicros, Transfer.MAX_TIME_MICROS),
                 time == null,
                 optional(row, "payee_country", strict ? Names::country : CountryCodes::twoLetters),
                 resend(row, offsetMicros));
@@ -149,6 +152,7 @@ public final class EventParser {
     }
 
     public Event.History history(Fields row) {
+        row.qualifiers().requireState(row, States.SETTLED);
         var transfer = transfer(row);
         if (transfer.stamped()) {
             throw BadInput.missing("time", Times.A_TIME);
@@ -173,6 +177,7 @@ public final class EventParser {
 
     public Event.Identifier identifier(Fields row) {
         boolean remove = remove(row);
+        requireStateUnlessRemoved(row, States.NOT_ENDED);
         var given = required(row, "customer", Names.AN_ID);
         var customer = remove ? Names.anyId("customer", given) : Names.customer("customer", given);
         var kind = required(row, "kind", Names.A_KIND);
@@ -183,6 +188,7 @@ public final class EventParser {
 
     /** A subject is an identifier if it starts with a kind and a colon. Any other is an account, colon or not. */
     public Event.Flagged flag(Fields row) {
+        requireStateUnlessRemoved(row, States.IN_FORCE);
         var subject = required(row, "subject", "an account, or for exempt an identifier as kind:value");
         var flag = required(row, "flag", "mule or exempt");
         boolean mule = switch (Names.keyword(flag)) {
@@ -202,6 +208,7 @@ public final class EventParser {
     }
 
     public Event.HighRisk highRisk(Fields row) {
+        requireStateUnlessRemoved(row, States.IN_FORCE);
         var text = required(row, "country", Names.A_COUNTRY);
         return remove(row)
                 ? new Event.HighRisk(CountryCodes.twoLetters("country", text), true)
@@ -215,6 +222,12 @@ public final class EventParser {
             case "false" -> false;
             default -> throw new BadInput(field, text, "true or false");
         };
+    }
+
+    private static void requireStateUnlessRemoved(Fields row, States states) {
+        if (!remove(row)) {
+            row.qualifiers().requireState(row, states);
+        }
     }
 
     private static boolean remove(Fields row) {

@@ -8,4 +8,14 @@ public interface Fields {
     /** The text under a column's name. Null and the empty text both mean that there is none. */
     @Nullable
     String get(String name);
+
+    /** The row's other columns or fields that change its meaning. */
+    default Qualifiers qualifiers() {
+        return Qualifiers.NONE;
+    }
+
+    /** A qualifier's value as text, whatever its type. */
+    default @Nullable String anyValue(String name) {
+        return get(name);
+    }
 }

@@ -25,7 +25,7 @@ public final class Names {
     private static final String OWN_ZERO = "39|47|22[5679]|24[127]|25006|26[78]|378|501|67[69]|687|853|88[18]|992";
 
     /** By E.164, these have two digits, and the rest three. In the zones 1 and 7 no zero is dialled. */
-    private static final String COUNTRY_CODE = "2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|[2-689]\\d\\d";
+    static final String COUNTRY_CODE = "2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|[2-689]\\d\\d";
 
     /**
      * A country's code and the zero that is dialled only within it, as in {@code +44 (0)20}. Stored names depend on this, so
@@ -33,10 +33,6 @@ public final class Names {
      */
     private static final Pattern TRUNK_ZERO =
             Pattern.compile("^(phone:\\+(?!" + OWN_ZERO + ")(?>" + COUNTRY_CODE + "))0(?=[1-9])");
-
-    /** What a form is filled with, also after a country's code, and what a device reports in place of its id. */
-    private static final Pattern ZEROS =
-            Pattern.compile("phone:(?:\\+(?>[17]|" + COUNTRY_CODE + ")?)?0*|\\w+:(?:0[ .:-]?){4}[0 .:-]*");
 
     private Names() {}
 
@@ -63,7 +59,7 @@ public final class Names {
     }
 
     static boolean isNoCustomer(String text) {
-        return NonValues.isNoDetail(text) || NonValues.hasNone(text);
+        return NonValues.isNoDetail(text) || NonValues.hasNone(text) || Masks.hideAnId(text) || Fillers.isId(text);
     }
 
     /** In upper case, without spaces, and in the {@linkplain Accounts one spelling} of an IBAN or a BIC. */
@@ -71,13 +67,16 @@ public final class Names {
         var normal = anyAccount(field, text);
         if (!Accounts.isNamed(normal)) {
             throw unnamed(field, text);
+        } else if (Accounts.hasDoubtfulIban(text)) {
+            throw new BadInput(
+                    field, text, "the IBAN alone: with the text beside it, it may be another account or the same");
         }
         return normal;
     }
 
     /** For looking up and taking away: it also takes what names nothing, since an earlier release may have stored that. */
     public static String anyAccount(String field, String text) {
-        var normal = isPlainUpperCase(text) ? text : Accounts.spelling(upperCaseWithoutSpaces(text));
+        var normal = Accounts.isSpelt(text) ? text : Accounts.spelling(upperCaseWithoutSpaces(text));
         if (!isPrintable(normal, MAX_ID_CHARS)) {
             throw new BadInput(field, text, AN_ID + " besides spaces");
         }
@@ -89,12 +88,19 @@ public final class Names {
     }
 
     public static BadInput unnamed(String field, String text) {
+        if (Masks.hideAnId(upperCaseWithoutSpaces(text))) {
+            return masked(field, text);
+        }
         return new BadInput(
                 field,
                 text,
-                text.matches("(?s).*\\d[eE]\\+?\\d.*")
+                text.matches("(?s).*\\b\\d+[eE]\\+?\\d+\\b.*")
                         ? "all of its digits: a spreadsheet has rounded it. Export the column as text"
-                        : "a value, not a mark for none");
+                        : "a value, not a mark for none or a filler");
+    }
+
+    private static BadInput masked(String field, String text) {
+        return new BadInput(field, text, "the whole value: a masked one, like a mark for none, may stand for anyone's");
     }
 
     /** As {@code kind:value}, in lower case and without surplus spaces; a phone without its punctuation too. */
@@ -102,7 +108,7 @@ public final class Names {
         var identifier = anyIdentifier(field, kind, value);
         // A phone may have lost the brackets or dots of a mark.
         if (!links(identifier) || NonValues.isNoDetail(value)) {
-            throw unnamed(field, value);
+            throw Masks.hideAnIdentifier(identifier) ? masked(field, value) : unnamed(field, value);
         }
         return identifier;
     }
@@ -138,10 +144,12 @@ public final class Names {
      * spaces, brackets and points.
      */
     static boolean links(String identifier) {
-        var value = identifier.substring(identifier.indexOf(':') + 1);
+        int colon = identifier.indexOf(':');
+        var value = identifier.substring(colon + 1);
         return !NonValues.isNoDetailInLowerCase(value)
                 && !NonValues.isRounded(value)
-                && !ZEROS.matcher(identifier).matches()
+                && !Fillers.isIdentifier(identifier.substring(0, colon), value)
+                && !Masks.hideAnIdentifier(identifier)
                 && !(identifier.startsWith("phone:")
                         && (ROUNDED_PHONE.matcher(value).matches() || NonValues.isRunTogether(value)));
     }

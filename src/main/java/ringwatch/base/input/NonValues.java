@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Recognises text that stands where a name should, and names nothing. Whoever shared it would be linked by mistake. */
@@ -13,12 +15,12 @@ public final class NonValues {
             \\N N/A N.A. N.A <NA> NULL (NULL) <NULL> [NULL] <NIL> <NONE> (NONE) (N/A) <MISSING> NOTPROVIDED NOT_PROVIDED
             NOTAVAILABLE NOT_AVAILABLE NOTAPPLICABLE NOT_APPLICABLE NOTAVAIL NOTAVAILXXX NOTPROVI
             (BLANK) (EMPTY) (LEER) (VIDE) (VUOTO) (LEEG) (VAZIO) (ENBLANCO) (PUSTE) (TOM) (ПУСТО) (空白)
-            #NV #NA #ND #YOK #HIÁNYZIK - -- --- ? \u2013 \u2014""");
+            #NV #NA #ND #YOK #HIÁNYZIK [OBJECTOBJECT] - -- --- ? \u2013 \u2014""");
     private static final Set<String> PLAIN_WORDS = words("NONE NIL NAN UNKNOWN UNDEFINED .");
 
     /** These may be an account's id, but nobody shares them with a stranger on purpose. */
     private static final Set<String> NO_DETAILS = words("""
-            NA EMPTY MISSING NODATA NOTKNOWN NOTSET NOTGIVEN UNAVAILABLE UNSPECIFIED N/D N.D. N/V K.A. KEINE
+            NA OBJECTOBJECT EMPTY MISSING NODATA NOTKNOWN NOTSET NOTGIVEN UNAVAILABLE UNSPECIFIED N/D N.D. N/V K.A. KEINE
             KEINEANGABE UNBEKANNT N.V.T. ONBEKEND INCONNU NÉANT NONRENSEIGNÉ DESCONOCIDO DESCONHECIDO SCONOSCIUTO""");
 
     /** Likewise, but only as written here: {@code Nat} and {@code Blank} are people. */
@@ -37,10 +39,10 @@ public final class NonValues {
 
     private static final Pattern PUNCTUATION = Pattern.compile("[\\p{P}\\p{Punct}\\u2212]+");
 
-    private static final List<String> BARE_WORDS = Stream.of(MARKS, PLAIN_WORDS, NO_DETAILS, NO_DETAILS_AS_WRITTEN)
+    private static final Set<String> BARE_WORDS = Stream.of(MARKS, PLAIN_WORDS, NO_DETAILS, NO_DETAILS_AS_WRITTEN)
             .flatMap(Set::stream)
             .map(NonValues::bare)
-            .toList();
+            .collect(Collectors.toUnmodifiableSet());
 
     private static final int MAX_MARK_CHARS = 24;
 
@@ -103,7 +105,7 @@ public final class NonValues {
                 : c > '~' && (Character.isSpaceChar(c) || c == '\u200b' || c == '\ufeff');
     }
 
-    private static Set<String> words(String text) {
+    static Set<String> words(String text) {
         return Set.of(text.split("\\s+", -1));
     }
 
@@ -123,20 +125,24 @@ public final class NonValues {
         if (text.chars().anyMatch(Character::isDigit)) {
             return false;
         }
-        var letters = bare(SPREADSHEET_ERROR.matcher(text).replaceAll(""));
+        return isMadeOf(bare(SPREADSHEET_ERROR.matcher(text).replaceAll("")), BARE_WORDS::contains);
+    }
+
+    /** Whether the text can be cut into short words that each pass the test. */
+    static boolean isMadeOf(String text, Predicate<String> isWord) {
         var ends = new BitSet();
         ends.set(0);
         for (int from = 0; from >= 0; from = ends.nextSetBit(from + 1)) {
-            for (var word : BARE_WORDS) {
-                if (letters.startsWith(word, from)) {
-                    ends.set(from + word.length());
+            for (int to = from + 1; to <= Math.min(text.length(), from + MAX_MARK_CHARS); to++) {
+                if (isWord.test(text.substring(from, to))) {
+                    ends.set(to);
                 }
             }
         }
-        return ends.get(letters.length());
+        return ends.get(text.length());
     }
 
-    private static String bare(String text) {
+    static String bare(String text) {
         return Names.upperCaseWithoutSpaces(PUNCTUATION.matcher(text).replaceAll(""));
     }
 

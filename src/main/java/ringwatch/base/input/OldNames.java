@@ -38,7 +38,7 @@ public final class OldNames {
 
     public static Name account(Name old) {
         var text = old.toString();
-        var spelt = Names.isPlainUpperCase(text) ? text : Accounts.spelling(text);
+        var spelt = Accounts.isSpelt(text) ? text : Accounts.spelling(text);
         return spelt.equals(text) ? old : Name.of(spelt);
     }
 

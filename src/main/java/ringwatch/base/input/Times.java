@@ -9,6 +9,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.function.Function;
 import ringwatch.base.model.Transfer;
 
 /** Times as RFC 3339 text and as microseconds since 1970. */
@@ -46,6 +47,11 @@ public final class Times {
 
     /** A time with no offset is in {@code zone}; in the hour that its clocks repeat, it is the earlier of the two. */
     public static long parse(String text, ZoneId zone) {
+        return parse(text, local -> zone.getRules().getOffset(local));
+    }
+
+    /** Asks {@code zone} only for a time with no offset. */
+    static long parse(String text, Function<LocalDateTime, ZoneOffset> zone) {
         var time = text.strip();
         try {
             long micros = fits(time, 0, TO_SECONDS) ? micros(time, zone) : -1;
@@ -62,7 +68,7 @@ public final class Times {
      * Negative if the text is no time. The JDK's ISO formats are not RFC 3339: they refuse a space, a leap second and a
      * tenth decimal.
      */
-    private static long micros(String time, ZoneId zone) {
+    private static long micros(String time, Function<LocalDateTime, ZoneOffset> zone) {
         int fraction = TO_SECONDS.length() + 1;
         int end = TO_SECONDS.length();
         if (time.startsWith(".", end) && fits(time, fraction, "0")) {
@@ -87,7 +93,7 @@ public final class Times {
                 pair(time, 14),
                 leap ? 59 : pair(time, 17));
         long seconds = end == time.length()
-                ? local.atZone(zone).toEpochSecond()
+                ? local.toEpochSecond(zone.apply(local))
                 : local.toEpochSecond(ZoneOffset.UTC) - offsetSeconds;
         return seconds * MICROS_PER_SECOND + (leap ? MICROS_PER_SECOND - 1 : micros);
     }

@@ -45,6 +45,27 @@ public final class Iban {
         return hasIbanHead(text) && text.length() == LENGTHS[index(text)];
     }
 
+    /** The length of the IBANs of the country whose code and a digit stand at this place of the text, or 0. */
+    public static int lengthAt(String text, int start) {
+        char first = text.charAt(start);
+        char second = text.charAt(start + 1);
+        return isLetter(first) && isLetter(second) && isDigit(text.charAt(start + 2))
+                ? LENGTHS[(first - 'A') * LETTERS + second - 'A']
+                : 0;
+    }
+
+    /**
+     * Whether a valid one has letters only where its country has, and is mostly digits. Check digits alone would find an IBAN
+     * somewhere in many a long random id.
+     */
+    public static boolean hasItsCountrysForm(String iban) {
+        long letters = iban.chars().filter(c -> isLetter((char) c)).count();
+        var registry = IBANValidator.getInstance();
+        return registry.hasValidator(iban)
+                ? registry.isValid(iban) && 2 * letters <= iban.length()
+                : letters <= HEAD_CHARS;
+    }
+
     /** The country of an account whose name is an IBAN. */
     public static Optional<String> country(Name account) {
         var text = account.toString();

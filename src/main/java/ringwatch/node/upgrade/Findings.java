@@ -30,8 +30,9 @@ final class Findings {
     private static final Codec<Action> ACTION = Codec.of(Action.class);
 
     /** The format rises with each release that spells names anew, so that a node searches again. */
-    private static final Sealed<Index> INDEX = new Sealed<>(Index.class, 3);
+    private static final Sealed<Index> INDEX = new Sealed<>(Index.class, 4);
 
+    private static final Sealed<Index> THIRD_INDEX = new Sealed<>(Index.class, 3);
     private static final Sealed<EarlierIndex> EARLIER_INDEX = new Sealed<>(EarlierIndex.class, 1);
     private static final Sealed<Page> PAGE = new Sealed<>(Page.class, 1);
 
@@ -75,9 +76,13 @@ final class Findings {
 
     /** Stores that it left half rewritten would hide some old names from a new search. */
     private static boolean isOfEarlierUpgrade(byte[] bytes) {
-        if (!EARLIER_INDEX.isOf(bytes)) {
+        if (!EARLIER_INDEX.isOf(bytes) && !THIRD_INDEX.isOf(bytes)) {
             return false;
-        } else if (EARLIER_INDEX.open(bytes).orElseThrow(() -> damaged(FILE)).stage == Stage.LISTED) {
+        }
+        var stage = THIRD_INDEX.isOf(bytes)
+                ? THIRD_INDEX.open(bytes).map(Index::stage)
+                : EARLIER_INDEX.open(bytes).map(EarlierIndex::stage);
+        if (stage.orElseThrow(() -> damaged(FILE)) == Stage.LISTED) {
             throw new IllegalStateException("An earlier release has not finished respelling this node's names."
                     + " Start the node with that release until it is ready, or empty its folder");
         }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
+import ringwatch.base.input.Qualifiers;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -85,6 +86,19 @@ final class JsonRow implements Fields {
     String decimal(String name) {
         var value = values.get(name);
         return value != null && value.token().isNumeric() ? withoutExponent(value.text()) : get(name);
+    }
+
+    @Override
+    public Qualifiers qualifiers() {
+        return Qualifiers.among(values.keySet());
+    }
+
+    @Override
+    public @Nullable String anyValue(String name) {
+        var value = values.get(name);
+        return value == null || value.token() == JsonToken.VALUE_NULL || value.equals(REPEATED)
+                ? get(name)
+                : value.text();
     }
 
     @Nullable

@@ -22,7 +22,7 @@ class OldNamesTest {
             parts("nan|None|NULL|N/A|\\N|<NA>|k.A.|n.v.t.|(vide)|(TOM)|NaT|blank|not set"
                     + "|Néant|(空白)|#REF!|#N/A|#DIV/0!|Leeds|x|7| | | | |, |-|.|(|)|/|_|*|\u2212|\u2026");
     private static final List<String> ACCOUNTS =
-            parts("BANKDEFF|XXX|XXX:|:|-|.|1|DE23100000000000000099|DE23-1000-0000-0000-0000-99|E\u0308");
+            parts("BANKDEFF|IBAN|EUR|/|:/|XXX|XXX:|:|-|.|1|DE23100000000000000099|DE23-1000-0000-0000-0000-99|E\u0308");
 
     @ParameterizedTest
     @ValueSource(
@@ -70,7 +70,7 @@ class OldNamesTest {
     void respellingTwiceChangesNothing() {
         var random = new Random(2);
         identifiers(random).forEach(given -> {
-            var account = Name.of(joined(random, ACCOUNTS, 2));
+            var account = Name.of(joined(random, ACCOUNTS, 4));
             var customer = Name.of(joined(random, WORDS, 3));
             Stream.<Event>of(
                             new Event.Identifier(Name.of("c"), stored(given), false),

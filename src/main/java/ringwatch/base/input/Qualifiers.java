@@ -1,0 +1,122 @@
+package ringwatch.base.input;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Currency;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import ringwatch.base.input.Qualifier.Kind;
+
+/** The {@link Qualifier}s of a row. Each is read, or the row is refused. */
+public record Qualifiers(List<Qualifier> all) {
+    public static final Qualifiers NONE = new Qualifiers(List.of());
+
+    /** A row's own fields, where their names would pass for a qualifier's. */
+    private static final Set<String> OWN = Set.of("currency", "remove", "time_offset");
+
+    private static final int MAX_KNOWN_NAMES = 4096;
+    private static final int MAX_NAME_CHARS = 64;
+
+    /** Every request has the same few names, so each is judged once. */
+    private static final Map<String, Optional<Qualifier>> KNOWN = new ConcurrentHashMap<>();
+
+    /** Picks them from the names of a row's columns or fields. */
+    public static Qualifiers among(Collection<String> names) {
+        List<Qualifier> found = null;
+        for (var name : names) {
+            var known = KNOWN.get(name);
+            var qualifier = known == null ? learn(name) : known;
+            if (qualifier.isPresent()) {
+                found = found == null ? new ArrayList<>() : found;
+                found.add(qualifier.get());
+            }
+        }
+        return found == null ? NONE : new Qualifiers(found);
+    }
+
+    private static Optional<Qualifier> learn(String name) {
+        if (name.length() > MAX_NAME_CHARS) {
+            return Optional.empty();
+        } else if (KNOWN.size() >= MAX_KNOWN_NAMES) {
+            KNOWN.clear();
+        }
+        return KNOWN.computeIfAbsent(name, _ -> OWN.contains(name) ? Optional.empty() : Qualifier.named(name));
+    }
+
+    public boolean hasZone() {
+        return !all.isEmpty() && all.stream().anyMatch(it -> it.kind().isZone());
+    }
+
+    /** The row {@code hasOwn} if its field {@code currency} has a value. */
+    void requireCurrency(Fields row, Currency currency, boolean hasOwn) {
+        if (all.isEmpty()) {
+            return;
+        }
+        var given = filled(row, Kind.CURRENCY);
+        for (var column : given.isEmpty() && !hasOwn ? filled(row, Kind.SOME_CURRENCY) : given) {
+            var text = valueOf(row, column);
+            boolean isDateOrSum = text.length() > 3 && Character.isDigit(text.charAt(0));
+            if (column.kind() == Kind.CURRENCY || !isDateOrSum) {
+                Currencies.require(currency, BadInput.shown(column.name()), text);
+            }
+        }
+    }
+
+    void requireState(Fields row, States states) {
+        for (int i = 0; i < all.size(); i++) {
+            var column = all.get(i);
+            var text = column.kind().isState() ? valueOf(row, column) : "";
+            if (!text.isEmpty() && !states.admit(column.kind(), text)) {
+                throw states.refusal(column, text, "If the row is to be saved all the same, leave this field out");
+            }
+        }
+    }
+
+    /** A time with no offset is in the row's zone, or else in the usual one. */
+    long time(Fields row, String text, ZoneId usual) {
+        var zones = zones(row);
+        if (zones.isEmpty()) {
+            return Times.parse(text, usual);
+        }
+        return Times.parse(text, local -> {
+            var offsets = zones.stream()
+                    .map(column -> Zones.offsetAt(local, BadInput.shown(column.name()), valueOf(row, column)))
+                    .distinct()
+                    .toList();
+            if (offsets.size() > 1) {
+                throw new BadInput("time", text, "an offset of its own, since the row names zones that differ");
+            }
+            return offsets.getFirst();
+        });
+    }
+
+    /** Those that name a zone in this row. */
+    public List<Qualifier> zones(Fields row) {
+        if (!hasZone()) {
+            return List.of();
+        }
+        var zones = new ArrayList<>(filled(row, Kind.ZONE));
+        filled(row, Kind.SOME_OFFSET).stream()
+                .filter(column -> valueOf(row, column).matches("(?:UTC|GMT)?[+-].*"))
+                .forEach(zones::add);
+        return zones;
+    }
+
+    private List<Qualifier> filled(Fields row, Kind kind) {
+        return all.stream()
+                .filter(column -> column.kind() == kind && !valueOf(row, column).isEmpty())
+                .toList();
+    }
+
+    /** Empty if there is none. A state of {@code unknown} is one, and so plain words are no marks for none here. */
+    public static String valueOf(Fields row, Qualifier column) {
+        var text = row.anyValue(column.name());
+        boolean isNone =
+                text == null || (column.kind() == Kind.STATE ? NonValues.isMark(text) : NonValues.isNone(text));
+        return text == null || isNone ? "" : NonValues.unpadded(text);
+    }
+}
