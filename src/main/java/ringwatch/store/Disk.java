@@ -23,11 +23,8 @@ public interface Disk {
         work.run();
     }
 
-    /**
-     * A finished file's bytes: a private copy while there is memory for it, and otherwise a mapping, which changes if the
-     * file rots. They stay readable after the file is deleted, for as long as the segment is reachable.
-     */
-    MemorySegment load(String name);
+    /** A private copy of a finished file while there is memory for it. Otherwise each read goes to the file, which may rot. */
+    FileBytes load(String name);
 
     /** Applies a function that reads much to each item, perhaps on several threads at once. The results keep the order. */
     default <T, R> List<R> readEach(List<T> items, Function<T, R> read) {
@@ -36,12 +33,13 @@ public interface Disk {
 
     /** Part of a finished file, past every cache if the device allows it. The offset is a whole number of MiB. */
     default MemorySegment readUncached(String name, long offset, int length) {
-        return load(name).asSlice(offset, length);
+        return load(name).read(offset, length);
     }
 
     /** Replaces a small file in one durable step. */
     void replace(String name, byte[] bytes);
 
+    /** A file that the disk cannot read has no bytes, and so fails its checksum. */
     Optional<byte[]> read(String name);
 
     /** The names of all files, sorted. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
+import ringwatch.store.FileBytes;
 import ringwatch.store.Table;
 
 /** One process's way to its drive. Each call takes time, and the process can die around each write. */
@@ -29,7 +30,7 @@ record SimulatedStorage(SimulatedMachine machine, Drive drive) implements Disk, 
     }
 
     @Override
-    public MemorySegment load(String name) {
+    public FileBytes load(String name) {
         return drive.disk.load(name);
     }
 

@@ -42,9 +42,10 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public MemorySegment load(String name) {
-        return MemorySegment.ofArray(read(name).orElseThrow(() -> new Damaged("The file " + name + " is missing")))
-                .asReadOnly();
+    public FileBytes load(String name) {
+        return new FileBytes.InMemory(
+                MemorySegment.ofArray(read(name).orElseThrow(() -> new Damaged("The file " + name + " is missing")))
+                        .asReadOnly());
     }
 
     @Override

@@ -158,7 +158,7 @@ public final class NodeProcess {
 
     /** Comes before the machine, which takes the stores for itself. */
     private void respell(GraphFolder graph) {
-        // Its runs are only mapped, since the machine is about to copy them all.
+        // Its runs stay on disk, since the machine is about to copy them all.
         var disk = new FolderDisk(graph.edges(), 0);
         if (Respelling.prepare(config, disk)) {
             try (var facts = GraphFiles.openFacts(graph, Runtime.getRuntime().maxMemory() / 4)) {

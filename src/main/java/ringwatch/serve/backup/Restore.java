@@ -27,7 +27,7 @@ public final class Restore {
     private static final int NODES_AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8);
     private static final long FACT_MEMORY_BYTES = 256 << 20;
 
-    /** All nodes' edges together may be many times this machine's memory, so the runs are only mapped. */
+    /** All nodes' edges together may be many times this machine's memory, so the runs stay on disk. */
     private static final long EDGE_MEMORY_BYTES = 0;
 
     private final Parts parts;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -27,6 +28,10 @@ final class Database implements AutoCloseable {
     interface Step {
         void run() throws RocksDBException;
     }
+
+    /** The Java binding has one code for all errors of files. RocksDB's own words tell a failed read from a failed open or write. */
+    private static final Pattern MISSING_OR_UNREADABLE =
+            Pattern.compile("No such file|does not exist|While (pread|reading|prefetching)");
 
     final RocksDB db;
     final WriteOptions unlogged;
@@ -131,8 +136,7 @@ final class Database implements AutoCloseable {
     static RuntimeException failure(Path folder, RocksDBException e) {
         var cause = String.valueOf(e.getMessage());
         boolean corrupt = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
-        // The Java binding has no code for a missing file.
-        if (corrupt || cause.contains("No such file") || cause.contains("does not exist")) {
+        if (corrupt || MISSING_OR_UNREADABLE.matcher(cause).find()) {
             return new Damaged("The facts in " + folder + " are damaged: " + cause, e);
         }
         return new UncheckedIOException(new IOException("Cannot use the facts in " + folder + ": " + cause, e));

@@ -11,10 +11,11 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.nio.channels.FileChannel;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import ringwatch.base.files.StoredFile;
 
 /**
  * Holds files in memory of the process's own, up to a limit. Unlike the page cache, the kernel never drops it and reads
@@ -51,23 +52,19 @@ final class FileMemory {
         this.limitBytes = limitBytes;
     }
 
-    /** A copy of the file, or past the limit a mapping of it. */
-    MemorySegment load(FileChannel file) throws IOException {
+    /** Empty past the limit. */
+    Optional<MemorySegment> copy(StoredFile file) throws IOException {
         long size = file.size();
         if (size == 0 || !reserve(size)) {
-            return file.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
+            return Optional.empty();
         }
         var copy = allocate(size);
-        for (long at = 0; at < size; ) {
-            int read =
-                    file.read(copy.asSlice(at, Math.min(STEP_BYTES, size - at)).asByteBuffer(), at);
-            if (read < 0) {
-                throw new IOException("A file shrank while it was read");
-            }
-            at += read;
+        for (long at = 0; at < size; at += STEP_BYTES) {
+            int length = (int) Math.min(STEP_BYTES, size - at);
+            file.read(at, length, copy.asSlice(at, length).asByteBuffer());
             DutyCycle.breathe();
         }
-        return copy;
+        return Optional.of(copy);
     }
 
     long heldBytes() {

@@ -1,7 +1,6 @@
 package ringwatch.store.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -19,11 +19,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import ringwatch.base.files.Folders;
+import ringwatch.base.files.StoredFile;
+import ringwatch.base.files.Unreadable;
 import ringwatch.base.files.Volume;
 import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
+import ringwatch.store.FileBytes;
 
-/** A real folder. Safe to share between threads. Failures are {@link UncheckedIOException}s. */
+/** A real folder. Safe to share between threads. Failures other than {@link Damaged} are {@link UncheckedIOException}s. */
 public final class FolderDisk implements Disk {
     /** A long file is forced as it grows, or its last sync would hold up the log's syncs on the same device. */
     private static final int FORCE_EVERY_BYTES = 8 << 20;
@@ -92,16 +95,17 @@ public final class FolderDisk implements Disk {
     }
 
     @Override
-    public MemorySegment load(String name) {
-        try (var channel = FileChannel.open(folder.resolve(name), READ)) {
-            var segment = memory.load(channel);
-            loadedBytes.put(name, segment.byteSize());
-            return segment;
-        } catch (NoSuchFileException e) {
-            throw new Damaged("The file " + folder.resolve(name) + " is missing", e);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    public FileBytes load(String name) {
+        return io(() -> {
+            var file = open(name);
+            var copy = memory.copy(file);
+            loadedBytes.put(name, file.size());
+            if (copy.isEmpty()) {
+                return new OnDisk(file, this::failure);
+            }
+            file.close();
+            return new FileBytes.InMemory(copy.get());
+        });
     }
 
     @Override
@@ -116,7 +120,11 @@ public final class FolderDisk implements Disk {
 
     @Override
     public MemorySegment readUncached(String name, long offset, int length) {
-        return io(() -> Uncached.read(folder.resolve(name), offset, length));
+        return io(() -> {
+            try (var file = open(name, Uncached.options(folder.resolve(name)))) {
+                return Uncached.read(file, offset, length);
+            }
+        });
     }
 
     @Override
@@ -135,7 +143,7 @@ public final class FolderDisk implements Disk {
     @Override
     public Optional<byte[]> read(String name) {
         var file = folder.resolve(name);
-        return Files.notExists(file) ? Optional.empty() : Optional.of(io(() -> Files.readAllBytes(file)));
+        return Files.notExists(file) ? Optional.empty() : Optional.of(io(() -> StoredFile.readAllOrNone(file)));
     }
 
     @Override
@@ -168,6 +176,14 @@ public final class FolderDisk implements Disk {
         return Volume.of(folder).freeBytes();
     }
 
+    private StoredFile open(String name, OpenOption... options) throws IOException {
+        try {
+            return new StoredFile(folder.resolve(name), options);
+        } catch (NoSuchFileException e) {
+            throw new Damaged("The file " + folder.resolve(name) + " is missing", e);
+        }
+    }
+
     private void close(String name) throws IOException {
         var channel = unfinished.remove(name);
         if (channel != null) {
@@ -186,7 +202,13 @@ public final class FolderDisk implements Disk {
         try {
             return work.run();
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot use the folder " + folder + ": " + e.getMessage(), e);
+            throw failure(e);
         }
+    }
+
+    private RuntimeException failure(IOException e) {
+        return e instanceof Unreadable
+                ? new Damaged(String.valueOf(e.getMessage()), e)
+                : new UncheckedIOException("Cannot use the folder " + folder + ": " + e.getMessage(), e);
     }
 }

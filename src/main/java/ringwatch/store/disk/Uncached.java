@@ -6,12 +6,11 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
-import ringwatch.store.Damaged;
+import ringwatch.base.files.StoredFile;
 
 /** Reads that go to the device, and push nothing out of the page cache. */
 final class Uncached {
@@ -31,20 +30,16 @@ final class Uncached {
         }
     }
 
-    static MemorySegment read(Path file, long offset, int length) throws IOException {
-        OpenOption[] options = works(file) ? new OpenOption[] {DIRECT} : new OpenOption[0];
-        try (var arena = Arena.ofConfined();
-                var channel = FileChannel.open(file, options)) {
+    static OpenOption[] options(Path file) {
+        return works(file) ? new OpenOption[] {DIRECT} : new OpenOption[0];
+    }
+
+    /** From a file that was opened with its {@link #options}. */
+    static MemorySegment read(StoredFile file, long offset, int length) throws IOException {
+        try (var arena = Arena.ofConfined()) {
             var bytes = arena.allocate((long) Math.ceilDiv(length, ALIGNMENT) * ALIGNMENT, ALIGNMENT);
-            var buffer = bytes.asByteBuffer();
-            while (buffer.position() < length) {
-                if (channel.read(buffer, offset + buffer.position()) < 0) {
-                    throw new Damaged("The file " + file + " is cut short");
-                }
-            }
+            file.read(offset, length, bytes.asByteBuffer());
             return MemorySegment.ofArray(bytes.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE));
-        } catch (NoSuchFileException e) {
-            throw new Damaged("The file " + file + " is missing", e);
         }
     }
 

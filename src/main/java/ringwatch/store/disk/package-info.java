@@ -1,4 +1,4 @@
-/** The adapters that put a node's storage on a real disk: a folder of mapped files, and facts in RocksDB. */
+/** The adapters that put a node's storage on a real disk: a folder of files, and facts in RocksDB. */
 @NullMarked
 package ringwatch.store.disk;
 

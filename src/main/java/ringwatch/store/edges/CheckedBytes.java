@@ -5,10 +5,11 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 import ringwatch.store.Damaged;
+import ringwatch.store.FileBytes;
 
 /**
  * Bytes that are read only from a verified copy in the process's own memory, which the disk can no longer change. That is
- * the whole file, unless it did not fit and is only mapped: then each block is copied and verified as it is needed. For any thread.
+ * the whole file, unless it did not fit: then each block is copied and verified as it is needed. For any thread.
  */
 final class CheckedBytes {
     static final int BLOCK_BITS = 16;
@@ -23,23 +24,33 @@ final class CheckedBytes {
     private record Copy(int block, MemorySegment bytes) {}
 
     private final String name;
+    private final FileBytes file;
+    private final long size;
+    /** Empty unless the file is in memory. */
     private final MemorySegment bytes;
+
     private final int[] checksums;
-    /** Only for a mapped file. Shared without a lock: at worst two threads copy the same block. */
+    /** Only for a file that is not in memory. Shared without a lock: at worst two threads copy the same block. */
     private final @Nullable Copy @Nullable [] cache;
 
-    CheckedBytes(String name, MemorySegment bytes, int[] checksums) {
+    /** The first {@code size} bytes of a file. */
+    CheckedBytes(String name, FileBytes file, long size, int[] checksums) {
         this.name = name;
-        this.bytes = bytes;
+        this.file = file;
+        this.size = size;
         this.checksums = checksums;
-        cache = bytes.isMapped() ? new Copy[CACHED_BLOCKS] : null;
-        if (cache == null) {
-            verify(0, bytes.byteSize(), bytes);
+        if (file instanceof FileBytes.InMemory(var all)) {
+            bytes = all.asSlice(0, size);
+            cache = null;
+            verify(0, size, bytes);
+        } else {
+            bytes = MemorySegment.NULL;
+            cache = new Copy[CACHED_BLOCKS];
         }
     }
 
     long size() {
-        return bytes.byteSize();
+        return size;
     }
 
     long word(long offset) {
@@ -50,7 +61,7 @@ final class CheckedBytes {
 
     /** Not verified, so of use only to bring it into the processor's cache. An offset past the end counts as the last. */
     byte peek(long offset) {
-        return bytes.get(ValueLayout.JAVA_BYTE, Math.min(offset, bytes.byteSize() - 1));
+        return cache == null ? bytes.get(ValueLayout.JAVA_BYTE, Math.min(offset, size - 1)) : 0;
     }
 
     /** Verifies the blocks that start in a stretch, from a copy that begins there and reaches one word further. */
@@ -67,7 +78,7 @@ final class CheckedBytes {
         var copy = copies[block % CACHED_BLOCKS];
         if (copy == null || copy.block != block) {
             long offset = (long) block << BLOCK_BITS;
-            copy = new Copy(block, MemorySegment.ofArray(covered(bytes, offset).toArray(ValueLayout.JAVA_BYTE)));
+            copy = new Copy(block, file.read(offset, (int) Math.min(COVERED_BYTES, size - offset)));
             verify(offset, BLOCK_BYTES, copy.bytes);
             copies[block % CACHED_BLOCKS] = copy;
         }

@@ -6,6 +6,7 @@ import java.lang.foreign.ValueLayout;
 import java.util.List;
 import ringwatch.base.wire.Codec;
 import ringwatch.store.EdgeStore.Page;
+import ringwatch.store.FileBytes;
 
 /** A page is a small run in memory. Each has room for all of the shard that its copy holds, which tells a loader the layout. */
 final class Pages {
@@ -28,6 +29,6 @@ final class Pages {
     }
 
     static Run read(Page page) {
-        return Run.open("a page of edges", MemorySegment.ofArray(page.edges()));
+        return Run.open("a page of edges", new FileBytes.InMemory(MemorySegment.ofArray(page.edges())));
     }
 }

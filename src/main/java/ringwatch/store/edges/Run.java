@@ -7,6 +7,7 @@ import ringwatch.base.wire.Codec;
 import ringwatch.store.Damaged;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges.Band;
+import ringwatch.store.FileBytes;
 
 /**
  * Reads one immutable file of edges, sorted by account, direction and {@link SortKey}. In order it holds: the entries,
@@ -28,6 +29,10 @@ final class Run extends SortedEdges implements Source {
             long zonesOffset,
             int[] checksums) {
         static final Codec<Footer> CODEC = Codec.of(Footer.class);
+
+        long offset() {
+            return zonesOffset + zoneOffset(Math.ceilDiv(edges, ZONE_EDGES));
+        }
     }
 
     private final String name;
@@ -38,8 +43,10 @@ final class Run extends SortedEdges implements Source {
     private final Directory directory;
     private final ListFilter filter;
     private final long firstKeysOffset;
+    private final long fileBytes;
 
-    private Run(String name, Footer footer, CheckedBytes bytes) {
+    private Run(String name, Footer footer, CheckedBytes bytes, long fileBytes) {
+        this.fileBytes = fileBytes;
         this.name = name;
         this.footer = footer;
         this.bytes = bytes;
@@ -50,18 +57,29 @@ final class Run extends SortedEdges implements Source {
         firstKeysOffset = footer.firstKeysOffset();
     }
 
-    static Run open(String name, MemorySegment file) {
-        long end = file.byteSize() - Long.BYTES;
-        long length = end < 0 ? -1 : file.get(CheckedBytes.WORD, end);
+    static Run open(String name, FileBytes file) {
+        var footer = footerOf(name, file);
+        return new Run(name, footer, new CheckedBytes(name, file, footer.offset(), footer.checksums()), file.size());
+    }
+
+    /** Verifies all that follows the blocks. */
+    static Footer footerOf(String name, FileBytes file) {
+        long end = file.size() - Long.BYTES;
+        long length = end < 0 ? -1 : file.read(end, Long.BYTES).get(CheckedBytes.WORD, 0);
         if (length < 0 || length > Math.min(end, Integer.MAX_VALUE)) {
             throw new Damaged("No footer in " + name);
         }
-        var sealed = file.asSlice(end - length, length).toArray(ValueLayout.JAVA_BYTE);
+        var sealed = file.read(end - length, (int) length).toArray(ValueLayout.JAVA_BYTE);
         var footer = Checksummed.open(Footer.CODEC, sealed, name);
-        if (end - length != footer.zonesOffset() + zoneOffset(Math.ceilDiv(footer.edges(), ZONE_EDGES))) {
+        if (end - length != footer.offset()) {
             throw new Damaged("Wrong length of " + name);
         }
-        return new Run(name, footer, new CheckedBytes(name, file.asSlice(0, end - length), footer.checksums()));
+        return footer;
+    }
+
+    /** With the footer. */
+    long fileBytes() {
+        return fileBytes;
     }
 
     String name() {

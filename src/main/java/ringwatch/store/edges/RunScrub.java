@@ -1,9 +1,11 @@
 package ringwatch.store.edges;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.Queue;
 import ringwatch.store.Disk;
+import ringwatch.store.FileBytes;
 import ringwatch.store.Scrub;
 
 /** Verifies the runs that were in use when it began, as long as they stay so. Owned by the slow thread. */
@@ -17,6 +19,14 @@ final class RunScrub implements Scrub {
     private final Queue<String> names;
 
     private long offset;
+
+    private record PastTheCache(Disk disk, String name, long size) implements FileBytes {
+        @Override
+        public MemorySegment read(long offset, int length) {
+            int before = (int) (offset % STEP_BYTES);
+            return disk.readUncached(name, offset - before, before + length).asSlice(before);
+        }
+    }
 
     RunScrub(Disk disk, ShardStates shards) {
         this.disk = disk;
@@ -41,6 +51,9 @@ final class RunScrub implements Scrub {
         int length = (int) Math.min(STEP_BYTES + Long.BYTES, run.byteSize() - offset);
         run.verify(offset, STEP_BYTES, disk.readUncached(run.name(), offset, length));
         offset += STEP_BYTES;
+        if (offset >= run.byteSize()) {
+            var _ = Run.footerOf(run.name(), new PastTheCache(disk, run.name(), run.fileBytes()));
+        }
         return OptionalLong.of(length);
     }
 }

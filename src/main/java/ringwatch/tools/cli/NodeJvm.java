@@ -14,7 +14,7 @@ import ringwatch.base.config.ClusterFolder;
 public final class NodeJvm {
     static final long MIN_HEAP_MIB = 384;
     private static final long MAX_HEAP_MIB = 8192;
-    /** The graph lies off the heap, in mapped files, and needs most of the memory. */
+    /** The graph lies off the heap, and needs most of the memory. */
     private static final int HEAP_SHARE_DIVISOR = 4;
 
     /** Little on the heap lives long, so without a floor G1 may shrink it and then pause more often. */
@@ -109,7 +109,7 @@ public final class NodeJvm {
                 // stays.
                 "-XX:-ClassUnloadingWithConcurrentMark",
                 "-XX:ReservedCodeCacheSize=512m",
-                // Deleted edge files are unmapped by asking for a collection, which must not stop the node.
+                // Deleted edge files are freed by asking for a collection, which must not stop the node.
                 "-XX:+ExplicitGCInvokesConcurrent"));
         flags.addAll(firstHeap(100.0 * heapMib / (sharing == 1 ? 1 : LEAST_HEAP_DIVISOR) / memoryMib));
         if (sharing == 1) {

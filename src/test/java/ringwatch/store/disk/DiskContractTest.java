@@ -38,7 +38,9 @@ class DiskContractTest {
 
         disk.delete("a");
 
-        assertThat(loaded.toArray(ValueLayout.JAVA_BYTE)).asString(UTF_8).isEqualTo("one two");
+        assertThat(loaded.read(0, (int) loaded.size()).toArray(ValueLayout.JAVA_BYTE))
+                .asString(UTF_8)
+                .isEqualTo("one two");
         assertThat(disk.list()).isEmpty();
         assertThatThrownBy(() -> disk.load("a")).isInstanceOf(Damaged.class);
     }
@@ -48,7 +50,7 @@ class DiskContractTest {
         write("a").finish();
 
         assertThatThrownBy(() -> disk.create("a")).isInstanceOf(RuntimeException.class);
-        assertThat(disk.load("a").byteSize()).isZero();
+        assertThat(disk.load("a").size()).isZero();
     }
 
     @Test

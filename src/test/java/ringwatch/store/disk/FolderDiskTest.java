@@ -3,11 +3,11 @@ package ringwatch.store.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.RandomAccessFile;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.store.FileBytes;
 
 class FolderDiskTest {
     @Test
@@ -17,8 +17,8 @@ class FolderDiskTest {
             sparse.setLength(1L << 28);
         }
         var disk = new FolderDisk(folder);
-        var loaded = new MemorySegment[] {disk.load("large")};
-        assertThat(disk.heldBytes()).isEqualTo(loaded[0].byteSize());
+        var loaded = new FileBytes[] {disk.load("large")};
+        assertThat(disk.heldBytes()).isEqualTo(loaded[0].size());
 
         loaded[0] = null;
         disk.delete("large");

@@ -140,10 +140,38 @@ class DamagedRunsTest {
 
         var name = real.list().getLast();
         var sound = real.read(name).orElseThrow();
-        for (int at : new int[] {0, (1 << 20) - 1, 1 << 20, sound.length - 1000}) {
+        for (int at : new int[] {0, (1 << 20) - 1, 1 << 20, sound.length - 1000, sound.length - 20}) {
             Files.write(folder.resolve(name), flipped(sound, at), StandardOpenOption.WRITE);
             assertThatThrownBy(() -> scrubbedBytes(store.scrub()))
                     .as("byte %d", at)
+                    .isInstanceOf(Damaged.class);
+        }
+    }
+
+    /** A mapping of it would fault, as it does on a bad sector. */
+    @Test
+    void aRunThatDoesNotFitInMemoryAndCanNoLongerBeReadIsDamaged(@TempDir Path folder) throws Exception {
+        var real = new FolderDisk(folder, 0);
+        addRun(real, 100_000);
+        var store = readAll(real);
+
+        Files.write(folder.resolve(real.list().getLast()), new byte[0]);
+
+        assertThatThrownBy(() -> check(store)).isInstanceOf(Damaged.class);
+    }
+
+    @Test
+    void aScrubFindsARunThatWasCutShortAnywhere(@TempDir Path folder) throws Exception {
+        var real = new FolderDisk(folder);
+        addRun(real, 5_000);
+        var store = readAll(real);
+
+        var name = real.list().getLast();
+        var sound = real.read(name).orElseThrow();
+        for (int length : new int[] {0, 8_000, 8_192, sound.length - 1}) {
+            Files.write(folder.resolve(name), Arrays.copyOf(sound, length));
+            assertThatThrownBy(() -> scrubbedBytes(store.scrub()))
+                    .as("%d bytes", length)
                     .isInstanceOf(Damaged.class);
         }
     }

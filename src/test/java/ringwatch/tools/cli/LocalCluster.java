@@ -211,7 +211,7 @@ public final class LocalCluster implements AutoCloseable {
         return start(node, line);
     }
 
-    private Running start(int node, List<String> line) throws IOException, InterruptedException {
+    Running start(int node, List<String> line) throws IOException, InterruptedException {
         var running = spawn(line);
         await(
                 "the start of node " + node,

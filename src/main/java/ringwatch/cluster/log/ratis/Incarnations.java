@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import ringwatch.base.files.Folders;
+import ringwatch.base.files.StoredFile;
 import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.log.ratis.Acquaintance.Sighting;
 
@@ -38,7 +39,7 @@ final class Incarnations {
         if (Files.notExists(file)) {
             found = Farewell.NONE;
         } else {
-            found = SEALED.open(Files.readAllBytes(file)).orElse(Farewell.NONE);
+            found = SEALED.open(StoredFile.readAllOrNone(file)).orElse(Farewell.NONE);
             Files.delete(file);
         }
         // Also if it was not there, since an earlier start may have ended just before this line.

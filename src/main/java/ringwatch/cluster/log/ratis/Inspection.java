@@ -14,6 +14,8 @@ import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import ringwatch.base.files.StoredFile;
+import ringwatch.base.files.Unreadable;
 
 /**
  * Checks a member's files before Ratis opens them, since Ratis refuses to start on some damage and believes the rest. What is
@@ -21,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>One cause may strike all five members at once, and they must not all give up their logs for it. So the small files, which a
  * full disk empties, are made anew. The last segment, which a power cut tears, is cut back to its last good entry. A file that
- * cannot be read is no damage: the node stops, and nothing is changed.
+ * cannot be opened is no damage: the node stops, and nothing is changed.
  */
 final class Inspection {
     private static final Logger LOG = LoggerFactory.getLogger(Inspection.class);
@@ -53,7 +55,7 @@ final class Inspection {
     static void repair(LogFolder folder, List<Seat> known) throws IOException {
         try {
             new Inspection(folder, known).inspect();
-        } catch (Damage damage) {
+        } catch (Damage | Unreadable damage) {
             LOG.error(
                     "The log is damaged: {}. Moved it to {}, and catching up from the other members",
                     damage.getMessage(),
@@ -123,7 +125,7 @@ final class Inspection {
         Optional<RaftConfigurationProto> found = Optional.empty();
         for (var segment : segments) {
             for (var bytes :
-                    SegmentContent.of(Files.readAllBytes(segment.file())).entries()) {
+                    SegmentContent.of(StoredFile.readAll(segment.file())).entries()) {
                 var entry = LogEntryProto.parseFrom(bytes);
                 if (entry.getIndex() > trimmed.index() && found.isPresent()) {
                     return found;
@@ -161,7 +163,7 @@ final class Inspection {
 
     /** Reads a segment through its checksums, and returns its last good entry. */
     private Place check(Segment segment) throws IOException {
-        var content = SegmentContent.of(Files.readAllBytes(segment.file()));
+        var content = SegmentContent.of(StoredFile.readAll(segment.file()));
         long last = segment.first() + content.entries().size() - 1;
         if (segment.last() != OPEN && (content.torn() || last != segment.last())) {
             throw new Damage(segment.file(), "fails its checksum after entry " + last);

@@ -11,6 +11,7 @@ import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.files.StoredFile;
 
 /**
  * Ratis's file of the seats. It has no checksum, and Ratis leaves it empty or old when a write fails. So each start makes it
@@ -35,7 +36,8 @@ final class SeatsFile {
     /** A wrong address passes, since members are called by their ids. */
     Optional<RaftConfigurationProto> readIfPlausible(List<Seat> known) throws IOException {
         try {
-            return Optional.of(LogEntryProto.parseFrom(Files.readAllBytes(file)).getConfigurationEntry())
+            return Optional.of(LogEntryProto.parseFrom(StoredFile.readAllOrNone(file))
+                            .getConfigurationEntry())
                     .filter(seats -> areFive(seats.getPeersList(), known))
                     .filter(seats -> seats.getOldPeersCount() == 0 || areFive(seats.getOldPeersList(), known));
         } catch (NoSuchFileException | InvalidProtocolBufferException unusable) {

@@ -25,6 +25,7 @@ import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
+import ringwatch.base.files.StoredFile;
 import ringwatch.base.wire.Sealed;
 
 /**
@@ -68,7 +69,7 @@ final class TrimPoint implements StateMachineStorage {
 
     /** Empty if the file is damaged, or from a release that kept no seats in it. */
     Optional<RaftConfigurationProto> storedSeats(Place place) throws IOException {
-        var content = SEALED.open(Files.readAllBytes(file(place))).filter(sound -> sound.place.equals(place));
+        var content = SEALED.open(StoredFile.readAllOrNone(file(place))).filter(sound -> sound.place.equals(place));
         return content.isEmpty()
                 ? Optional.empty()
                 : Optional.of(RaftConfigurationProto.parseFrom(content.get().seats));

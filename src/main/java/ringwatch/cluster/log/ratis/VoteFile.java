@@ -12,6 +12,7 @@ import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.server.storage.RaftStorageMetadataFile;
+import ringwatch.base.files.StoredFile;
 
 /**
  * The file of a member's term and vote, written by one thread at a time and never set back. Ratis's own writer puts an empty
@@ -39,7 +40,7 @@ final class VoteFile implements RaftStorageMetadataFile {
 
     static boolean isSound(Path file) throws IOException {
         return !Files.notExists(file)
-                && Files.readString(file, ISO_8859_1)
+                && new String(StoredFile.readAllOrNone(file), ISO_8859_1)
                         .lines()
                         .filter(line -> !line.startsWith("#"))
                         .sorted()

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import ringwatch.base.files.Folders;
+import ringwatch.base.files.StoredFile;
 import ringwatch.base.wire.Sealed;
 
 /**
@@ -25,7 +26,7 @@ final class Witness {
         this.file = file;
         stored = Files.notExists(file)
                 ? Landmark.NONE
-                : SEALED.open(Files.readAllBytes(file)).orElse(Landmark.NONE);
+                : SEALED.open(StoredFile.readAllOrNone(file)).orElse(Landmark.NONE);
         newest = stored;
     }
 

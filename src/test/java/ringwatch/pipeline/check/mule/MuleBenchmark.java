@@ -101,9 +101,7 @@ public final class MuleBenchmark {
         check.save();
         System.out.printf(
                 "From %d bytes of files:%n",
-                disk.list().stream()
-                        .mapToLong(name -> disk.load(name).byteSize())
-                        .sum());
+                disk.list().stream().mapToLong(name -> disk.load(name).size()).sum());
         restart();
         measure("right after restart", _ -> {});
         everyday();

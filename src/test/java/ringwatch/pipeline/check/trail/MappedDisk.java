@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import ringwatch.store.Disk;
+import ringwatch.store.FileBytes;
 import ringwatch.store.disk.FolderDisk;
 
 /** A folder in memory, whose files pass for private copies. Real copies would hold a large graph twice. */
@@ -19,11 +20,12 @@ record MappedDisk(Path path, Disk folder) implements Disk {
 
     @Override
     @SuppressWarnings("restricted") // The view keeps the mapping's arena alive.
-    public MemorySegment load(String name) {
+    public FileBytes load(String name) {
         try (var file = FileChannel.open(path.resolve(name))) {
             var arena = Arena.ofAuto();
             var mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
-            return MemorySegment.ofAddress(mapped.address()).reinterpret(mapped.byteSize(), arena, null);
+            return new FileBytes.InMemory(
+                    MemorySegment.ofAddress(mapped.address()).reinterpret(mapped.byteSize(), arena, null));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
