@@ -9,6 +9,20 @@ import java.util.List;
  * @param accounts a ring's payers; a chain from its origin to the payee; or from the payee to the mule
  * @param links the steps to a mule that are no transfers, as {@code customer:ID} or {@code kind:value}
  * @param highestPosition of the transfers cited, or 0 if there are none
+ * @param weak no ring, chain or path that makes the reason hold is strong. It then stops no money and opens no case
  */
 public record Evidence(
-        Reason kind, List<Name> transfers, List<Name> accounts, List<String> links, long highestPosition) {}
+        Reason kind, List<Name> transfers, List<Name> accounts, List<String> links, long highestPosition, boolean weak) {
+    /** Of a strong finding. */
+    public Evidence(Reason kind, List<Name> transfers, List<Name> accounts, List<String> links, long highestPosition) {
+        this(kind, transfers, accounts, links, highestPosition, false);
+    }
+
+    public Evidence asWeak() {
+        return new Evidence(kind, transfers, accounts, links, highestPosition, true);
+    }
+
+    public String strength() {
+        return weak ? "weak" : "strong";
+    }
+}

@@ -2,8 +2,17 @@ package ringwatch.base.model;
 
 import java.util.List;
 
-/** The one decision on a saved live transfer. It never changes. */
-public record Row(Name id, long position, List<Reason> reasons, long decidedAtMicros, long rulesVersion) {
+/**
+ * The one decision on a saved live transfer. It never changes.
+ *
+ * @param reasons the strong findings, or the timeout. They alone decide
+ */
+public record Row(Name id, long position, List<Reason> reasons, long decidedAtMicros, long rulesVersion, List<Reason> weakReasons) {
+    /** With no weak finding. */
+    public Row(Name id, long position, List<Reason> reasons, long decidedAtMicros, long rulesVersion) {
+        this(id, position, reasons, decidedAtMicros, rulesVersion, List.of());
+    }
+
     public Decision decision() {
         return decisionFor(reasons);
     }

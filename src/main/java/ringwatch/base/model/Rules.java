@@ -1,34 +1,197 @@
 package ringwatch.base.model;
 
-import java.util.function.Function;
+import static ringwatch.base.model.Reason.HIGH_RISK_FLOW;
+import static ringwatch.base.model.Reason.NEAR_MULE;
+import static ringwatch.base.model.Reason.RING;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Currency;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /**
- * The settings of the checks. A window is the most time from a first leg to a last, ends included.
+ * The settings of the checks, each as one number. {@link Field} describes them all.
  *
- * @param version the position of the event that made these rules, or 0 for the defaults
+ * @param version the position of the event that made these rules, or 0 for those that the cluster began with
+ * @param further the settings after the first four, in the order of the fields. It ends early in rules that were stored before
+ *     a field existed. Such a field reads as 0, which must mean that it has no effect
  */
 public record Rules(
-        long version, long ringWindowMicros, long flowWindowMicros, int flowMinLegs, boolean ringSkipsExempt) {
+        long version,
+        long ringWindowMicros,
+        long flowWindowMicros,
+        int flowMinLegs,
+        boolean ringSkipsExempt,
+        List<Long> further) {
     public static final long NO_WINDOW = Long.MAX_VALUE;
+    public static final long NO_AMOUNT = 0;
     public static final int MIN_RING_LEGS = 3;
     public static final int MAX_LEGS = 8;
+    public static final int MAX_BUSY_LIMIT = 20;
+
+    /** Every finding is strong, and no setting narrows a check. Clusters from before graded decisions began with these. */
     public static final Rules DEFAULT = new Rules(0, NO_WINDOW, NO_WINDOW, 2, false);
 
-    /** One setting, so that a change can name those it sets. */
-    public enum Field {
-        RING_WINDOW,
-        FLOW_WINDOW,
-        FLOW_MIN_LEGS,
-        RING_SKIPS_EXEMPT
+    private static final int FIRST_FURTHER = 4;
+
+    /** What a setting's number stands for. */
+    public enum Unit {
+        /** Microseconds, or {@link #NO_WINDOW}. */
+        WINDOW,
+        /** Microseconds. */
+        DURATION,
+        /** Minor units, or {@link #NO_AMOUNT}. A field's default is in whole units. */
+        AMOUNT,
+        /** From 2 to {@link #MAX_LEGS}. */
+        LEGS,
+        /** From 0 to {@link #MAX_BUSY_LIMIT}. */
+        TRANSFERS,
+        /** 1 for true. */
+        SWITCH,
+        /** 0 for strict, 1 for graded. */
+        POLICY
     }
 
+    /**
+     * Every setting, with its default and the reasons that it bears on. The API, {@code backtest} and {@code audit} follow this
+     * table. The order is part of the stored format: add at the end.
+     */
+    @SuppressWarnings("ImmutableEnumChecker") // The lists cannot be changed.
+    public enum Field {
+        RING_WINDOW(Unit.WINDOW, NO_WINDOW, "The most time from a ring's first leg to its last", RING),
+        FLOW_WINDOW(Unit.WINDOW, NO_WINDOW, "The most time from a chain's first leg to its last", HIGH_RISK_FLOW),
+        FLOW_MIN_LEGS(Unit.LEGS, 2, "The fewest legs of a high-risk flow", HIGH_RISK_FLOW),
+        RING_SKIPS_EXEMPT(Unit.SWITCH, 0, "Whether no ring runs through an exempt account", RING),
+        POLICY(Unit.POLICY, 1, "Whether only strong findings stop money, or all", RING, NEAR_MULE, HIGH_RISK_FLOW),
+        STRONG_MIN_AMOUNT(
+                Unit.AMOUNT, NO_AMOUNT, "The least transfer with a strong finding", RING, NEAR_MULE, HIGH_RISK_FLOW),
+        BUSY_LIMIT(Unit.TRANSFERS, 5, "An account with more transfers is busy", RING, NEAR_MULE, HIGH_RISK_FLOW),
+        BUSY_WINDOW(Unit.DURATION, days(90), "How far either way transfers make it busy", NEAR_MULE, HIGH_RISK_FLOW),
+        RECENT_WINDOW(Unit.DURATION, days(7), "How far either way a transfer is recent", NEAR_MULE, HIGH_RISK_FLOW),
+        MULE_MONEY(Unit.AMOUNT, 1000, "The least sum that is followed away from a mule", NEAR_MULE);
+
+        public static final List<Field> ALL = List.of(values());
+
+        private final Unit unit;
+        private final long preset;
+        private final String meaning;
+        private final List<Reason> reasons;
+
+        Field(Unit unit, long preset, String meaning, Reason... reasons) {
+            this.unit = unit;
+            this.preset = preset;
+            this.meaning = meaning;
+            this.reasons = List.of(reasons);
+        }
+
+        public Unit unit() {
+            return unit;
+        }
+
+        public String meaning() {
+            return meaning;
+        }
+
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+
+        private long defaultIn(Currency currency) {
+            return BigDecimal.valueOf(preset)
+                    .movePointRight(unit == Unit.AMOUNT ? currency.getDefaultFractionDigits() : 0)
+                    .longValueExact();
+        }
+
+        private static long days(int days) {
+            return TimeUnit.DAYS.toMicros(days);
+        }
+    }
+
+    /** Strict rules. */
+    public Rules(long version, long ringWindowMicros, long flowWindowMicros, int flowMinLegs, boolean ringSkipsExempt) {
+        this(version, ringWindowMicros, flowWindowMicros, flowMinLegs, ringSkipsExempt, List.of());
+    }
+
+    public static Rules ofNewCluster(Currency currency) {
+        return of(0, Field.ALL.size(), field -> field.defaultIn(currency));
+    }
+
+    public static Rules of(long version, ToLongFunction<Field> settings) {
+        return of(version, Field.ALL.size(), settings);
+    }
+
+    private static Rules of(long version, int fields, ToLongFunction<Field> settings) {
+        long[] all = Field.ALL.stream().limit(fields).mapToLong(settings).toArray();
+        var further = Arrays.stream(all, FIRST_FURTHER, fields).boxed().toList();
+        return new Rules(version, all[0], all[1], (int) all[2], all[3] != 0, further);
+    }
+
+    public long get(Field field) {
+        return switch (field) {
+            case RING_WINDOW -> ringWindowMicros;
+            case FLOW_WINDOW -> flowWindowMicros;
+            case FLOW_MIN_LEGS -> flowMinLegs;
+            case RING_SKIPS_EXEMPT -> ringSkipsExempt ? 1 : 0;
+            default -> has(field) ? further.get(field.ordinal() - FIRST_FURTHER) : 0;
+        };
+    }
+
+    /** Otherwise every finding is strong. */
+    public boolean graded() {
+        return get(Field.POLICY) != 0;
+    }
+
+    public long strongMinAmountMinor() {
+        return get(Field.STRONG_MIN_AMOUNT);
+    }
+
+    public int busyLimit() {
+        return (int) get(Field.BUSY_LIMIT);
+    }
+
+    public long busyWindowMicros() {
+        return get(Field.BUSY_WINDOW);
+    }
+
+    public long recentWindowMicros() {
+        return get(Field.RECENT_WINDOW);
+    }
+
+    /** With {@link #NO_AMOUNT}, no path is strong by the money along it. */
+    public long muleMoneyMinor() {
+        return get(Field.MULE_MONEY);
+    }
+
+    public Rules with(Field changed, long value) {
+        return of(version, Math.max(size(), changed.ordinal() + 1), field -> field == changed ? value : get(field));
+    }
+
+    /** With the defaults for the fields that did not exist when these were stored. The policy stays, so they decide as before. */
+    public Rules completed(Currency currency) {
+        return of(version, field -> has(field) || field == Field.POLICY ? get(field) : field.defaultIn(currency));
+    }
+
+    /** A change also brings the defaults for the fields that these lack, since the ledger does not know the currency. */
     public Rules after(Event.RulesChanged change, long position) {
-        Function<Field, Rules> source = field -> change.fields().contains(field) ? change.values() : this;
-        return new Rules(
+        return of(
                 position,
-                source.apply(Field.RING_WINDOW).ringWindowMicros,
-                source.apply(Field.FLOW_WINDOW).flowWindowMicros,
-                source.apply(Field.FLOW_MIN_LEGS).flowMinLegs,
-                source.apply(Field.RING_SKIPS_EXEMPT).ringSkipsExempt);
+                Math.max(size(), change.values().size()),
+                field -> (has(field) && !change.fields().contains(field) ? this : change.values()).get(field));
+    }
+
+    /** Whether every setting that bears on a reason is the same in both. */
+    public boolean agreeOn(Reason reason, Rules other) {
+        return Field.ALL.stream().allMatch(field -> !field.reasons.contains(reason) || get(field) == other.get(field));
+    }
+
+    private boolean has(Field field) {
+        return field.ordinal() < size();
+    }
+
+    private int size() {
+        return FIRST_FURTHER + further.size();
     }
 }
