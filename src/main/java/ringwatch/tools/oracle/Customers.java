@@ -32,20 +32,20 @@ final class Customers {
         exemptIdentifiers.computeIfAbsent(identifier, _ -> new Versioned<>()).set(position, exempt);
     }
 
-    /** Every link that puts two accounts one step apart, spelled as an alert spells it. */
-    List<String> links(Account one, Account other, long position) {
-        var links = new ArrayList<String>();
+    /** Every link that puts two accounts one step apart. */
+    List<Step.Link> links(Account one, Account other, long position) {
+        var links = new ArrayList<Step.Link>();
         var first = one.customer(position);
         var second = other.customer(position);
         if (first.isPresent() && second.isPresent()) {
             if (first.equals(second)) {
-                links.add("customer:" + first.get());
+                links.add(new Step.Link("customer:" + first.get(), 1));
             }
             for (var identifier : everHeld(first.get())) {
                 if (holds(first.get(), identifier, position)
                         && holds(second.get(), identifier, position)
                         && !isSet(exemptIdentifiers, identifier, position)) {
-                    links.add(identifier.toString());
+                    links.add(new Step.Link(identifier.toString(), holders(identifier, position)));
                 }
             }
         }
@@ -61,6 +61,12 @@ final class Customers {
             }
         }
         return linked;
+    }
+
+    private long holders(Name identifier, long position) {
+        return everHolders.getOrDefault(identifier, Set.of()).stream()
+                .filter(customer -> holds(customer, identifier, position))
+                .count();
     }
 
     private Set<Name> everHeld(Name customer) {

@@ -1,5 +1,6 @@
 package ringwatch.tools.oracle;
 
+import java.util.function.Predicate;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
@@ -13,8 +14,9 @@ import ringwatch.base.model.Rules;
 record Flows(Leg last, Rules rules) {
     private static final Pattern IBAN = Pattern.compile("[A-Z]{2}[0-9]{2}[A-Z0-9]{1,30}");
 
-    boolean exist() {
-        return isChain(List.of(last)) && reachesMinimum(List.of(last));
+    /** Whether one passes a test. A chain that fails it is not traced further back. */
+    boolean exist(Predicate<List<Leg>> test) {
+        return isChain(List.of(last)) && reachesMinimum(List.of(last), test);
     }
 
     boolean isChain(List<Leg> legs) {
@@ -34,8 +36,9 @@ record Flows(Leg last, Rules rules) {
                 .filter(this::isChain);
     }
 
-    private boolean reachesMinimum(List<Leg> chain) {
-        return chain.size() >= rules.flowMinLegs() || extensions(chain).anyMatch(this::reachesMinimum);
+    private boolean reachesMinimum(List<Leg> chain, Predicate<List<Leg>> test) {
+        return test.test(chain)
+                && (chain.size() >= rules.flowMinLegs() || extensions(chain).anyMatch(longer -> reachesMinimum(longer, test)));
     }
 
     /** The country of an account id that is an IBAN and passes the mod-97 test of ISO 13616. */

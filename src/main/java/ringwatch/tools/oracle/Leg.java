@@ -5,7 +5,7 @@ import java.util.List;
 import ringwatch.base.model.Name;
 
 /** A saved transfer. There is one object for each, so legs compare by identity. */
-final class Leg {
+final class Leg implements Step {
     final Name id;
     final long position;
     /** The legs through this position do not count for this one. */
@@ -16,6 +16,12 @@ final class Leg {
     final long amount;
     final long time;
 
+    /** Only a transfer's first release or rejection counts. */
+    private boolean resolved;
+
+    /** The position of its rejection. */
+    long undoneAt = Long.MAX_VALUE;
+
     Leg(Name id, long position, long forgottenThrough, Account payer, Account payee, long amount, long time) {
         this.id = id;
         this.position = position;
@@ -24,6 +30,11 @@ final class Leg {
         this.payee = payee;
         this.amount = amount;
         this.time = time;
+    }
+
+    void resolve(long at, boolean rejected) {
+        undoneAt = !resolved && rejected ? at : undoneAt;
+        resolved = true;
     }
 
     boolean sees(Leg other) {

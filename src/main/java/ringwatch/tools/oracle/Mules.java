@@ -1,5 +1,6 @@
 package ringwatch.tools.oracle;
 
+import java.util.function.BiPredicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,51 +31,57 @@ final class Mules {
         stale = true;
     }
 
-    boolean isNear(Leg subject) {
+    /** Whether some path of one or two steps leads from the payee to a mule, and passes a test. */
+    boolean isNear(Leg subject, BiPredicate<List<Account>, List<Step>> test) {
         var payee = subject.payee;
         long position = subject.position;
         if (payee.isMule(position) || payee.isExempt(position)) {
             return false;
         }
         refresh();
-        return isBesideMule(payee, subject)
+        return endsAtMule(List.of(payee), List.of(), subject, test)
                 || everNeighbours(payee)
-                        .filter(everBeside::containsKey)
+                        .filter(middle -> everBeside.containsKey(middle) && !middle.isExempt(position))
                         .distinct()
-                        .anyMatch(middle -> !middle.isExempt(position)
-                                && isBesideMule(middle, subject)
-                                && isStep(payee, middle, subject));
+                        .anyMatch(middle -> steps(payee, middle, subject)
+                                .anyMatch(first -> endsAtMule(List.of(payee, middle), List.of(first), subject, test)));
     }
 
-    /** Whether the legs and links, each in order and with none left over, make the steps along a path of accounts. */
-    boolean makeSteps(List<Account> path, List<Leg> legs, List<String> links, long position) {
+    /** Each way in which the legs and links, in order and with none left over, make the steps along a path of accounts. */
+    Stream<List<Step>> readings(List<Account> path, List<Leg> legs, List<String> links, long position) {
         if (path.size() == 1) {
-            return legs.isEmpty() && links.isEmpty();
+            return legs.isEmpty() && links.isEmpty() ? Stream.of(List.of()) : Stream.empty();
         }
-        boolean byLeg = !legs.isEmpty() && joins(legs.getFirst(), path.get(0), path.get(1));
-        boolean byLink = !links.isEmpty()
-                && customers.links(path.get(0), path.get(1), position).contains(links.getFirst());
-        return (byLeg && makeSteps(rest(path), rest(legs), links, position))
-                || (byLink && makeSteps(rest(path), legs, rest(links), position));
+        var byLeg = legs.stream()
+                .limit(1)
+                .filter(leg -> joins(leg, path.get(0), path.get(1)))
+                .flatMap(leg -> readings(rest(path), rest(legs), links, position).map(more -> Mules.<Step>both(List.of(leg), more)));
+        var byLink = customers.links(path.get(0), path.get(1), position).stream()
+                .filter(link -> links.indexOf(link.name()) == 0)
+                .flatMap(link -> readings(rest(path), legs, rest(links), position).map(more -> Mules.<Step>both(List.of(link), more)));
+        return Stream.concat(byLeg, byLink);
     }
 
-    private boolean isBesideMule(Account account, Leg subject) {
-        return everBeside.getOrDefault(account, Set.of()).stream()
-                .anyMatch(mule -> mule.isMule(subject.position) && isStep(account, mule, subject));
+    private boolean endsAtMule(
+            List<Account> path, List<Step> steps, Leg subject, BiPredicate<List<Account>, List<Step>> test) {
+        return everBeside.getOrDefault(path.getLast(), Set.of()).stream()
+                .filter(mule -> mule.isMule(subject.position))
+                .anyMatch(mule -> steps(path.getLast(), mule, subject)
+                        .anyMatch(last -> test.test(both(path, List.of(mule)), both(steps, List.of(last)))));
     }
 
-    private boolean isStep(Account one, Account other, Leg subject) {
-        return !one.equals(other)
-                && (hasPaid(one, other, subject)
-                        || hasPaid(other, one, subject)
-                        || !customers.links(one, other, subject.position).isEmpty());
+    private Stream<Step> steps(Account one, Account other, Leg subject) {
+        return one.equals(other)
+                ? Stream.empty()
+                : Stream.concat(
+                        Stream.concat(payments(one, other), payments(other, one)).filter(subject::sees),
+                        customers.links(one, other, subject.position).stream());
     }
 
-    private static boolean hasPaid(Account payer, Account payee, Leg subject) {
+    private static Stream<Leg> payments(Account payer, Account payee) {
         var paid = payer.paid.all();
         var received = payee.received.all();
-        return (paid.size() < received.size() ? paid : received)
-                .stream().anyMatch(leg -> subject.sees(leg) && joins(leg, payer, payee));
+        return (paid.size() < received.size() ? paid : received).stream().filter(leg -> joins(leg, payer, payee));
     }
 
     private static boolean joins(Leg leg, Account one, Account other) {
@@ -100,6 +107,10 @@ final class Mules {
                 .flatMap(row -> Stream.ofNullable(row.customer()))
                 .flatMap(customer -> customers.everLinked(customer).stream());
         return Stream.concat(linked, Stream.concat(payees, payers));
+    }
+
+    private static <T> List<T> both(List<T> first, List<T> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 
     private static <T> List<T> rest(List<T> list) {

@@ -1,5 +1,7 @@
 package ringwatch.tools.oracle;
 
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Action;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +23,11 @@ import ringwatch.base.model.Transfer;
  * may ask at once, while none adds.
  */
 public final class Oracle {
-    private record Entry(Leg leg, Transfer transfer, Policy policy) {}
+    private record Entry(Leg leg, Transfer transfer, Policy policy) {
+        Strength strength() {
+            return new Strength(leg, policy.rules());
+        }
+    }
 
     private final Map<Name, Account> accounts = new HashMap<>();
     /** An id has a further leg for each time that it was forgotten and used again. */
@@ -30,8 +36,17 @@ public final class Oracle {
     private final Map<Long, Entry> entries = new HashMap<>();
     private final Customers customers = new Customers();
     private final Mules mules = new Mules(customers);
-    private Policy policy = Policy.DEFAULT;
+    private Policy policy;
     private long lastPosition;
+
+    /** Begins with strict rules. */
+    public Oracle() {
+        this(Rules.DEFAULT);
+    }
+
+    public Oracle(Rules first) {
+        policy = new Policy(first, List.of());
+    }
 
     /** Takes the events in the order of their positions, with their stamps, and without the void ones. */
     public void add(Saved saved) {
@@ -45,11 +60,11 @@ public final class Oracle {
             case Event.Account row -> add(position, row);
             case Event.Identifier identifier -> customers.add(position, identifier);
             case Event.Flagged flagged -> add(position, flagged);
+            case Event.Acted(var action) -> add(position, action);
             case Event.HighRisk _,
                     Event.RulesChanged _,
                     Event.TokenGranted _,
                     Event.TokenRevoked _,
-                    Event.Acted _,
                     Event.Condition _,
                     Event.ImportBegan _,
                     Event.ImportEnded _,
@@ -59,7 +74,7 @@ public final class Oracle {
         }
     }
 
-    /** Every reason that holds for the transfer at a position, in the order of a row. */
+    /** Every reason that holds for the transfer at a position, strong or weak, in the order of a row. */
     public List<Reason> reasons(long position) {
         var entry = entry(position);
         var reasons = new ArrayList<Reason>();
@@ -69,16 +84,35 @@ public final class Oracle {
         if (entry.leg.payee.isMule(position)) {
             reasons.add(Reason.MULE);
         }
-        if (mules.isNear(entry.leg)) {
+        if (mules.isNear(entry.leg, (_, _) -> true)) {
             reasons.add(Reason.NEAR_MULE);
         }
-        if (paysHighRisk(entry) && new Flows(entry.leg, entry.policy.rules()).exist()) {
+        if (paysHighRisk(entry) && new Flows(entry.leg, entry.policy.rules()).exist(_ -> true)) {
             reasons.add(Reason.HIGH_RISK_FLOW);
         }
         return List.copyOf(reasons);
     }
 
-    /** What is wrong with evidence for the transfer at a position. Sound evidence proves that its reason holds. */
+    /** Takes a reason that holds for the transfer at a position. */
+    public boolean isStrong(long position, Reason reason) {
+        var entry = entry(position);
+        var rules = entry.policy.rules();
+        if (!rules.graded()) {
+            return true;
+        }
+        boolean large = entry.leg.amount >= rules.strongMinAmountMinor();
+        return switch (reason) {
+            case RING -> large && new Rings(entry.leg, rules).existStrong(entry.strength());
+            case NEAR_MULE -> large && mules.isNear(entry.leg, entry.strength()::isStrongPath);
+            case HIGH_RISK_FLOW -> large && new Flows(entry.leg, rules).exist(entry.strength()::isStrongChain);
+            case MULE, TIMEOUT -> true;
+        };
+    }
+
+    /**
+     * What is wrong with evidence for the transfer at a position. Sound evidence proves that its reason holds, has the right
+     * strength, and is strong itself if its finding is.
+     */
     public Optional<String> fault(long position, Evidence evidence) {
         var entry = entry(position);
         var cited = new ArrayList<Leg>();
@@ -98,7 +132,33 @@ public final class Oracle {
             case MULE, NEAR_MULE -> muleFault(entry.leg, cited, evidence);
             case TIMEOUT -> Optional.of("a timeout raises no alert");
         };
-        return fault.or(() -> unless(evidence.highestPosition() == highest, "its highest position is " + highest));
+        return fault.or(() -> unless(evidence.highestPosition() == highest, "its highest position is " + highest))
+                .or(() -> unless(
+                        evidence.weak() != isStrong(position, evidence.kind()), "its finding is not " + evidence.strength()))
+                .or(() -> unless(
+                        !mustBeStrong(entry, evidence) || isStrongItself(entry, cited, evidence), "what it cites is weak"));
+    }
+
+    private static boolean mustBeStrong(Entry entry, Evidence evidence) {
+        return entry.policy.rules().graded() && !evidence.weak();
+    }
+
+    private boolean isStrongItself(Entry entry, List<Leg> cited, Evidence evidence) {
+        var strength = entry.strength();
+        return switch (evidence.kind()) {
+            case RING -> strength.isStrongRing(cited);
+            case NEAR_MULE ->
+                mules.readings(path(evidence), cited, evidence.links(), entry.leg.position)
+                        .anyMatch(steps -> strength.isStrongPath(path(evidence), steps));
+            case HIGH_RISK_FLOW ->
+                cited.stream().noneMatch(strength::isUndone)
+                        && strength.isStrongChain(cited.subList(cited.size() - strength.rules().flowMinLegs(), cited.size()));
+            case MULE, TIMEOUT -> true;
+        };
+    }
+
+    private List<Account> path(Evidence evidence) {
+        return evidence.accounts().stream().map(accounts::get).filter(Objects::nonNull).distinct().toList();
     }
 
     private static Optional<String> ringFault(Entry entry, List<Leg> cited, Evidence evidence) {
@@ -116,6 +176,7 @@ public final class Oracle {
                 .or(() -> unless(flows.isChain(cited), "its legs are no chain that ends in the transfer"))
                 .or(() -> unless(cited.size() >= flows.rules().flowMinLegs(), "its chain is too short"))
                 .or(() -> flows.extensions(cited)
+                        .filter(longer -> !(mustBeStrong(entry, evidence) && entry.strength().isUndone(longer.getFirst())))
                         .findFirst()
                         .map(longer -> "its chain goes back to " + longer.getFirst().id))
                 .or(() -> unless(evidence.accounts().equals(path), "its accounts are not the chain's"))
@@ -124,11 +185,7 @@ public final class Oracle {
 
     private Optional<String> muleFault(Leg subject, List<Leg> cited, Evidence evidence) {
         long position = subject.position;
-        var path = evidence.accounts().stream()
-                .map(accounts::get)
-                .filter(Objects::nonNull)
-                .distinct()
-                .toList();
+        var path = path(evidence);
         boolean near = evidence.kind() == Reason.NEAR_MULE;
         boolean sized = near ? path.size() == 2 || path.size() == 3 : path.size() == 1;
         return unless(path.size() == evidence.accounts().size(), "an account is unknown or repeated")
@@ -140,7 +197,7 @@ public final class Oracle {
                         path.stream().limit(path.size() - 1L).noneMatch(account -> account.isExempt(position)),
                         "it leads through an exempt account"))
                 .or(() -> unless(
-                        mules.makeSteps(path, cited, evidence.links(), position),
+                        mules.readings(path, cited, evidence.links(), position).findAny().isPresent(),
                         "its transfers and links do not make its steps"));
     }
 
@@ -195,6 +252,13 @@ public final class Oracle {
             }
             case EXEMPT_ACCOUNT -> account(flagged.subject()).exempt.set(position, !flagged.remove());
             case EXEMPT_IDENTIFIER -> customers.exempt(position, flagged.subject(), !flagged.remove());
+        }
+    }
+
+    private void add(long position, Action action) {
+        if (action.verb().resolvesTransfer()) {
+            legAt(action.subject(), action.transferPosition() == 0 ? position : action.transferPosition())
+                    .ifPresent(leg -> leg.resolve(position, action.verb() == Action.Verb.REJECT));
         }
     }
 

@@ -1,5 +1,6 @@
 package ringwatch.tools.oracle;
 
+import java.util.stream.Collectors;
 import static ringwatch.base.model.Rules.MAX_LEGS;
 import static ringwatch.base.model.Rules.MIN_RING_LEGS;
 
@@ -41,6 +42,32 @@ record Rings(Leg subject, Rules rules) {
         return closes(List.of(subject), onwards, backwards);
     }
 
+    /** All accounts of a strong ring but one are quiet, so it is two walks from the subject through quiet accounts, which meet. */
+    boolean existStrong(Strength strength) {
+        return IntStream.rangeClosed(MIN_RING_LEGS, MAX_LEGS).anyMatch(mostLegs -> {
+            var backwards = quietWalks(List.of(subject), false, mostLegs, strength)
+                    .collect(Collectors.groupingBy(walk -> walk.getLast().payer));
+            return quietWalks(List.of(subject), true, mostLegs, strength)
+                    .anyMatch(walk -> backwards.getOrDefault(walk.getLast().payee, List.of()).stream()
+                            .filter(back -> walk.size() + back.size() - 1 == mostLegs)
+                            .map(back -> inTimeOrder(Stream.concat(walk.stream(), back.stream().skip(1))))
+                            .anyMatch(legs -> isRing(legs) && strength.isStrongRing(legs)));
+        });
+    }
+
+    private Stream<List<Leg>> quietWalks(List<Leg> walk, boolean onwards, int mostLegs, Strength strength) {
+        var end = walk.getLast();
+        var longer = beside(List.of(end), onwards).stream()
+                .filter(next -> walk.size() < mostLegs && adjoin(end, next, onwards) && isNewTo(walk, next))
+                .filter(next -> !(onwards ? strength.isBusyBetween(end, next) : strength.isBusyBetween(next, end)))
+                .map(next -> Stream.concat(walk.stream(), Stream.of(next)).toList());
+        return Stream.concat(Stream.of(walk), longer.flatMap(legs -> quietWalks(legs, onwards, mostLegs, strength)));
+    }
+
+    private static List<Leg> inTimeOrder(Stream<Leg> legs) {
+        return legs.sorted(Comparator.comparingLong(leg -> leg.time)).toList();
+    }
+
     /** Takes legs in time order. */
     boolean isRing(List<Leg> legs) {
         return legs.size() >= MIN_RING_LEGS
@@ -54,9 +81,7 @@ record Rings(Leg subject, Rules rules) {
     /** Tries every way to lengthen the walk, at the end where there are fewer. */
     private boolean closes(List<Leg> walk, Distances onwards, Distances backwards) {
         if (walk.getLast().payee.equals(walk.getFirst().payer)) {
-            return isRing(walk.stream()
-                    .sorted(Comparator.comparingLong(leg -> leg.time))
-                    .toList());
+            return isRing(inTimeOrder(walk.stream()));
         }
         var after = continuations(walk, backwards);
         var before = continuations(walk.reversed(), onwards);
