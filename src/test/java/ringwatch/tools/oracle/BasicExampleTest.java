@@ -1,5 +1,7 @@
 package ringwatch.tools.oracle;
 
+import ringwatch.base.model.Rules;
+import java.util.Currency;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -19,7 +21,7 @@ import ringwatch.base.model.Transfer;
 
 @Tag("samples")
 class BasicExampleTest {
-    private final Oracle oracle = new Oracle();
+    private final Oracle oracle = new Oracle(Rules.ofNewCluster(Currency.getInstance("EUR")));
     private long position;
 
     @Test
@@ -36,7 +38,8 @@ class BasicExampleTest {
         var expected = rows("expected");
         assertThat(expected).hasSize((int) (position - lastOld));
         for (int i = 0; i < expected.size(); i++) {
-            var reasons = oracle.reasons(lastOld + i + 1).stream().map(Reason::label);
+            long judged = lastOld + i + 1;
+var reasons = oracle.reasons(judged).stream().filter(reason -> oracle.isStrong(judged, reason)).map(Reason::label);
             assertThat(String.join(" ", reasons.toList()))
                     .as(expected.get(i)[0])
                     .isEqualTo(expected.get(i)[2]);
