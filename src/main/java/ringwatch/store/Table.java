@@ -10,7 +10,7 @@ public enum Table {
     ROWS,
     /** A number in the feed of decisions, to its row. */
     ROW_FEED,
-    /** A number in the feed of alerts, to its alert. On the case's shard. */
+    /** A number in the feed of alerts, to its strong alert. On the case's shard. */
     ALERTS,
     /** A case and an alert's number, to the alert's id. */
     CASE_ALERTS,
@@ -22,7 +22,7 @@ public enum Table {
     ACTIONS,
     /** Lists for analysts: alerts by value, cases by their last action, and releases and rejections. */
     WORKLISTS,
-    /** A transfer's position and the number of one of its alerts, to that alert's kind and case. */
+    /** A transfer's position and the number of one of its strong alerts, to that alert's kind and case. */
     TRANSFER_ALERTS,
     /** The number of a timeout in the feed of decisions, to its position. */
     TIMEOUTS,
@@ -31,5 +31,9 @@ public enum Table {
     /** An account and the position of a transfer from it to itself, which makes no edge. */
     SELF_PAYERS,
     /** Keys alone, which {@link StrayIds} lays out: a digest of an id without its prefix, and its transfer's position. */
-    STRAY_IDS
+    STRAY_IDS,
+    /** A number in the feed of alerts, to its weak alert. On the shard of the transfer's id. */
+    WEAK_ALERTS,
+    /** Keys alone: a transfer's position and the number of one of its weak alerts. */
+    TRANSFER_WEAK_ALERTS
 }

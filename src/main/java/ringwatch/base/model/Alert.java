@@ -26,7 +26,7 @@ public record Alert(
         return transfer + "/" + evidence.kind().label();
     }
 
-    /** Follows from this alert alone, so that a replay cannot open a second case. */
+    /** Follows from this alert alone, so that a replay cannot open a second case. A weak alert opens none. */
     public String caseId() {
         return caseIdOf(evidence);
     }

@@ -12,7 +12,12 @@ import java.util.List;
  * @param weak no ring, chain or path that makes the reason hold is strong. It then stops no money and opens no case
  */
 public record Evidence(
-        Reason kind, List<Name> transfers, List<Name> accounts, List<String> links, long highestPosition, boolean weak) {
+        Reason kind,
+        List<Name> transfers,
+        List<Name> accounts,
+        List<String> links,
+        long highestPosition,
+        @Unstored boolean weak) {
     /** Of a strong finding. */
     public Evidence(Reason kind, List<Name> transfers, List<Name> accounts, List<String> links, long highestPosition) {
         this(kind, transfers, accounts, links, highestPosition, false);
@@ -23,6 +28,10 @@ public record Evidence(
     }
 
     public String strength() {
+        return strength(weak);
+    }
+
+    public static String strength(boolean weak) {
         return weak ? "weak" : "strong";
     }
 }

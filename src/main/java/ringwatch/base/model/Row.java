@@ -7,7 +7,17 @@ import java.util.List;
  *
  * @param reasons the strong findings, or the timeout. They alone decide
  */
-public record Row(Name id, long position, List<Reason> reasons, long decidedAtMicros, long rulesVersion, List<Reason> weakReasons) {
+public record Row(
+        Name id,
+        long position,
+        List<Reason> reasons,
+        long decidedAtMicros,
+        long rulesVersion,
+        @Unstored List<Reason> weakReasons) {
+    public Row {
+        weakReasons = weakReasons == null ? List.of() : weakReasons;
+    }
+
     /** With no weak finding. */
     public Row(Name id, long position, List<Reason> reasons, long decidedAtMicros, long rulesVersion) {
         this(id, position, reasons, decidedAtMicros, rulesVersion, List.of());

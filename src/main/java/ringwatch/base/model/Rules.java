@@ -25,7 +25,7 @@ public record Rules(
         long flowWindowMicros,
         int flowMinLegs,
         boolean ringSkipsExempt,
-        List<Long> further) {
+        @Unstored List<Long> further) {
     public static final long NO_WINDOW = Long.MAX_VALUE;
     public static final long NO_AMOUNT = 0;
     public static final int MIN_RING_LEGS = 3;
@@ -108,6 +108,10 @@ public record Rules(
         private static long days(int days) {
             return TimeUnit.DAYS.toMicros(days);
         }
+    }
+
+    public Rules {
+        further = further == null ? List.of() : further;
     }
 
     /** Strict rules. */

@@ -8,6 +8,7 @@ import ringwatch.base.model.Reason;
 public final class Alerted implements Change {
     private final long number;
     private final Reason kind;
+    private final boolean weak;
     private final Block block;
     private final long position;
     private final int caseShard;
@@ -20,6 +21,7 @@ public final class Alerted implements Change {
     Alerted(long number, Block block, Outcomes outcome, long announcedThrough, long madeAtMicros) {
         this.number = number;
         this.kind = outcome.passFinding();
+        this.weak = (Rows.weak(outcome.rowBits()) & Rows.bitOf(kind)) != 0;
         this.block = block;
         this.position = outcome.position();
         this.caseShard = outcome.caseShard;
@@ -33,7 +35,11 @@ public final class Alerted implements Change {
         return kind;
     }
 
-    /** Or {@link Outcomes#ANY_SHARD}. */
+    public boolean isWeak() {
+        return weak;
+    }
+
+    /** Of a strong alert. It may be {@link Outcomes#ANY_SHARD}. */
     public int caseShard() {
         return caseShard;
     }

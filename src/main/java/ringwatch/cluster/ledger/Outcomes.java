@@ -8,13 +8,16 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.wire.Codec;
 
 /**
- * Reads how checks ended in place, one after another. Each outcome is a position, a byte with its kind and its reasons, and for
+ * Reads how checks ended in place, one after another. Each outcome is a position, a number with its kind and its reasons, and for
  * each reason the shard of its case and its evidence. Only a node that stores the alert unpacks the evidence. Two runs of
  * outcomes are joined by putting one after the other.
  */
 public final class Outcomes {
     /** Stands for the shard of a case that 0.1.0 recorded, which only its evidence tells. */
     public static final int ANY_SHARD = -1;
+
+    /** Stands for it in a weak finding, which has no case. */
+    private static final int NO_SHARD = -2;
 
     private static final Codec<Evidence> EVIDENCE = Codec.of(Evidence.class);
     private static final Kind[] KINDS = Kind.values();
@@ -46,13 +49,13 @@ public final class Outcomes {
         public Writer add(Kind kind, Verdict verdict) {
             int reasons = 0;
             for (var evidence : verdict.findings()) {
-                reasons |= Rows.bitOf(evidence.kind());
+                reasons |= Rows.bitsOf(evidence);
             }
             out.writeVarLong(verdict.position(), true);
             out.writeVarInt(reasons << KIND_BITS | kind.ordinal(), true);
             for (var evidence : verdict.findings()) {
                 var bytes = EVIDENCE.encode(evidence);
-                out.writeVarInt(caseShard.applyAsInt(evidence), false);
+                out.writeVarInt(evidence.weak() ? NO_SHARD : caseShard.applyAsInt(evidence), false);
                 out.writeVarInt(bytes.length, true);
                 out.writeBytes(bytes);
             }
@@ -112,8 +115,13 @@ public final class Outcomes {
         return KINDS[header & ((1 << KIND_BITS) - 1)];
     }
 
-    /** As bits: see {@link Rows#bitOf}. */
+    /** Strong or weak, as bits: see {@link Rows#bitOf}. */
     int reasons() {
+        return Rows.all(rowBits());
+    }
+
+    /** The reasons with their strengths. */
+    int rowBits() {
         return header >>> KIND_BITS;
     }
 

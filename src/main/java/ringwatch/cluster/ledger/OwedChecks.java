@@ -242,7 +242,7 @@ public final class OwedChecks {
         long position = verdict.position();
         boolean hasRow = page.state(position) != Debts.UNDECIDED;
         if (!hasRow) {
-            addRow(page, position, verdict.reasons(), moment.wallMicros, moment);
+            addRow(page, position, verdict.rowBits(), moment.wallMicros, moment);
         }
         debts.settle(page, position);
         raiseAlerts(page, verdict, hasRow ? alerted.remove(position) : 0, moment);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
@@ -15,6 +16,9 @@ import ringwatch.base.model.Row;
  * that answers its sender and those that store it. It does not change once the ledger has given it out.
  */
 public final class Rows implements Change {
+    /** In a row's bits, the low ones have all its reasons, and those from here on mark the weak among them. It is stored. */
+    private static final int FIRST_WEAK_BIT = 14;
+
     private static final List<List<Reason>> REASONS = IntStream.range(0, 1 << Reason.values().length)
             .mapToObj(bits -> Arrays.stream(Reason.values())
                     .filter(reason -> (bits & bitOf(reason)) != 0)
@@ -36,6 +40,22 @@ public final class Rows implements Change {
         return 1 << reason.ordinal();
     }
 
+    static int bitsOf(Evidence finding) {
+        return bitOf(finding.kind()) | (finding.weak() ? bitOf(finding.kind()) << FIRST_WEAK_BIT : 0);
+    }
+
+    static int all(int bits) {
+        return bits & ((1 << FIRST_WEAK_BIT) - 1);
+    }
+
+    static int weak(int bits) {
+        return bits >>> FIRST_WEAK_BIT;
+    }
+
+    private static int strong(int bits) {
+        return all(bits) & ~weak(bits);
+    }
+
     static int bitsOf(List<Reason> reasons) {
         return REASONS.indexOf(reasons);
     }
@@ -48,9 +68,10 @@ public final class Rows implements Change {
         return new Row(
                 block.id(position),
                 position,
-                reasonsOf(reasons),
+                reasonsOf(strong(reasons)),
                 atMicros,
-                block.policy().rules().version());
+                block.policy().rules().version(),
+                reasonsOf(weak(reasons)));
     }
 
     public int size() {
@@ -61,8 +82,9 @@ public final class Rows implements Change {
         return positions.getLong(i);
     }
 
+    /** Those that decide. */
     public List<Reason> reasons(int i) {
-        return reasonsOf(reasons.getInt(i));
+        return reasonsOf(strong(reasons.getInt(i)));
     }
 
     public long decidedAtMicros(int i) {

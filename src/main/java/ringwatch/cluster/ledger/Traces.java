@@ -110,14 +110,8 @@ final class Traces {
             case Event.HighRisk(var country, boolean remove) ->
                 put(thing(Kind.COUNTRY).putString(country).getAsLong(), value(remove));
             case Event.RulesChanged(var rules, var fields) ->
-                fields.forEach(field -> put(
-                        thing(Kind.RULE).putInt(field.ordinal()).getAsLong(),
-                        switch (field) {
-                            case RING_WINDOW -> value(rules.ringWindowMicros());
-                            case FLOW_WINDOW -> value(rules.flowWindowMicros());
-                            case FLOW_MIN_LEGS -> value(rules.flowMinLegs());
-                            case RING_SKIPS_EXEMPT -> value(rules.ringSkipsExempt());
-                        }));
+                fields.forEach(
+                        field -> put(thing(Kind.RULE).putInt(field.ordinal()).getAsLong(), value(rules.get(field))));
             case Event.RetentionChanged(var retention) ->
                 put(
                         thing(Kind.RETENTION).getAsLong(),

@@ -31,8 +31,8 @@ public final class Kept implements Facts {
             case SELF_PAYERS -> cutoff.edges();
             case TRANSFERS, ROWS, STRAY_IDS -> cutoff.records();
             case ROW_FEED, TIMEOUTS -> cutoff.rows();
-            case ALERTS, CASE_ALERTS, CASE_FEED -> cutoff.alerts();
-            case IDS, WORKLISTS, TRANSFER_ALERTS, REFERENCE, ACTIONS, COUNTRIES -> 0;
+            case ALERTS, WEAK_ALERTS, CASE_ALERTS, CASE_FEED -> cutoff.alerts();
+            case IDS, WORKLISTS, TRANSFER_ALERTS, TRANSFER_WEAK_ALERTS, REFERENCE, ACTIONS, COUNTRIES -> 0;
         };
     }
 

@@ -52,11 +52,11 @@ final class Sweep {
         return switch (table) {
             case IDS -> eraseBelow(shard, table, Ids.lowestKept(cutoff));
             case TRANSFERS, ROWS, CASE_FEED -> eraseBelow(shard, table, FactKey.of(forgotten + 1));
-            case TRANSFER_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.records() + 1));
+            case TRANSFER_ALERTS, TRANSFER_WEAK_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.records() + 1));
             case TIMEOUTS -> eraseResults(shard, table, FactKey::number);
             case ROW_FEED ->
                 eraseResults(shard, table, row -> RowSink.rowIn(row).position());
-            case ALERTS ->
+            case ALERTS, WEAK_ALERTS ->
                 eraseResults(shard, table, alert -> AlertSink.alertIn(alert).position());
             case CASE_ALERTS -> eraseCasesAlerts(shard);
             case SELF_PAYERS, STRAY_IDS -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);

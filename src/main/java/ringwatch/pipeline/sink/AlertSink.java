@@ -21,7 +21,10 @@ import ringwatch.store.FactStore;
 import ringwatch.store.Facts;
 import ringwatch.store.Table;
 
-/** Alerts and the cases that gather them, on the case's shard. */
+/**
+ * Strong alerts and the cases that gather them, on the case's shard. Weak alerts have no case and are far more, so they lie in
+ * tables of their own, on the shard of the transfer's id.
+ */
 public final class AlertSink {
     private static final Codec<Alert> ALERT = Codec.of(Alert.class);
     private static final int MAX_LOOKS_PER_QUESTION = 1024;
@@ -31,6 +34,7 @@ public final class AlertSink {
     @WireId(212)
     public record Stretch(long after, long through) implements Question.Query<Alerts> {}
 
+    /** In no order. */
     public record Alerts(List<Alert> alerts) {}
 
     /**
@@ -86,6 +90,29 @@ public final class AlertSink {
                 : List.of(stored, listed, new FactStore.Fact(shard, Table.CASE_FEED, number, caseId.getBytes(UTF_8)));
     }
 
+    public static List<FactStore.Fact> factsOfWeak(int shard, Alert alert) {
+        var listed = FactKey.of(FactKey.of(alert.position()), alert.number());
+        return List.of(
+                new FactStore.Fact(shard, Table.WEAK_ALERTS, FactKey.of(alert.number()), ALERT.encode(alert)),
+                new FactStore.Fact(shard, Table.TRANSFER_WEAK_ALERTS, listed, FactKey.NONE));
+    }
+
+    /** The weak alerts of the transfer at a position, through a number in the feed. The shard is that of its id. */
+    public static List<Alert> weakOf(Facts facts, int shard, long position, long through) {
+        var numbers = new ArrayList<Long>();
+        facts.scanNumbers(
+                shard,
+                Table.TRANSFER_WEAK_ALERTS,
+                FactKey.of(position),
+                0,
+                through,
+                (key, _) -> numbers.add(FactKey.number(key)));
+        return numbers.stream()
+                .map(number ->
+                        ALERT.decode(Objects.requireNonNull(facts.get(shard, Table.WEAK_ALERTS, FactKey.of(number)))))
+                .toList();
+    }
+
     /** What the names in an alert take. */
     public static int bytesOf(Alert alert) {
         var evidence = alert.evidence();
@@ -104,13 +131,15 @@ public final class AlertSink {
 
     private Alerts stretch(int shard, Stretch stretch) {
         var alerts = new ArrayList<Alert>();
-        facts.scanNumbers(
-                shard,
-                Table.ALERTS,
-                FactKey.NONE,
-                stretch.after,
-                stretch.through,
-                (_, value) -> alerts.add(ALERT.decode(value)));
+        for (var table : List.of(Table.ALERTS, Table.WEAK_ALERTS)) {
+            facts.scanNumbers(
+                    shard,
+                    table,
+                    FactKey.NONE,
+                    stretch.after,
+                    stretch.through,
+                    (_, value) -> alerts.add(ALERT.decode(value)));
+        }
         return new Alerts(alerts);
     }
 
@@ -163,7 +192,7 @@ public final class AlertSink {
         return first[0];
     }
 
-    /** The alert in a fact of {@link Table#ALERTS}. */
+    /** The alert in a fact of {@link Table#ALERTS} or {@link Table#WEAK_ALERTS}. */
     public static Alert alertIn(byte[] value) {
         return ALERT.decode(value);
     }

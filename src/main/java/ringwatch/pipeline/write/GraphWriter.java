@@ -246,7 +246,12 @@ public final class GraphWriter {
 
     private void record(Alerted alerted) {
         int caseShard = alerted.caseShard();
-        if (caseShard == Outcomes.ANY_SHARD || holdings.holds(caseShard) || holds(alerted.idKey(keys))) {
+        if (alerted.isWeak()) {
+            int idShard = keys.shard(alerted.idKey(keys));
+            if (holdings.holds(idShard)) {
+                batch.addAll(AlertSink.factsOfWeak(idShard, alerted.alert()));
+            }
+        } else if (caseShard == Outcomes.ANY_SHARD || holdings.holds(caseShard) || holds(alerted.idKey(keys))) {
             record(alerted.alert());
         }
     }

@@ -103,9 +103,9 @@ public final class ApiServer implements AutoCloseable {
         new TransferRoutes(service, parser, names, config.currency()).addTo(routes);
         new ReferenceRoutes(service, parser, names).addTo(routes);
         new ResultRoutes(service, config.lineage()).addTo(routes);
-        new RuleRoutes(service).addTo(routes);
+        new RuleRoutes(service, config.currency()).addTo(routes);
         new RetentionRoutes(service).addTo(routes);
-        new BacktestRoutes(service).addTo(routes);
+        new BacktestRoutes(service, config.currency()).addTo(routes);
         new TokenRoutes(service).addTo(routes);
         new ImportRoutes(service, names).addTo(routes);
         new CaseRoutes(service, config.currency(), config.lineage()).addTo(routes);

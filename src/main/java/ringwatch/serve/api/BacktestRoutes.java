@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import java.util.Currency;
 import java.util.concurrent.CompletionStage;
 import ringwatch.base.input.BadInput;
 import ringwatch.serve.Service;
@@ -13,8 +14,10 @@ final class BacktestRoutes {
     private static final long ANSWER_BYTES_PER_POSITION = 8_192;
 
     private final Service service;
+    private final Currency currency;
 
-    BacktestRoutes(Service service) {
+    BacktestRoutes(Service service, Currency currency) {
+        this.currency = currency;
         this.service = service;
     }
 
@@ -24,7 +27,7 @@ final class BacktestRoutes {
 
     private CompletionStage<Reply> step(Call call) {
         var body = call.body().take();
-        var change = RuleRoutes.parse(new JsonRow().read(body, 0, body.length), "positions");
+        var change = RuleRoutes.parse(new JsonRow().read(body, 0, body.length), currency, "positions");
         long[] positions = positions(JsonMapper.shared().readTree(body).path("positions"));
         call.reserve(positions.length * ANSWER_BYTES_PER_POSITION);
         return call.read(
@@ -57,10 +60,10 @@ final class BacktestRoutes {
         return value.isIntegralNumber() && value.canConvertToLong() && value.asLong() > 0;
     }
 
-    private static Json.Members view(Backtests.Result result) {
+    private Json.Members view(Backtests.Result result) {
         return json -> {
-            Json.object(json, "in_force", RuleRoutes.settings(result.inForce()));
-            Json.object(json, "tried", RuleRoutes.settings(result.tried()));
+            Json.object(json, "in_force", RuleRoutes.settings(result.inForce(), currency));
+            Json.object(json, "tried", RuleRoutes.settings(result.tried(), currency));
             Json.objects(json, "items", result.judged(), BacktestRoutes::view);
             json.writeArrayPropertyStart("left");
             result.left().forEach(json::writeNumber);

@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import static ringwatch.client.Call.POSITION_HEADER;
 
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
@@ -31,7 +32,10 @@ final class OutcomeViews {
                 new Status(
                         row.decision() == Decision.APPROVE ? Status.Code.ACCP : Status.Code.PDNG,
                         row.decision().label(),
-                        row.reasons().stream().map(Reason::label).collect(Collectors.joining(" ")));
+                        Stream.concat(
+                                        row.reasons().stream().map(Reason::label),
+                                        row.weakReasons().stream().map(weak -> "weak:" + weak.label()))
+                                .collect(Collectors.joining(" ")));
             case Outcome.Undecided _ -> new Status(Status.Code.PDNG, "undecided", "Saved, and not decided yet.");
             case Outcome.Conflict conflict -> new Status(Status.Code.RJCT, "conflict", detail(conflict));
             case Outcome.Refused(String cause) -> new Status(Status.Code.RJCT, "refused", "Send it again: " + cause);

@@ -24,6 +24,7 @@ final class Views {
             json.writeNumberProperty("position", row.position());
             json.writeStringProperty("decision", row.decision().label());
             Json.strings(json, "reasons", row.reasons(), Reason::label);
+            Json.strings(json, "weak_reasons", row.weakReasons(), Reason::label);
             json.writeStringProperty("decided_at", Times.format(row.decidedAtMicros()));
             json.writeNumberProperty("rules_version", row.rulesVersion());
         };
@@ -60,6 +61,7 @@ final class Views {
     static Json.Members evidence(Evidence evidence) {
         return json -> {
             json.writeStringProperty("kind", evidence.kind().label());
+            json.writeStringProperty("strength", evidence.strength());
             Json.strings(json, "transfers", evidence.transfers(), Name::toString);
             Json.strings(json, "accounts", evidence.accounts(), Name::toString);
             if (evidence.kind() == Reason.MULE || evidence.kind() == Reason.NEAR_MULE) {
@@ -73,7 +75,9 @@ final class Views {
             json.writeStringProperty("id", alert.id());
             json.writeStringProperty("transfer", alert.transfer().toString());
             evidence(alert.evidence()).write(json);
-            json.writeStringProperty("case", alert.caseId());
+            if (!alert.evidence().weak()) {
+                json.writeStringProperty("case", alert.caseId());
+            }
             json.writeNumberProperty("announced_through", alert.announcedThrough());
             json.writeStringProperty("made_at", Times.format(alert.madeAtMicros()));
         };

@@ -24,7 +24,8 @@ public record Horizon(long lastPosition, long announcedThrough, long rows, long 
             case SELF_PAYERS -> FactKey.number(fact.key()) <= announcedThrough;
             case ROWS -> FactKey.number(fact.value()) <= rows;
             case ROW_FEED, TIMEOUTS -> FactKey.number(fact.key()) <= rows;
-            case ALERTS, CASE_ALERTS, CASE_FEED, TRANSFER_ALERTS -> FactKey.number(fact.key()) <= alerts;
+            case ALERTS, CASE_ALERTS, CASE_FEED, TRANSFER_ALERTS, WEAK_ALERTS, TRANSFER_WEAK_ALERTS ->
+                FactKey.number(fact.key()) <= alerts;
             case WORKLISTS -> Indexes.wasListedBy(fact.key(), lastPosition, alerts);
             case REFERENCE -> ~FactKey.number(fact.key()) <= lastPosition;
         };

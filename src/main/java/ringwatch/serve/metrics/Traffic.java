@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Decision;
+import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
@@ -45,7 +46,7 @@ public final class Traffic {
         reasons = new Tally<>(
                 registry,
                 "ringwatch_reasons_total",
-                "Reasons in the rows of the whole cluster, timeouts among them",
+                "Strong reasons in the rows of the whole cluster, timeouts among them",
                 "reason",
                 Reason.values());
         answers = new Tally<>(
@@ -55,7 +56,7 @@ public final class Traffic {
                 "outcome",
                 Answer.values());
         refusals = counter(registry, "ringwatch_refusals_total", "Transfers that this node refused", "cause");
-        alerts = counter(registry, "ringwatch_alerts_total", "Alerts of the whole cluster", "kind");
+        alerts = counter(registry, "ringwatch_alerts_total", "Alerts of the whole cluster", "kind", "strength");
     }
 
     /** Not for a replay, which would count the past again. */
@@ -66,7 +67,9 @@ public final class Traffic {
     private void onChange(Change change) {
         switch (change) {
             case Rows rows -> count(rows);
-            case Alerted alerted -> alerts.labelValues(alerted.kind().label()).inc();
+            case Alerted alerted ->
+                alerts.labelValues(alerted.kind().label(), Evidence.strength(alerted.isWeak()))
+                        .inc();
             default -> {}
         }
     }
@@ -134,11 +137,11 @@ public final class Traffic {
         return outcomes;
     }
 
-    private static Counter counter(PrometheusRegistry registry, String name, String help, String label) {
+    private static Counter counter(PrometheusRegistry registry, String name, String help, String... labels) {
         return Counter.builder()
                 .name(name)
                 .help(help)
-                .labelNames(label)
+                .labelNames(labels)
                 .withoutExemplars()
                 .register(registry);
     }

@@ -25,7 +25,16 @@ enum Family {
     static Family of(Table table) {
         return switch (table) {
             case IDS -> IDS;
-            case TRANSFERS, ROWS, ROW_FEED, ALERTS, CASE_FEED, TRANSFER_ALERTS, TIMEOUTS, COUNTRIES -> PACKS;
+            case TRANSFERS,
+                    ROWS,
+                    ROW_FEED,
+                    ALERTS,
+                    CASE_FEED,
+                    TRANSFER_ALERTS,
+                    TIMEOUTS,
+                    COUNTRIES,
+                    WEAK_ALERTS,
+                    TRANSFER_WEAK_ALERTS -> PACKS;
             case CASE_ALERTS, REFERENCE, ACTIONS, WORKLISTS, SELF_PAYERS, STRAY_IDS -> LOOKUPS;
         };
     }

@@ -21,7 +21,7 @@ final class AlertAudit {
     void onAlert(ShownAlert alert) {
         int earlier = alerted.getInt(alert.transfer());
         unmatched.unless(!Reasons.has(earlier, alert.kind()), () -> "alert " + alert.id() + " was raised twice");
-        alerted.put(alert.transfer(), earlier | Reasons.bit(alert.kind()));
+        alerted.put(alert.transfer(), earlier | Reasons.of(alert.kind(), alert.weak()));
         announcedThrough = Math.max(announcedThrough, alert.announcedThrough());
         sample.offer(alert);
         alerts++;

@@ -18,7 +18,11 @@ final class CaseAudit {
 
     void onAlert(ShownAlert alert) {
         faults.unless(alert.isKeyedRightly(), () -> "alert " + alert.id() + " has the wrong id or case");
-        alertsOfCase.computeIfAbsent(alert.caseId(), _ -> new ArrayList<>(1)).add(alert.id());
+        if (alert.caseId() != null) {
+            alertsOfCase
+                    .computeIfAbsent(alert.caseId(), _ -> new ArrayList<>(1))
+                    .add(alert.id());
+        }
     }
 
     /** How many cases the alerts so far have opened. */

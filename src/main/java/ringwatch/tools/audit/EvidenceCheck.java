@@ -86,6 +86,7 @@ public final class EvidenceCheck {
                 alert.transfers(),
                 alert.accounts().stream().map(stored).toList(),
                 alert.links(),
+                alert.weak(),
                 alert.caseId(),
                 alert.announcedThrough());
     }
@@ -115,7 +116,9 @@ public final class EvidenceCheck {
             position = id.equals(alert.transfer()) ? found.position() : position;
             highestCited = Math.max(highestCited, alert.transfers().contains(id) ? found.position() : 0);
         }
-        return new Excerpt(rules, referenceData.apply(alert), saved).fault(position, alert, highestCited);
+        // No account is busy in an excerpt, so it can show that evidence is not strong, but never that it is weak.
+        var judgedBy = alert.weak() ? rules.with(Rules.Field.POLICY, 0) : rules;
+        return new Excerpt(judgedBy, referenceData.apply(alert), saved).fault(position, alert, highestCited);
     }
 
     private static List<Event> claimedBy(ShownAlert alert) {

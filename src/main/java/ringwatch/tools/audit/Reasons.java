@@ -5,9 +5,25 @@ import java.util.List;
 import ringwatch.base.model.Reason;
 import tools.jackson.databind.JsonNode;
 
-/** A set of reasons as the bits of a byte, so that one can be kept for each of many millions of transfers. */
+/**
+ * A set of findings as the bits of a short, so that one can be kept for each of many millions of transfers. The low byte has
+ * their reasons, and the high byte marks those that are weak.
+ */
 public final class Reasons {
     private Reasons() {}
+
+    public static int of(Reason reason, boolean weak) {
+        return bit(reason) | (weak ? bit(reason) << Byte.SIZE : 0);
+    }
+
+    public static int weak(int reasons) {
+        return reasons >>> Byte.SIZE;
+    }
+
+    /** With the timeout, if there is one. */
+    public static int strong(int reasons) {
+        return reasons & 0xFF & ~weak(reasons);
+    }
 
     public static int bit(Reason reason) {
         return 1 << reason.ordinal();
@@ -22,16 +38,19 @@ public final class Reasons {
         for (var label : row.required("reasons")) {
             reasons |= bit(ShownAlert.reason(label));
         }
+        for (var label : row.required("weak_reasons")) {
+            reasons |= of(ShownAlert.reason(label), true);
+        }
         return reasons;
     }
 
     public static List<Reason> list(int reasons) {
         return Arrays.stream(Reason.values())
-                .filter(reason -> has(reasons, reason))
+                .filter(reason -> has(reasons | weak(reasons), reason))
                 .toList();
     }
 
-    /** The reasons that a row lists and no alert was raised for. */
+    /** The reasons that a row lists and no alert of the same strength was raised for. */
     public static int missingAlerts(int row, int alerted) {
         return row & ~alerted & ~bit(Reason.TIMEOUT);
     }

@@ -7,11 +7,11 @@ import java.util.Collection;
 import java.util.Currency;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import ringwatch.base.input.Amounts;
+import ringwatch.base.input.RuleValues;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -51,12 +51,10 @@ public record Records(RingwatchClient client, Currency currency) {
 
     public Rules rules() {
         var json = get("/v1/rules");
-        return new Rules(
-                json.path("version").asLong(0),
-                windowMicros(json.path("ring_window")),
-                windowMicros(json.path("flow_window")),
-                json.required("flow_min_legs").asInt(),
-                json.required("ring_skips_exempt").asBoolean());
+        return Rules.of(json.path("version").asLong(0), field -> {
+            var value = json.required(field.label());
+            return RuleValues.parse(field, value.isNull() ? null : value.asString(), currency);
+        });
     }
 
     /** Whether transfers leave the graph, or ever have. */
@@ -132,11 +130,5 @@ public record Records(RingwatchClient client, Currency currency) {
             events.add(new Event.Identifier(customer.orElseThrow(), Name.of(name), false));
         }
         return events;
-    }
-
-    private static long windowMicros(JsonNode window) {
-        return window.stringValueOpt()
-                .map(text -> TimeUnit.MICROSECONDS.convert(Duration.parse(text)))
-                .orElse(Rules.NO_WINDOW);
     }
 }

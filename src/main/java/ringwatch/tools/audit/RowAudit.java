@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import ringwatch.base.model.Name;
@@ -13,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Takes every row of the feed of decisions, and remembers each transfer's reasons. */
 final class RowAudit {
-    private static final List<String> FIELDS = List.of("position", "decision", "reasons", "decided_at");
+    private static final List<String> FIELDS = List.of("position", "decision", "reasons", "weak_reasons", "decided_at");
 
     /** About 80 bytes for each row: the one part of an audit that grows with the cluster's age. */
     final Object2IntMap<Name> reasons = new Object2IntOpenHashMap<>();
@@ -35,7 +36,15 @@ final class RowAudit {
         repeated.unless(positions.add(position), () -> "position " + position + " has two rows");
         int bits = Reasons.of(row);
         malformed.unless(
-                isWellFormed(row, new Row(id, position, Reasons.list(bits), 0, 0)),
+                isWellFormed(
+                        row,
+                        new Row(
+                                id,
+                                position,
+                                Reasons.list(Reasons.strong(bits)),
+                                0,
+                                0,
+                                Reasons.list(Reasons.weak(bits)))),
                 () -> "the row " + row + " contradicts itself");
         reasons.put(id, bits);
         sample.offer(row);
@@ -61,9 +70,15 @@ final class RowAudit {
     }
 
     private static boolean isWellFormed(JsonNode json, Row row) {
-        var listed = json.required("reasons").valueStream().map(ShownAlert::reason);
-        return listed.toList().equals(row.reasons())
+        int bits = Reasons.of(json);
+        return listed(json, "reasons").equals(row.reasons())
+                && listed(json, "weak_reasons").equals(row.weakReasons())
                 && json.required("decision").asString().equals(row.decision().label())
-                && !row.reasons().containsAll(List.of(Reason.MULE, Reason.NEAR_MULE));
+                && Collections.disjoint(row.weakReasons(), List.of(Reason.MULE, Reason.TIMEOUT))
+                && !(Reasons.has(bits, Reason.MULE) && Reasons.has(bits, Reason.NEAR_MULE));
+    }
+
+    private static List<Reason> listed(JsonNode row, String field) {
+        return row.required(field).valueStream().map(ShownAlert::reason).toList();
     }
 }

@@ -2,6 +2,8 @@ package ringwatch.tools.audit;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Name;
@@ -16,7 +18,8 @@ public record ShownAlert(
         List<Name> transfers,
         List<Name> accounts,
         List<String> links,
-        String caseId,
+        boolean weak,
+        @Nullable String caseId,
         long announcedThrough) {
     public static ShownAlert of(JsonNode json) {
         return new ShownAlert(
@@ -26,10 +29,12 @@ public record ShownAlert(
                 names(json.path("transfers")),
                 names(json.path("accounts")),
                 json.path("links").valueStream().map(JsonNode::asString).toList(),
-                json.required("case").asString(),
+                json.required("strength").asString().equals("weak"),
+                json.path("case").stringValue(null),
                 json.required("announced_through").asLong());
     }
 
+    /** As if it were strong. */
     Evidence evidence(long highestPosition) {
         return new Evidence(kind, transfers, accounts, links, highestPosition);
     }
@@ -40,7 +45,7 @@ public record ShownAlert(
             return false;
         }
         var alert = new Alert(0, transfer, 0, 0, evidence(0), announcedThrough, 0);
-        return alert.id().equals(id) && alert.caseId().equals(caseId);
+        return alert.id().equals(id) && Objects.equals(weak ? null : alert.caseId(), caseId);
     }
 
     static Reason reason(JsonNode label) {

@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
         name = "backtest",
         sortOptions = false,
+        modelTransformer = RuleOptions.class,
         description = "Judges saved transfers under other rules, beside the rules in force. Changes nothing.")
 public final class BacktestCommand extends Printing implements Callable<Integer> {
     private static final long RECENT_POSITIONS = 100_000;
@@ -31,9 +32,6 @@ public final class BacktestCommand extends Printing implements Callable<Integer>
 
     @Mixin
     private DirOption dir = new DirOption();
-
-    @Mixin
-    private RuleOptions rules = new RuleOptions();
 
     @Option(
             names = "--from",
@@ -107,7 +105,7 @@ public final class BacktestCommand extends Printing implements Callable<Integer>
     }
 
     private CompletableFuture<JsonNode> step(RingwatchClient client, List<Long> positions) {
-        var body = rules.change();
+        var body = RuleOptions.change(spec());
         positions.forEach(body.putArray("positions")::add);
         return client.call(new Call(
                         HttpMethod.POST,

@@ -88,7 +88,9 @@ final class AlertFollower {
         var index = answers.meridian.liveIndexOf(Banks.idAsSent(alert.transfer()));
         int turn = index.isPresent() ? answers.schedule.turn(index.getAsLong()) : -1;
         if (turn >= 0) {
-            wrong.unless(answers.onAlert(turn, alert.kind()), () -> "alert " + alert.id() + " was raised twice");
+            wrong.unless(
+                    answers.onAlert(turn, alert.kind(), alert.weak()),
+                    () -> "alert " + alert.id() + " was raised twice");
             delayMillis.recordValue(Math.max(0, nowNanos - startNanos - answers.schedule.dueNanos(turn)) / 1_000_000);
             samples.computeIfAbsent(alert.kind(), _ -> new Sample<>(SAMPLE_OF_EACH_KIND))
                     .offer(alert);

@@ -8,33 +8,33 @@ import ringwatch.tools.audit.Reasons;
 import ringwatch.tools.generate.Meridian;
 
 /**
- * What came back for each turn of a run, in ten bytes. A cell has one writer, and is read once the run has ended.
+ * What came back for each turn of a run, in twelve bytes. A cell has one writer, and is read once the run has ended.
  */
 final class Answers {
     final Meridian meridian;
     final Schedule schedule;
 
     private final long[] positions;
-    private final byte[] reasons;
-    private final byte[] alerted;
+    private final short[] reasons;
+    private final short[] alerted;
 
     Answers(Meridian meridian, Schedule schedule) {
         this.meridian = meridian;
         this.schedule = schedule;
         positions = new long[schedule.turns()];
-        reasons = new byte[schedule.turns()];
-        alerted = new byte[schedule.turns()];
+        reasons = new short[schedule.turns()];
+        alerted = new short[schedule.turns()];
     }
 
     void onRow(int turn, long position, int rowReasons) {
         positions[turn] = position;
-        reasons[turn] = (byte) rowReasons;
+        reasons[turn] = (short) rowReasons;
     }
 
     /** Says whether this was the first alert of its kind for the transfer. */
-    boolean onAlert(int turn, Reason kind) {
+    boolean onAlert(int turn, Reason kind, boolean weak) {
         boolean first = !Reasons.has(alerted[turn], kind);
-        alerted[turn] = (byte) (alerted[turn] | Reasons.bit(kind));
+        alerted[turn] = (short) (alerted[turn] | Reasons.of(kind, weak));
         return first;
     }
 

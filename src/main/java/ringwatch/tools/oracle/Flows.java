@@ -1,9 +1,9 @@
 package ringwatch.tools.oracle;
 
-import java.util.function.Predicate;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,7 +38,8 @@ record Flows(Leg last, Rules rules) {
 
     private boolean reachesMinimum(List<Leg> chain, Predicate<List<Leg>> test) {
         return test.test(chain)
-                && (chain.size() >= rules.flowMinLegs() || extensions(chain).anyMatch(longer -> reachesMinimum(longer, test)));
+                && (chain.size() >= rules.flowMinLegs()
+                        || extensions(chain).anyMatch(longer -> reachesMinimum(longer, test)));
     }
 
     /** The country of an account id that is an IBAN and passes the mod-97 test of ISO 13616. */

@@ -1,12 +1,12 @@
 package ringwatch.tools.oracle;
 
-import java.util.function.BiPredicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /** Who is one or two steps from a mule. */
@@ -55,10 +55,12 @@ final class Mules {
         var byLeg = legs.stream()
                 .limit(1)
                 .filter(leg -> joins(leg, path.get(0), path.get(1)))
-                .flatMap(leg -> readings(rest(path), rest(legs), links, position).map(more -> Mules.<Step>both(List.of(leg), more)));
+                .flatMap(leg -> readings(rest(path), rest(legs), links, position)
+                        .map(more -> Mules.<Step>both(List.of(leg), more)));
         var byLink = customers.links(path.get(0), path.get(1), position).stream()
                 .filter(link -> links.indexOf(link.name()) == 0)
-                .flatMap(link -> readings(rest(path), legs, rest(links), position).map(more -> Mules.<Step>both(List.of(link), more)));
+                .flatMap(link -> readings(rest(path), legs, rest(links), position)
+                        .map(more -> Mules.<Step>both(List.of(link), more)));
         return Stream.concat(byLeg, byLink);
     }
 
@@ -74,7 +76,8 @@ final class Mules {
         return one.equals(other)
                 ? Stream.empty()
                 : Stream.concat(
-                        Stream.concat(payments(one, other), payments(other, one)).filter(subject::sees),
+                        Stream.concat(payments(one, other), payments(other, one))
+                                .filter(subject::sees),
                         customers.links(one, other, subject.position).stream());
     }
 

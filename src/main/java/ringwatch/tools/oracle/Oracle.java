@@ -1,7 +1,5 @@
 package ringwatch.tools.oracle;
 
-import ringwatch.base.model.Rules;
-import ringwatch.base.model.Action;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,12 +7,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 
@@ -134,9 +134,11 @@ public final class Oracle {
         };
         return fault.or(() -> unless(evidence.highestPosition() == highest, "its highest position is " + highest))
                 .or(() -> unless(
-                        evidence.weak() != isStrong(position, evidence.kind()), "its finding is not " + evidence.strength()))
+                        evidence.weak() != isStrong(position, evidence.kind()),
+                        "its finding is not " + evidence.strength()))
                 .or(() -> unless(
-                        !mustBeStrong(entry, evidence) || isStrongItself(entry, cited, evidence), "what it cites is weak"));
+                        !mustBeStrong(entry, evidence) || isStrongItself(entry, cited, evidence),
+                        "what it cites is weak"));
     }
 
     private static boolean mustBeStrong(Entry entry, Evidence evidence) {
@@ -152,13 +154,18 @@ public final class Oracle {
                         .anyMatch(steps -> strength.isStrongPath(path(evidence), steps));
             case HIGH_RISK_FLOW ->
                 cited.stream().noneMatch(strength::isUndone)
-                        && strength.isStrongChain(cited.subList(cited.size() - strength.rules().flowMinLegs(), cited.size()));
+                        && strength.isStrongChain(
+                                cited.subList(cited.size() - strength.rules().flowMinLegs(), cited.size()));
             case MULE, TIMEOUT -> true;
         };
     }
 
     private List<Account> path(Evidence evidence) {
-        return evidence.accounts().stream().map(accounts::get).filter(Objects::nonNull).distinct().toList();
+        return evidence.accounts().stream()
+                .map(accounts::get)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
     }
 
     private static Optional<String> ringFault(Entry entry, List<Leg> cited, Evidence evidence) {
@@ -176,7 +183,8 @@ public final class Oracle {
                 .or(() -> unless(flows.isChain(cited), "its legs are no chain that ends in the transfer"))
                 .or(() -> unless(cited.size() >= flows.rules().flowMinLegs(), "its chain is too short"))
                 .or(() -> flows.extensions(cited)
-                        .filter(longer -> !(mustBeStrong(entry, evidence) && entry.strength().isUndone(longer.getFirst())))
+                        .filter(longer -> !(mustBeStrong(entry, evidence)
+                                && entry.strength().isUndone(longer.getFirst())))
                         .findFirst()
                         .map(longer -> "its chain goes back to " + longer.getFirst().id))
                 .or(() -> unless(evidence.accounts().equals(path), "its accounts are not the chain's"))
@@ -197,7 +205,9 @@ public final class Oracle {
                         path.stream().limit(path.size() - 1L).noneMatch(account -> account.isExempt(position)),
                         "it leads through an exempt account"))
                 .or(() -> unless(
-                        mules.readings(path, cited, evidence.links(), position).findAny().isPresent(),
+                        mules.readings(path, cited, evidence.links(), position)
+                                .findAny()
+                                .isPresent(),
                         "its transfers and links do not make its steps"));
     }
 

@@ -1,6 +1,5 @@
 package ringwatch.tools.oracle;
 
-import java.util.stream.Collectors;
 import static ringwatch.base.model.Rules.MAX_LEGS;
 import static ringwatch.base.model.Rules.MIN_RING_LEGS;
 
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Rules;
@@ -50,7 +50,8 @@ record Rings(Leg subject, Rules rules) {
             return quietWalks(List.of(subject), true, mostLegs, strength)
                     .anyMatch(walk -> backwards.getOrDefault(walk.getLast().payee, List.of()).stream()
                             .filter(back -> walk.size() + back.size() - 1 == mostLegs)
-                            .map(back -> inTimeOrder(Stream.concat(walk.stream(), back.stream().skip(1))))
+                            .map(back -> inTimeOrder(
+                                    Stream.concat(walk.stream(), back.stream().skip(1))))
                             .anyMatch(legs -> isRing(legs) && strength.isStrongRing(legs)));
         });
     }

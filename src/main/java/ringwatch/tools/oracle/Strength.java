@@ -41,7 +41,10 @@ record Strength(Leg judged, Rules rules) {
 
     /** The path runs from the payee to the mule, with one step between each two of its accounts. */
     boolean isStrongPath(List<Account> path, List<Step> steps) {
-        var legs = steps.stream().filter(Leg.class::isInstance).map(Leg.class::cast).toList();
+        var legs = steps.stream()
+                .filter(Leg.class::isInstance)
+                .map(Leg.class::cast)
+                .toList();
         return legs.stream().noneMatch(this::isUndone)
                 && (steps.stream().allMatch(step -> isClose(step, path.getLast(), legs))
                         || (legs.size() == steps.size() && carriesMuleMoney(path, legs)));
@@ -64,7 +67,8 @@ record Strength(Leg judged, Rules rules) {
     private boolean carriesMuleMoney(List<Account> path, List<Leg> legs) {
         long money = rules.muleMoneyMinor();
         return money != Rules.NO_AMOUNT
-                && IntStream.range(0, legs.size()).allMatch(i -> legs.get(i).payee.equals(path.get(i)))
+                && IntStream.range(0, legs.size())
+                        .allMatch(i -> legs.get(i).payee.equals(path.get(i)))
                 && legs.stream().allMatch(leg -> isInPeriod(leg) && leg.amount >= money)
                 && legs.stream().noneMatch(leg -> isBusy(leg.payee, periodStart(), leg.time, money, legs));
     }

@@ -7,6 +7,7 @@ import static ringwatch.serve.api.Caller.tree;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.AutoClose;
@@ -96,13 +97,25 @@ class CallsTest {
                 .ok();
         assertThat(node.saved)
                 .containsExactly(new Event.RulesChanged(
-                        new Rules(0, 172_801_000_000L, Rules.NO_WINDOW, 2, false),
+                        new Rules(0, 172_801_000_000L, Rules.NO_WINDOW, 2, false)
+                                .completed(Currency.getInstance("EUR")),
                         List.of(Rules.Field.RING_WINDOW, Rules.Field.FLOW_WINDOW)));
         for (var window : List.of("'P1M'", "'P1W'", "'-PT1H'", "'PT0S'", "'P99999999999999D'", "48")) {
             admin.post("/v1/rules", "{'ring_window':" + window + "}").isProblem(400, "ring_window: ");
         }
         for (var legs : List.of("1", "9", "2.5")) {
             admin.post("/v1/rules", "{'flow_min_legs':" + legs + "}").isProblem(400, "flow_min_legs: ");
+        }
+        for (var bad : List.of(
+                "policy:'lax'",
+                "busy_limit:21",
+                "busy_limit:-1",
+                "busy_window:null",
+                "recent_window:'PT0S'",
+                "mule_money:0",
+                "strong_min_amount:0.001")) {
+            var parts = bad.split(":", 2);
+            admin.post("/v1/rules", "{'" + parts[0] + "':" + parts[1] + "}").isProblem(400, parts[0] + ": ");
         }
         admin.post("/v1/rules", "{'ringWindow':'P1D'}").isProblem(400, "ringWindow: unknown field");
         admin.post("/v1/retention", "{'edges':'P9D','dryRun':true}").isProblem(400, "dryRun: unknown field");

@@ -85,6 +85,16 @@ final class AuditTest {
     }
 
     @Test
+    void aWeakFindingHasAWeakAlertAndNoCase() throws IOException {
+        records.rows.get(2).put("decision", "approve").putArray("reasons");
+        records.rows.get(2).putArray("weak_reasons").add("ring");
+        assertFails("transfer T3 has no alert for [RING]");
+
+        records.alerts.getFirst().put("strength", "weak");
+        assertFails("alert T3/ring has the wrong id or case");
+    }
+
+    @Test
     void anAlertOnAnApprovedTransferFails() throws IOException {
         records.rows.get(2).put("decision", "approve").putArray("reasons");
         assertFails("transfer T3 has an alert but no reason for [RING]");

@@ -67,8 +67,17 @@ final class CannedRecords {
     }
 
     private void transfer(int position, String payer, String payee, String amount, String decision, String... reasons) {
-        ObjectNode row = JSON.valueToTree(
-                Map.of("id", "T" + position, "position", position, "decision", decision, "reasons", reasons));
+        ObjectNode row = JSON.valueToTree(Map.of(
+                "id",
+                "T" + position,
+                "position",
+                position,
+                "decision",
+                decision,
+                "reasons",
+                reasons,
+                "weak_reasons",
+                List.of()));
         rows.add(row);
         transfers.put(
                 "T" + position,
@@ -87,6 +96,7 @@ final class CannedRecords {
         alerts.add(shown.put("id", alert.id())
                 .put("kind", kind.label())
                 .put("transfer", transfer)
+                .put("strength", "strong")
                 .put("case", alert.caseId())
                 .put("announced_through", 5));
         cases.add(JSON.valueToTree(Map.of("id", alert.caseId(), "alerts", List.of(alert.id()))));

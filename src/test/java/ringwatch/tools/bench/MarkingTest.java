@@ -99,7 +99,7 @@ final class MarkingTest {
         for (int turn = 0; turn < TRANSFERS; turn++) {
             answers.onRow(turn, JUDGED.position(turn), row.applyAsInt(TRUTH[turn]));
             for (var kind : Reasons.list(alerts.applyAsInt(TRUTH[turn]))) {
-                answers.onAlert(turn, kind);
+                answers.onAlert(turn, kind, false);
             }
         }
         return answers;

@@ -1,7 +1,5 @@
 package ringwatch.tools.oracle;
 
-import ringwatch.base.model.Rules;
-import java.util.Currency;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +7,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Currency;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -16,6 +15,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 
@@ -39,7 +39,9 @@ class BasicExampleTest {
         assertThat(expected).hasSize((int) (position - lastOld));
         for (int i = 0; i < expected.size(); i++) {
             long judged = lastOld + i + 1;
-var reasons = oracle.reasons(judged).stream().filter(reason -> oracle.isStrong(judged, reason)).map(Reason::label);
+            var reasons = oracle.reasons(judged).stream()
+                    .filter(reason -> oracle.isStrong(judged, reason))
+                    .map(Reason::label);
             assertThat(String.join(" ", reasons.toList()))
                     .as(expected.get(i)[0])
                     .isEqualTo(expected.get(i)[2]);

@@ -1,23 +1,23 @@
 package ringwatch.tools.oracle;
 
-import ringwatch.base.model.Rules;
-import java.util.function.Predicate;
-import java.util.Currency;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Currency;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 
 /** The oracle's pruned searches, against trying every sequence of legs. */
 class RingsTest {
- private static final long HOUR = 3_600_000_000L;
+    private static final long HOUR = 3_600_000_000L;
 
     @Test
     void pruningLosesNoRing() {
@@ -49,7 +49,8 @@ class RingsTest {
         for (int seed = 0; seed < 600; seed++) {
             var random = new Random(seed);
             int limit = random.nextInt(6);
-            var oracle = new Oracle(Rules.ofNewCluster(Currency.getInstance("EUR")).with(Rules.Field.BUSY_LIMIT, limit));
+            var oracle =
+                    new Oracle(Rules.ofNewCluster(Currency.getInstance("EUR")).with(Rules.Field.BUSY_LIMIT, limit));
             var saved = new ArrayList<Transfer>();
             int accounts = 3 + random.nextInt(9);
             while (saved.size() < 40) {
@@ -74,9 +75,11 @@ class RingsTest {
             var later = i == 0 ? ring.getLast() : ring.get(i);
             var account = ring.get(i).payer();
             long others = saved.stream()
-                    .filter(other -> !ring.contains(other) && other.payer().equals(account) != other.payee().equals(account))
+                    .filter(other -> !ring.contains(other)
+                            && other.payer().equals(account) != other.payee().equals(account))
                     .filter(other -> 2 * other.amountMinor() >= later.amountMinor())
-                    .filter(other -> other.timeMicros() >= earlier.timeMicros() && other.timeMicros() <= later.timeMicros())
+                    .filter(other ->
+                            other.timeMicros() >= earlier.timeMicros() && other.timeMicros() <= later.timeMicros())
                     .count();
             if (others > limit) {
                 busyGaps.add(later.timeMicros() - earlier.timeMicros());

@@ -42,7 +42,8 @@ class StrengthTest {
 
     @ParameterizedTest
     @CsvSource({"5,451,0,true", "6,451,0,false", "6,450,0,true", "6,451,-1,true"})
-    void anAccountIsBusyWithOverFiveTransfersOfHalfTheSmallerLegBetweenItsLegs(int count, long amount, long time, boolean strong) {
+    void anAccountIsBusyWithOverFiveTransfersOfHalfTheSmallerLegBetweenItsLegs(
+            int count, long amount, long time, boolean strong) {
         pay("A", "B", 1000, 0);
         pay("B", "C", 901, DAYS.toMicros(1));
         pad("B", count, amount, time);
@@ -87,7 +88,8 @@ class StrengthTest {
 
     @ParameterizedTest
     @CsvSource({"0,5,0,true", "1,5,0,false", "0,6,0,false", "0,6,1,true"})
-    void aChainIsRecentAndRunsThroughAccountsThatAreQuietInThePeriod(long overAWeek, int others, long pastThePeriod, boolean strong) {
+    void aChainIsRecentAndRunsThroughAccountsThatAreQuietInThePeriod(
+            long overAWeek, int others, long pastThePeriod, boolean strong) {
         pay("A", "B", 1000, -DAYS.toMicros(7) - overAWeek);
         pad("A", 9, 500, 0);
         pad("B", others, 500, DAYS.toMicros(90) + pastThePeriod);
@@ -105,7 +107,8 @@ class StrengthTest {
 
         var sound = chain(List.of(old, recent, last), "Z A B FAR");
         assertThat(oracle.fault(position, sound)).isEmpty();
-        assertThat(oracle.fault(position, chain(List.of(recent, last), "A B FAR"))).hasValue("its chain goes back to " + old);
+        assertThat(oracle.fault(position, chain(List.of(recent, last), "A B FAR")))
+                .hasValue("its chain goes back to " + old);
         var whole = chain(List.of(rejected, old, recent, last), "Y Z A B FAR");
         assertThat(oracle.fault(position, whole)).hasValue("what it cites is weak");
         assertThat(oracle.fault(position, whole.asWeak())).hasValue("its finding is not weak");
@@ -123,7 +126,8 @@ class StrengthTest {
 
     @ParameterizedTest
     @CsvSource({"M,A,100000,1,true", "M,A,99999,1,false", "A,M,100000,1,false", "M,A,100000,0,false"})
-    void aMulesMoneyIsFollowedToAccountsThatWereQuietUntilThen(String payer, String payee, long amount, long busyAfter, boolean strong) {
+    void aMulesMoneyIsFollowedToAccountsThatWereQuietUntilThen(
+            String payer, String payee, long amount, long busyAfter, boolean strong) {
         long start = -DAYS.toMicros(90);
         pay(payer, payee, amount, start);
         pad("A", 6, 50_000, start + busyAfter);
@@ -149,7 +153,12 @@ class StrengthTest {
     }
 
     private Evidence chain(List<Name> legs, String accounts) {
-        return new Evidence(HIGH_RISK_FLOW, legs, Stream.of(accounts.split(" ")).map(Name::of).toList(), List.of(), position);
+        return new Evidence(
+                HIGH_RISK_FLOW,
+                legs,
+                Stream.of(accounts.split(" ")).map(Name::of).toList(),
+                List.of(),
+                position);
     }
 
     /** Transfers in and out by turns, with strangers, and one to the account itself, which never counts. */

@@ -1,0 +1,103 @@
+package ringwatch.base.input;
+
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.Currency;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Rules.Unit;
+
+/** The values of the rules, as users write them and are shown them. */
+public final class RuleValues {
+    private static final List<String> POLICIES = List.of("strict", "graded");
+    private static final Duration MAX_DURATION = Duration.ofDays(1_000_000);
+
+    private RuleValues() {}
+
+    /** Whether null is a value: no window, or no amount. */
+    public static boolean takesNull(Unit unit) {
+        return unit == Unit.WINDOW || unit == Unit.AMOUNT;
+    }
+
+    /** What is accepted, besides null. */
+    public static String expected(Unit unit) {
+        return switch (unit) {
+            case WINDOW, DURATION -> "a positive ISO 8601 duration in days or less, such as P2D or PT90M";
+            case AMOUNT -> Amounts.AN_AMOUNT;
+            case LEGS -> "a number from 2 to " + Rules.MAX_LEGS;
+            case TRANSFERS -> "a number from 0 to " + Rules.MAX_BUSY_LIMIT;
+            case SWITCH -> "true or false";
+            case POLICY -> "graded or strict";
+        };
+    }
+
+    public static long parse(Rules.Field field, @Nullable String text, Currency currency) {
+        var unit = field.unit();
+        var name = field.label();
+        if (text == null && takesNull(unit)) {
+            return unit == Unit.WINDOW ? Rules.NO_WINDOW : Rules.NO_AMOUNT;
+        }
+        var given = String.valueOf(text);
+        return switch (unit) {
+            case WINDOW, DURATION -> micros(name, given, unit);
+            case AMOUNT -> Amounts.parse(name, given, currency);
+            case LEGS -> within(2, number(given), Rules.MAX_LEGS, field, given);
+            case TRANSFERS -> within(0, number(given), Rules.MAX_BUSY_LIMIT, field, given);
+            case SWITCH -> EventParser.bool(name, given) ? 1 : 0;
+            case POLICY -> within(0, POLICIES.indexOf(given), 1, field, given);
+        };
+    }
+
+    /** As JSON has it: a text, a number, a truth value or null. */
+    public static @Nullable Object shown(Rules.Field field, Rules rules, Currency currency) {
+        long value = rules.get(field);
+        return switch (field.unit()) {
+            case WINDOW, DURATION -> window(value);
+            case AMOUNT -> value == Rules.NO_AMOUNT ? null : Amounts.format(value, currency);
+            case LEGS, TRANSFERS -> value;
+            case SWITCH -> value != 0;
+            case POLICY -> POLICIES.get((int) value);
+        };
+    }
+
+    public static long windowMicros(String name, @Nullable String text) {
+        return text == null ? Rules.NO_WINDOW : micros(name, text, Unit.WINDOW);
+    }
+
+    public static @Nullable String window(long micros) {
+        return micros == Rules.NO_WINDOW
+                ? null
+                : Duration.of(micros, ChronoUnit.MICROS).toString();
+    }
+
+    private static long micros(String name, String text, Unit unit) {
+        try {
+            var duration = Duration.parse(text);
+            long micros = TimeUnit.MICROSECONDS.convert(duration);
+            if (micros <= 0 || text.contains("-") || duration.compareTo(MAX_DURATION) > 0) {
+                throw refusal(name, text, unit);
+            }
+            return micros;
+        } catch (DateTimeParseException _) {
+            throw refusal(name, text, unit);
+        }
+    }
+
+    private static int number(String text) {
+        return text.matches("[1-9]?[0-9]") ? Integer.parseInt(text) : -1;
+    }
+
+    private static int within(int least, int value, int most, Rules.Field field, String text) {
+        if (value < least || value > most) {
+            throw refusal(field.label(), text, field.unit());
+        }
+        return value;
+    }
+
+    private static BadInput refusal(String name, String text, Unit unit) {
+        return new BadInput(name, text, expected(unit) + (takesNull(unit) ? ", or null" : ""));
+    }
+}
