@@ -23,6 +23,9 @@ final class FreeSpace {
     /** A copy that is called off gives its room back, and must not be begun again at once. */
     private static final int CHECKPOINTS_BEFORE_NEXT_TRY = 10;
 
+    /** More than any cluster has. */
+    private static final int MANY_SHARDS = 1000;
+
     /** Each has its own forecast, since the one with the least room need not be the first to fill. */
     private record Watched(Volume volume, LongSupplier reserveBytes, Forecast forecast) {
         Watched(Volume volume, LongSupplier reserveBytes, long nowNanos) {
@@ -39,7 +42,9 @@ final class FreeSpace {
 
     private final Machine machine;
     private final EdgeStore edges;
+    /** That of the edges comes first. */
     private final List<Watched> volumes = new ArrayList<>();
+
     private final Forecast memory;
     private final long[] mostRoomBytes;
     private final boolean onlyKeepsLog;
@@ -47,6 +52,10 @@ final class FreeSpace {
     private volatile boolean isTight;
     private volatile boolean takesCopies;
     private volatile boolean stoppedAFetch;
+
+    /** By how many times its present size the graph could grow here, and leave the margins. */
+    private volatile double roomToGrow;
+
     private long nextTryNanos;
 
     FreeSpace(Machine machine, EdgeStore edges, boolean onlyKeepsLog, long nowNanos) {
@@ -78,10 +87,13 @@ final class FreeSpace {
     private void lookAtMargins(long nowNanos) {
         int marginDivisor = onlyKeepsLog ? LOG_ONLY_MARGIN_DIVISOR : MARGIN_DIVISOR;
         boolean tight = memory.freeBytes() < machine.edgeMemoryBytes() / marginDivisor;
+        double growth = ratio(memory.freeBytes() - machine.edgeMemoryBytes() / marginDivisor, edges.runBytes());
         for (int i = 0; i < volumes.size(); i++) {
             long room = volumes.get(i).forecast.freeBytes();
             mostRoomBytes[i] = Math.max(mostRoomBytes[i], room);
             long margin = Math.max(Volume.RESERVE_BYTES, mostRoomBytes[i] / marginDivisor);
+            long usedBytes = (i == 0 ? edges.runBytes() : 0) + machine.factBytesOn(volumes.get(i).volume);
+            growth = Math.min(growth, ratio(room - margin, usedBytes));
             tight = tight
                     || room <= mostRoomBytes[i] / MARGIN_DIVISOR
                     || (room < margin && !isWorthATrim(room, margin));
@@ -92,6 +104,7 @@ final class FreeSpace {
                     + CHECKPOINTS_BEFORE_NEXT_TRY * machine.checkpointEvery().toNanos();
         }
         isTight = tight;
+        roomToGrow = growth;
         takesCopies = !tight && nowNanos - nextTryNanos >= 0;
     }
 
@@ -100,8 +113,13 @@ final class FreeSpace {
         return machine.log().storedBytes() >= Math.min(margin - room, room);
     }
 
-    boolean takesCopies() {
-        return takesCopies;
+    private static double ratio(long roomBytes, long usedBytes) {
+        return usedBytes == 0 ? MANY_SHARDS : (double) roomBytes / usedBytes;
+    }
+
+    /** Judged by the size of those that it holds. While it has its margins it tries at least one. */
+    int spareShards(int held) {
+        return takesCopies ? (int) Math.clamp(Math.max(1, held) * roomToGrow, 1, MANY_SHARDS) : 0;
     }
 
     /**

@@ -34,6 +34,11 @@ public interface Machine {
     /** Where the facts and the log lie, which need not be where the edges do. */
     List<Volume> otherVolumes();
 
+    /** What the facts take on one of the volumes. It may wait for the disk. */
+    default long factBytesOn(Volume volume) {
+        return 0;
+    }
+
     /** The wall clock, which may jump. It only dates things. */
     long wallMicros();
 

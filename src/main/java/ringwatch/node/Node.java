@@ -130,6 +130,13 @@ public final class Node implements Service {
     }
 
     @Override
+    public List<String> notes() {
+        var sites = parts.placementController.siteReport().summary(outlook().hoursToFullDisk());
+        var unstamped = parts.ledger.stamps().refusal();
+        return unstamped == null ? List.of(sites) : List.of(sites, unstamped.cause() + ". See `clock`.");
+    }
+
+    @Override
     public Controls controls() {
         return parts.controls;
     }

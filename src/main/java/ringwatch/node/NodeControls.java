@@ -1,17 +1,20 @@
 package ringwatch.node;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Retention;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.placement.PlacementController;
 import ringwatch.cluster.placement.Resize;
-import ringwatch.cluster.placement.Resizer;
+import ringwatch.cluster.uplink.Proposer;
 import ringwatch.pipeline.retention.Forgetting;
 import ringwatch.pipeline.retention.Holds;
 import ringwatch.serve.Controls;
@@ -29,7 +32,8 @@ final class NodeControls implements Controls {
     private final ReplicatedLog log;
     private final Presence presence;
     private final PlacementController placementController;
-    private final Resizer resizer;
+    private final Proposer proposer;
+    private final Supplier<Map<Integer, Long>> clockOffsets;
     private final Holds holds;
 
     NodeControls(
@@ -39,10 +43,12 @@ final class NodeControls implements Controls {
             ReplicatedLog log,
             Presence presence,
             PlacementController placementController,
-            Resizer resizer,
-            Holds holds) {
+            Proposer proposer,
+            Holds holds,
+            Supplier<Map<Integer, Long>> clockOffsets) {
         this.holds = holds;
-        this.resizer = resizer;
+        this.proposer = proposer;
+        this.clockOffsets = clockOffsets;
         this.log = log;
         this.presence = presence;
         this.placementController = placementController;
@@ -93,6 +99,17 @@ final class NodeControls implements Controls {
     }
 
     @Override
+    public Set<Integer> declaredLost() {
+        return placementController.declaredLost();
+    }
+
+    @Override
+    public CompletableFuture<Read<Clocks>> clocks() {
+        return inquiries.ofLedger(ledger ->
+                new Clocks(ledger.stamps().standing(), ledger.placement().seats(), clockOffsets.get()));
+    }
+
+    @Override
     public Set<Integer> seated() {
         return presence.seated();
     }
@@ -101,8 +118,12 @@ final class NodeControls implements Controls {
     public CompletableFuture<Read<Placement>> resize(Resize resize) {
         return inquiries
                 .ofLedger(ledger -> {
-                    resizer.propose(resize, ledger.placement());
-                    return ledger.placement();
+                    var current = ledger.placement();
+                    if (!resize.isMetBy(current)
+                            && resize.objection(current, declaredLost()).isEmpty()) {
+                        proposer.propose(new Proposal.Place(resize.applyTo(current)));
+                    }
+                    return current;
                 })
                 .thenCompose(_ -> placement());
     }

@@ -22,11 +22,11 @@ import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.placement.PlacementController;
-import ringwatch.cluster.placement.Resizer;
 import ringwatch.cluster.reads.Questions;
 import ringwatch.cluster.reads.Shards;
 import ringwatch.cluster.uplink.Detours;
 import ringwatch.cluster.uplink.Outbox;
+import ringwatch.cluster.uplink.Proposer;
 import ringwatch.cluster.uplink.Uplink;
 import ringwatch.node.upgrade.Upgrade;
 import ringwatch.pipeline.announce.Reporter;
@@ -190,8 +190,7 @@ final class Parts {
         worker.setListener(dispatcher);
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
         turns = new Turns(front, outbox);
-        clock = new ClusterClock(
-                id, machine::wallMicros, () -> ledger.placement().seats());
+        clock = new ClusterClock(machine::wallMicros, () -> ledger.placement().seats());
         sequencer = new Sequencer(
                 front, mesh, machine.log(), ledger, clock, presence, pace.entryGapNanos(), pace.entriesUnderWay());
         follower =
@@ -262,11 +261,21 @@ final class Parts {
         ReadMetrics.show(metrics, shards);
         machine.showCosts(metrics);
         gauges.watch(ingest);
+        gauges.watch(clock, front::nowNanos);
+        gauges.watch(placementController);
         Failures.show(metrics, shards.failureLog());
         intake = traffic.watch(ingest);
         var holds = new Holds(front, mesh, ledger, checkpointer.eraser());
         controls = new NodeControls(
-                config, keyring, inquiries, machine.log(), presence, placementController, new Resizer(uplink), holds);
+                config,
+                keyring,
+                inquiries,
+                machine.log(),
+                presence,
+                placementController,
+                new Proposer(uplink),
+                holds,
+                () -> clock.offsetsMicros(front.nowNanos()));
         readiness = new Readiness(
                 id,
                 machine,
@@ -326,6 +335,7 @@ final class Parts {
         long writtenIndex = storage.copies.writtenIndex();
         long writerLagNanos = storage.queue.lagNanos();
         var durable = checkpointer.durable();
+        int[] whole = storage.copies.whole().stream().toArray();
         return new NodeStatus(
                 id,
                 readiness.problem(),
@@ -338,11 +348,11 @@ final class Parts {
                 writerLagNanos,
                 hardSearches.status(),
                 durable.index(),
-                storage.copies.whole().stream().toArray(),
+                whole,
                 durable.shards(),
                 storage.room.freeDiskBytes(),
                 storage.room.shortage(),
-                storage.room.takesCopies(),
+                storage.room.spareShards(whole.length),
                 !machine.isWarm(),
                 presence.reachesEveryShard(),
                 log.counts() ? machine.log().seats() : List.of());

@@ -1,10 +1,13 @@
 package ringwatch.serve;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import ringwatch.base.model.Retention;
 import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.ledger.Stamps;
 import ringwatch.cluster.placement.Resize;
 import ringwatch.pipeline.retention.Forgetting;
 import ringwatch.serve.backup.Cursor;
@@ -14,6 +17,11 @@ import ringwatch.serve.query.Read;
 
 /** What an operator's commands ask of a node. Any thread may call. Every future completes, and normally. */
 public interface Controls {
+    /** The offsets say how far each member's clock is ahead of the cluster's, for those that this node hears */
+    record Clocks(Stamps.Standing stamps, List<Integer> members, Map<Integer, Long> offsetsMicros) {}
+
+    CompletableFuture<Read<Clocks>> clocks();
+
     /** The start of a backup. It has all that was acknowledged before the call. */
     CompletableFuture<Read<Snapshot>> snapshot();
 
@@ -25,6 +33,9 @@ public interface Controls {
      * it stops. False if that node still answers.
      */
     boolean declareLost(int node);
+
+    /** Those that have been silent since. */
+    Set<Integer> declaredLost();
 
     CompletableFuture<Read<Placement>> placement();
 

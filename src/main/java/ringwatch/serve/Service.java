@@ -35,6 +35,11 @@ public interface Service {
 
     Outlook outlook();
 
+    /** What an operator should know of the whole cluster, in sentences. */
+    default List<String> notes() {
+        return List.of();
+    }
+
     /** The time of day, which this node's own clock cannot make wrong. */
     long nowMicros();
 

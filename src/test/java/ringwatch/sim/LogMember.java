@@ -3,6 +3,7 @@ package ringwatch.sim;
 import java.util.List;
 import java.util.OptionalLong;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.log.ReplicatedLog;
 
@@ -92,7 +93,7 @@ final class LogMember implements ReplicatedLog {
     }
 
     @Override
-    public void seat(List<Member> seats) {
+    public void seat(List<Member> seats, Sites sites) {
         wish = seats.stream().map(Member::id).sorted().toList();
         if (!wish.contains(host.id) && !log.isSeated(this)) {
             seated = false;

@@ -31,7 +31,7 @@ final class Operator {
         return wishes.isEmpty() && placement.staying().equals(placement.members()) && placement.moving() == 0;
     }
 
-    private void wish(Resize resize) {
+    void wish(Resize resize) {
         wishes.add(resize);
         if (wishes.size() == 1) {
             ask();

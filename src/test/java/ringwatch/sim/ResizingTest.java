@@ -136,8 +136,11 @@ class ResizingTest {
                         .flatMapToInt(node -> after.shardsOf(node).stream()
                                 .filter(shard -> !before.shardsOf(node).get(shard))))
                 .hasSize(14);
-        assertThat(new Resize.Remove(5).objection(after)).get().asString().contains("Five nodes must stay");
-        assertThat(new Resize.Add(before.members().get(leader)).objection(after))
+        assertThat(new Resize.Remove(5).objection(after, Set.of()))
+                .get()
+                .asString()
+                .contains("Five nodes must stay");
+        assertThat(new Resize.Add(before.members().get(leader)).objection(after, Set.of()))
                 .get()
                 .asString()
                 .contains("never used again");

@@ -15,28 +15,41 @@ import ringwatch.base.model.Member;
  *
  * @param logOnly how many of the first nodes hold no graph
  * @param latecomers how many of the last nodes the cluster is created without
+ * @param sites a letter for each node, or empty if none is named
  */
-record Shape(int nodes, int logOnly, int shards, Duration checkpointEvery, Duration rebuildAfter, int latecomers) {
+record Shape(
+        int nodes,
+        int logOnly,
+        int shards,
+        Duration checkpointEvery,
+        Duration rebuildAfter,
+        int latecomers,
+        String sites) {
     static final Shape FIVE_NODES = new Shape(5, 0, 8, Duration.ofMillis(500), Duration.ofMinutes(10));
 
     /** One node to spare, and little patience with one that is away. */
     static final Shape SIX_IMPATIENT_NODES = new Shape(6, 0, 8, Duration.ofMillis(500), Duration.ofSeconds(1));
 
     Shape(int nodes, int logOnly, int shards, Duration checkpointEvery, Duration rebuildAfter) {
-        this(nodes, logOnly, shards, checkpointEvery, rebuildAfter, 0);
+        this(nodes, logOnly, shards, checkpointEvery, rebuildAfter, 0, "");
     }
 
     Shape withLatecomers(int count) {
-        return new Shape(nodes + count, logOnly, shards, checkpointEvery, rebuildAfter, count);
+        return new Shape(nodes + count, logOnly, shards, checkpointEvery, rebuildAfter, count, sites);
     }
 
     Shape withShards(int count) {
-        return new Shape(nodes, logOnly, count, checkpointEvery, rebuildAfter, latecomers);
+        return new Shape(nodes, logOnly, count, checkpointEvery, rebuildAfter, latecomers, sites);
+    }
+
+    Shape inSites(String letters) {
+        return new Shape(nodes, logOnly, shards, checkpointEvery, rebuildAfter, latecomers, letters);
     }
 
     List<Member> members() {
         return IntStream.range(0, nodes)
-                .mapToObj(id -> new Member(id, "simulated", 10 * id, id >= logOnly))
+                .mapToObj(id -> new Member(
+                        id, "simulated", 10 * id, id >= logOnly, sites.isEmpty() ? null : sites.substring(id, id + 1)))
                 .toList();
     }
 

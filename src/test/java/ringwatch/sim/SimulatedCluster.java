@@ -58,7 +58,7 @@ final class SimulatedCluster {
                 : shape.restoredConfig(backup.snapshot().keySeed());
         network = new SimulatedNetwork(scheduler, shape.nodes());
         witness = new Witness(scheduler, config);
-        log = new SimulatedLog(scheduler, network, witness::onCommitted);
+        log = new SimulatedLog(scheduler, network, witness.placement().seats(), witness::onCommitted);
         hosts = IntStream.range(0, shape.nodes())
                 .mapToObj(id -> new Host(id, scheduler, shape, config, network, log))
                 .toList();
@@ -78,6 +78,7 @@ final class SimulatedCluster {
                 new NoticesComeFirst(scheduler, witness),
                 new AlertsAreInTime(scheduler, witness, health, hosts),
                 new ThreeDisksHoldEachShard(witness, hosts, config),
+                new AnySiteMayBeLost(witness, log, hosts, config),
                 new CatchesUpFirst(hosts),
                 new NoWorkFails(hosts),
                 new CalmIsPrompt(scheduler, witness, health),

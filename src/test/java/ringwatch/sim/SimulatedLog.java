@@ -49,7 +49,7 @@ final class SimulatedLog {
 
     private int ripe;
     private final Set<Integer> lost = new HashSet<>();
-    private List<Integer> seats = List.of(0, 1, 2, 3, 4);
+    private List<Integer> seats;
     private int leader = NOBODY;
     private long term;
     private long lastIndex;
@@ -57,7 +57,8 @@ final class SimulatedLog {
     private long deposedIn = -1;
     private int heir = NOBODY;
 
-    SimulatedLog(Scheduler scheduler, SimulatedNetwork network, Consumer<Entry> witness) {
+    SimulatedLog(Scheduler scheduler, SimulatedNetwork network, List<Integer> seats, Consumer<Entry> witness) {
+        this.seats = seats;
         this.scheduler = scheduler;
         this.network = network;
         this.witness = witness;

@@ -30,7 +30,8 @@ final class ThreeDisksHoldEachShard implements Checker {
         }
         trimmedThrough = witness.trimmedThrough;
         placementVersion = placement.version();
-        var onDisk = hosts.stream().map(this::shardsOnDisk).toList();
+        var onDisk =
+                hosts.stream().map(host -> shardsOnDisk(host, witness, config)).toList();
         for (int i = 0; i < config.shards(); i++) {
             int shard = i;
             var holders = placement.copies().get(shard).stream()
@@ -45,11 +46,11 @@ final class ThreeDisksHoldEachShard implements Checker {
     }
 
     /** A disk that was spoilt counts as holding all, since nobody may have noticed yet. */
-    private BitSet shardsOnDisk(Host host) {
+    static BitSet shardsOnDisk(Host host, Witness witness, ClusterConfig config) {
         if (host.drive.wasSpoilt) {
             return witness.placement().shardsOf(host.id);
         }
         var checkpoint = Checkpoint.readOrFirst(host.drive.disk, config, host.id);
-        return checkpoint.ledger().index() >= trimmedThrough ? checkpoint.whole() : new BitSet();
+        return checkpoint.ledger().index() >= witness.trimmedThrough ? checkpoint.whole() : new BitSet();
     }
 }

@@ -14,7 +14,7 @@ import ringwatch.base.model.Member;
 /**
  * What an operator chooses for a new cluster.
  *
- * @param hosts one for each node; a host may repeat
+ * @param hosts a {@link Location} for each node; a host may repeat
  * @param logOnlySeats whether the first five nodes keep the log and no graph
  */
 public record Blueprint(
@@ -35,7 +35,7 @@ public record Blueprint(
     public static final Currency DEFAULT_CURRENCY = Currency.getInstance("EUR");
     public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofMinutes(10);
 
-    private static final int COPIES = 3;
+    static final int COPIES = 3;
     private static final int MAX_PORT = 65_535;
     private static final int MAX_DECIMALS = 3;
     private static final int LARGE_FROM_NODES = 12;
@@ -49,7 +49,14 @@ public record Blueprint(
         int decimals = currency.getDefaultFractionDigits();
         require(decimals >= 0 && decimals <= MAX_DECIMALS, "currency must have 0 to 3 decimals", currency);
         require(rebuildAfter.isPositive(), "time before a rebuild must be positive", rebuildAfter);
-        hosts.forEach(Blueprint::requireHost);
+        long named = hosts.stream()
+                .map(Location::parse)
+                .filter(location -> location.site() != null)
+                .count();
+        require(
+                named == 0 || named == hosts.size(),
+                "site must be named for every host or for none",
+                "for " + named + " of " + hosts.size());
     }
 
     /** Whether both a URL and TLS take it for a host. Neither takes all that resolves, such as a name with an underscore. */
@@ -62,7 +69,7 @@ public record Blueprint(
         }
     }
 
-    public static void requireHost(String name) {
+    static void requireHost(String name) {
         require(isHost(name), "host must be " + HOST_RULE, "'" + name + "'");
     }
 
@@ -82,12 +89,14 @@ public record Blueprint(
     }
 
     public List<Member> members() {
+        var locations = hosts.stream().map(Location::parse).toList();
         return IntStream.range(0, hosts.size())
                 .mapToObj(id -> new Member(
                         id,
-                        hosts.get(id),
+                        locations.get(id).host(),
                         basePort + PORTS_PER_NODE * id,
-                        !logOnlySeats || id >= ClusterConfig.LOG_SEATS))
+                        !logOnlySeats || id >= ClusterConfig.LOG_SEATS,
+                        locations.get(id).site()))
                 .toList();
     }
 

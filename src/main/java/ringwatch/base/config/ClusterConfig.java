@@ -15,7 +15,7 @@ import ringwatch.base.model.Member;
  *
  * @param keySeed seeds the hash of names; a secret
  * @param zone for times that are written without one
- * @param members the nodes at creation. The first five hold the log's seats. Later changes are in the log
+ * @param members the nodes at creation. Later changes are in the log
  * @param adminTokenHash of the token in the cluster's folder. It alone can be replaced later
  * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
  * @param restoredFrom the id of the backup that the cluster was made from, if any
@@ -91,12 +91,16 @@ public record ClusterConfig(
     }
 
     public List<Member> firstSeats() {
-        return members.subList(0, LOG_SEATS);
+        return new Sites(members).firstSeats();
     }
 
-    /** For the log, which must know every node that may have a seat before it can read who has. */
+    /** For the log, which must know every node that may have a seat before it can read who has. It must find the same first seats, so those come first, and no sites. */
     public ClusterConfig knowing(List<Member> added) {
-        var all = Stream.concat(members.stream(), added.stream()).toList();
+        var all = Stream.of(firstSeats(), members, added)
+                .flatMap(List::stream)
+                .distinct()
+                .map(member -> member.in(null))
+                .toList();
         return new ClusterConfig(
                 id,
                 keySeed,

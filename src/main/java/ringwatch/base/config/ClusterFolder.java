@@ -147,7 +147,7 @@ public final class ClusterFolder {
     /** The members that the cluster was not created with. */
     public List<Member> added() {
         return members().stream()
-                .filter(member -> !config().members().contains(member))
+                .filter(member -> config().members().stream().noneMatch(first -> first.id() == member.id()))
                 .toList();
     }
 

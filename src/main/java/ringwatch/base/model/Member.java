@@ -1,12 +1,28 @@
 package ringwatch.base.model;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One node of the cluster. Ids are small numbers from 0 and are never reused.
  *
  * @param port serves HTTP; the next two carry messages between nodes, and the log
  * @param holdsGraph false for a node that only keeps the log
+ * @param site what the node may be lost with, such as a data centre. Null until the operator names it
  */
-public record Member(int id, String host, int port, boolean holdsGraph) {
+public record Member(
+        int id,
+        String host,
+        int port,
+        boolean holdsGraph,
+        @Since(4) @Nullable String site) {
+    public Member(int id, String host, int port, boolean holdsGraph) {
+        this(id, host, port, holdsGraph, null);
+    }
+
+    public Member in(@Nullable String otherSite) {
+        return new Member(id, host, port, holdsGraph, otherSite);
+    }
+
     public int meshPort() {
         return port + 1;
     }

@@ -3,6 +3,7 @@ package ringwatch.cluster.leader;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import ringwatch.base.config.Sites;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
@@ -172,7 +173,11 @@ public final class HandOver {
     private boolean isLeaving() {
         var placement = ledger.placement();
         return placement.retired().contains(self)
-                || (placement.unseated().anyMatch(presence::isUp)
+                || (placement
+                                .unseated()
+                                .filter(presence::isUp)
+                                .anyMatch(node ->
+                                        !placement.sites().crowds(placement.seats(), self, node, Sites.MOST_IN_ONE))
                         && placement.holders().contains(self));
     }
 }

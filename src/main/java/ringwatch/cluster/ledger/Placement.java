@@ -1,14 +1,12 @@
 package ringwatch.cluster.ledger;
 
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Gatherers;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 
 /**
@@ -25,19 +23,15 @@ public record Placement(
     public static final int MIN_NODES_FOR_ZONES = 9;
 
     public static Placement first(ClusterConfig config) {
-        var holders = holders(config.members());
-        var copies = Boolean.TRUE.equals(config.groupsOfThree()) && holders.size() >= MIN_NODES_FOR_ZONES
-                ? inGroups(holders, config.shards())
-                : inTurn(holders, config.shards());
         return new Placement(
                 0,
                 config.members(),
                 config.firstSeats().stream().map(Member::id).toList(),
-                copies,
+                FirstCopies.of(config, holders(config.members())),
                 List.of());
     }
 
-    /** Each zone holds about one whole graph, so that a search talks to a third of the nodes. */
+    /** Where no sites are named. Each zone holds about one whole graph, so that a search talks to a third of the nodes. */
     public static int zone(int node) {
         return node % COPIES;
     }
@@ -45,6 +39,14 @@ public record Placement(
     /** The same, under the next version, which no other proposal can then take. */
     public Placement renewed() {
         return new Placement(version + 1, members, seats, copies, retired);
+    }
+
+    public Sites sites() {
+        return sites(Set.of());
+    }
+
+    public Sites sites(Set<Integer> declaredLost) {
+        return new Sites(members, retired, declaredLost);
     }
 
     /** The nodes that may hold shards and run checks. */
@@ -123,52 +125,5 @@ public record Placement(
 
     private static List<Integer> holders(List<Member> members) {
         return members.stream().filter(Member::holdsGraph).map(Member::id).toList();
-    }
-
-    /**
-     * Three neighbours, one of each zone, hold the same shards. If one or two nodes are left over, the last four or five
-     * stand in a circle, and each shares a smaller group with the next two. Each shard goes to the emptiest group.
-     */
-    private static List<List<Integer>> inGroups(List<Integer> holders, int shards) {
-        int left = holders.size() % COPIES;
-        int grouped = left == 0 ? holders.size() : holders.size() - left - COPIES;
-        var circle = holders.subList(grouped, holders.size());
-        var groups = Stream.concat(
-                        holders.stream().limit(grouped).gather(Gatherers.windowFixed(COPIES)),
-                        Collections.nCopies(2, circle).stream()
-                                .flatMap(List::stream)
-                                .gather(Gatherers.windowSliding(COPIES))
-                                .limit(circle.size()))
-                .map(group -> group.stream()
-                        .sorted(Comparator.comparingInt(Placement::zone))
-                        .toList())
-                .toList();
-        var load = new int[Collections.max(holders) + 1];
-        var copies = new ArrayList<List<Integer>>();
-        while (copies.size() < shards) {
-            var emptiest = Collections.min(
-                    groups,
-                    Comparator.comparingInt(
-                            group -> group.stream().mapToInt(node -> load[node]).sum()));
-            emptiest.forEach(node -> load[node]++);
-            copies.add(emptiest);
-        }
-        return List.copyOf(copies);
-    }
-
-    private static List<List<Integer>> inTurn(List<Integer> holders, int shards) {
-        return IntStream.range(0, shards)
-                .mapToObj(shard -> IntStream.range(0, COPIES)
-                        .mapToObj(copy -> firstHolder(holders, shard, copy))
-                        .toList())
-                .toList();
-    }
-
-    private static int firstHolder(List<Integer> holders, int shard, int copy) {
-        if (holders.size() < MIN_NODES_FOR_ZONES) {
-            return holders.get((shard * COPIES + copy) % holders.size());
-        }
-        var zone = holders.stream().filter(node -> zone(node) == copy).toList();
-        return zone.get(shard % zone.size());
     }
 }

@@ -35,26 +35,26 @@ public final class Stamps {
 
     private long lastMicros;
     private long entryMicros;
-    private Agreement agreement = Agreement.UNCHECKED;
+    private volatile @Nullable Refusal refusal;
 
     Stamps(long lastMicros) {
         this.lastMicros = lastMicros;
     }
 
     /** Before the entry takes effect. */
-    void onEntry(long wallMicros, Agreement entryAgreement) {
+    void onEntry(long wallMicros, Agreement agreement) {
         entryMicros = Math.min(wallMicros, LATEST_MICROS);
-        agreement = entryAgreement;
-    }
-
-    /** By the last entry. Null if stamps can be given. */
-    public @Nullable Refusal refusal() {
-        return switch (agreement) {
+        refusal = switch (agreement) {
             case UNCHECKED -> null;
             case AGREED -> lastMicros - entryMicros > Agreement.TOLERANCE_MICROS ? Refusal.AHEAD : null;
             case UNHEARD -> Refusal.UNHEARD;
             case DISPUTED -> Refusal.DISPUTED;
         };
+    }
+
+    /** By the last entry. Null if stamps can be given. Any thread may ask. */
+    public @Nullable Refusal refusal() {
+        return refusal;
     }
 
     public Standing standing() {
@@ -72,8 +72,9 @@ public final class Stamps {
 
     /** Lets stamps go on from the agreed time, if they stand ahead of it and the last is still the one that the operator saw. */
     void reset(long seenMicros) {
-        if (refusal() == Refusal.AHEAD && lastMicros == seenMicros) {
+        if (refusal == Refusal.AHEAD && lastMicros == seenMicros) {
             lastMicros = entryMicros;
+            refusal = null;
         }
     }
 }

@@ -2,6 +2,7 @@ package ringwatch.cluster.log;
 
 import java.util.List;
 import java.util.OptionalLong;
+import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 
 /**
@@ -62,9 +63,10 @@ public interface ReplicatedLog {
 
     /**
      * States which five nodes should hold the seats. Every node calls it whenever that changes, and once it has caught
-     * up after a start. A node that is named gets ready to join; the leader moves the seats, never through fewer than five.
+     * up after a start. A node that is named gets ready to join; the leader moves the seats, never through fewer than five,
+     * and by steps that the sites allow.
      */
-    void seat(List<Member> seats);
+    void seat(List<Member> seats, Sites sites);
 
     /**
      * Tells of an entry that this node has applied, and of the cluster's nodes as of that entry. From then on it helps form no log

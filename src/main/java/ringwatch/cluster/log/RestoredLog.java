@@ -2,6 +2,7 @@ package ringwatch.cluster.log;
 
 import java.util.List;
 import java.util.OptionalLong;
+import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 
 /**
@@ -58,8 +59,8 @@ public final class RestoredLog implements ReplicatedLog {
     }
 
     @Override
-    public void seat(List<Member> seats) {
-        beneath.seat(seats);
+    public void seat(List<Member> seats, Sites sites) {
+        beneath.seat(seats, sites);
     }
 
     @Override

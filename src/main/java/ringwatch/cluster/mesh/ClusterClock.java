@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -57,7 +57,7 @@ public final class ClusterClock {
 
     private volatile @Nullable Reading lastAgreed;
 
-    public ClusterClock(int self, LongSupplier wallMicros, Supplier<List<Integer>> seats) {
+    public ClusterClock(LongSupplier wallMicros, Supplier<List<Integer>> seats) {
         this.wallMicros = wallMicros;
         this.seats = seats;
     }
@@ -103,12 +103,16 @@ public final class ClusterClock {
                 fresh.size() < QUORUM ? Agreement.UNHEARD : Agreement.DISPUTED);
     }
 
-    /** How far a member's clock is ahead of the cluster's. Empty without a fresh reading. */
-    public OptionalLong offsetMicros(int member, long nowNanos) {
-        var reading = readings.get(member);
-        return reading != null && reading.isFresh(nowNanos)
-                ? OptionalLong.of(reading.aheadOf(read(nowNanos).micros, nowNanos))
-                : OptionalLong.empty();
+    /** How far each member's clock is ahead of the cluster's, for those with a fresh reading. */
+    public Map<Integer, Long> offsetsMicros(long nowNanos) {
+        long micros = read(nowNanos).micros;
+        var offsets = new TreeMap<Integer, Long>();
+        readings.forEach((member, reading) -> {
+            if (reading.isFresh(nowNanos)) {
+                offsets.put(member, reading.aheadOf(micros, nowNanos));
+            }
+        });
+        return offsets;
     }
 
     /** Of two in the middle it takes the earlier. Any three that agree include both. */

@@ -14,7 +14,7 @@ import ringwatch.base.wire.WireId;
  * @param wholeShards those that it can answer for
  * @param durableShards those that its last checkpoint, at {@code checkpointIndex}, holds whole
  * @param shortage why it has no room for more, for people; empty if it has
- * @param takesCopies it has room for more shards, with a margin
+ * @param spareShards about how many more it has room for, with a margin
  * @param rehearsing its cores are busy with the warm-up
  * @param reachesEveryShard some copy of each answers it
  * @param seats who sits in the log, by what its own seat has committed; empty if it has none that counts
@@ -36,13 +36,22 @@ public record NodeStatus(
         int[] durableShards,
         long freeDiskBytes,
         String shortage,
-        boolean takesCopies,
+        int spareShards,
         boolean rehearsing,
         boolean reachesEveryShard,
         List<Integer> seats) {
     /** The one problem for which the leader gives a node up, as if it were silent. */
     public static final String LOG_STANDS_STILL =
             "This node's part of the log stands still while the log goes on. The volume of log/ may hang, or its port be cut off";
+
+    public boolean takesCopies() {
+        return spareShards > 0;
+    }
+
+    /** How many shards it has room for, with those that it holds. */
+    public int capacity() {
+        return wholeShards.length + spareShards;
+    }
 
     public boolean ready() {
         return problem.isEmpty();
@@ -65,7 +74,7 @@ public record NodeStatus(
                 durableShards,
                 freeDiskBytes,
                 shortage,
-                takesCopies,
+                spareShards,
                 rehearsing,
                 reachesEveryShard,
                 seats);

@@ -11,8 +11,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import ringwatch.base.config.Sites;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.leader.HandOver;
@@ -37,6 +39,9 @@ public final class PlacementController {
     /** However little room the others have, a node gets this long to come back. */
     private static final long RESTART_NANOS = Nanos.seconds(60);
 
+    /** The log's pace is an average over about so many rounds. */
+    private static final int PACE_ROUNDS = 20;
+
     private final Loop loop;
     private final Ledger ledger;
     private final Presence presence;
@@ -52,6 +57,8 @@ public final class PlacementController {
     private final SeatOffers offers = new SeatOffers();
     private final Heard nodes = new Heard();
     private long logBytes;
+    private long logBytesAtLastRound;
+    private volatile double logBytesPerRound;
     private long proposedVersion;
     private int roundsLed;
 
@@ -98,7 +105,20 @@ public final class PlacementController {
         return standstills.standsStill(node);
     }
 
+    /** From any thread. */
+    public SiteReport siteReport() {
+        var placement = ledger.placement();
+        return new SiteReport(
+                placement,
+                placement.sites(declaredLost),
+                presence.statuses().toList(),
+                logBytesPerRound * Duration.ofHours(1).toNanos() / ROUND_NANOS);
+    }
+
     private void round() {
+        double pace = logBytesPerRound;
+        logBytesPerRound = pace + (logBytes - logBytesAtLastRound - pace) / PACE_ROUNDS;
+        logBytesAtLastRound = logBytes;
         standstills.note(
                 presence.statuses().toList(), ledger.placement().holders()::contains, logBytes, loop.nowNanos());
         presence.statuses().forEach(status -> declaredLost.remove(status.id()));
@@ -153,20 +173,29 @@ public final class PlacementController {
                 .min()
                 .orElse(0);
         var copies = ledger.placement().copies();
+        var sites = ledger.placement().sites(declaredLost);
         for (int shard = 0; shard < copies.size(); shard++) {
-            point = Math.min(point, onThreeDisksThrough(shard, copies.get(shard)));
+            point = Math.min(point, onThreeDisksThrough(shard, copies.get(shard), sites));
         }
         return point;
     }
 
-    private long onThreeDisksThrough(int shard, List<Integer> copies) {
-        return copies.stream()
+    /** While a shard moves, the three that are furthest on may lie in one site, which is not enough. */
+    private long onThreeDisksThrough(int shard, List<Integer> copies, Sites sites) {
+        int span = sites.binds() ? Math.min(2, sites.spanOf(copies)) : 1;
+        var furthestFirst = copies.stream()
                 .filter(node -> nodes.hasOnDisk(node, shard))
-                .map(node -> presence.lastStatus(node).orElseThrow().checkpointIndex())
-                .sorted(Comparator.reverseOrder())
-                .skip(Placement.COPIES - 1)
+                .sorted(Comparator.comparingLong(this::checkpointOf).reversed())
+                .toList();
+        return IntStream.rangeClosed(Placement.COPIES, furthestFirst.size())
+                .filter(disks -> sites.spanOf(furthestFirst.subList(0, disks)) >= span)
+                .mapToLong(disks -> checkpointOf(furthestFirst.get(disks - 1)))
                 .findFirst()
-                .orElse(0L);
+                .orElse(0);
+    }
+
+    private long checkpointOf(int node) {
+        return presence.lastStatus(node).orElseThrow().checkpointIndex();
     }
 
     private final class Heard implements Rebalance.Nodes {
@@ -205,6 +234,23 @@ public final class PlacementController {
                     .map(status ->
                             has(status.durableShards(), shard) && status.checkpointIndex() >= ledger.trimmedThrough())
                     .orElse(true);
+        }
+
+        @Override
+        public boolean leads(int node) {
+            return presence.lastStatus(node)
+                    .filter(status -> status.leader() == node)
+                    .isPresent();
+        }
+
+        @Override
+        public Set<Integer> declaredLost() {
+            return declaredLost;
+        }
+
+        @Override
+        public int capacity(int node) {
+            return presence.lastStatus(node).map(NodeStatus::capacity).orElse(0);
         }
 
         @Override

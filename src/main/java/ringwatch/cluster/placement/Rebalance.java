@@ -3,14 +3,18 @@ package ringwatch.cluster.placement;
 import static ringwatch.cluster.ledger.Placement.COPIES;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
 
@@ -19,6 +23,7 @@ import ringwatch.cluster.ledger.Placement;
  * only when three that stay have the shard on disk. A move to a node that has no room is called off. A lost copy that no graph
  * node can take is <i>lent</i> to a log-only node, so that three disks hold it and the log can be trimmed. The lost
  * node stays on that shard's list meanwhile, so if it returns, it is not ready until it has the shard again.
+ * Every move keeps to the {@link Sites}.
  */
 final class Rebalance {
     /** What the leader knows of the nodes. */
@@ -30,7 +35,15 @@ final class Rebalance {
         /** It has not been up for as long as a node that is away is waited for, though it may answer. */
         boolean isOverdue(int node);
 
+        boolean leads(int node);
+
+        /** By an operator. */
+        Set<Integer> declaredLost();
+
         boolean takesCopies(int node);
+
+        /** How many shards it has room for, with those that it holds. */
+        int capacity(int node);
 
         boolean hasOnDisk(int node, int shard);
 
@@ -45,8 +58,10 @@ final class Rebalance {
     private final Nodes state;
     private final IntPredicate isGone;
     private final IntPredicate isUp;
-    private final Set<Integer> seated;
-    private final SeatOffers offers;
+    private final Sites sites;
+    private final int usualCopies;
+    private final Reseating reseating;
+    private final SiteRoom room;
     private final List<List<Integer>> copies = new ArrayList<>();
 
     /** For each node, how many shards are to stay on it. */
@@ -54,31 +69,36 @@ final class Rebalance {
 
     /** {@code seated} are those who sit in the log now. */
     Rebalance(Placement current, Nodes state, Set<Integer> seated, SeatOffers offers) {
-        this.offers = offers;
+
         this.current = current;
         this.state = state;
         this.isGone = node -> state.isGone(node) || current.retired().contains(node);
-        this.seated = seated;
+        this.sites = current.sites(state.declaredLost());
+        this.usualCopies = sites.usualCopies();
+        this.reseating = new Reseating(current, sites, state, seated, offers);
+        this.room = new SiteRoom(current, sites, state::isUp, state::capacity);
         this.isUp = state::isUp;
         current.copies().forEach(nodes -> copies.add(new ArrayList<>(nodes)));
         copies.forEach(nodes -> staying(nodes).forEach(node -> count(node, 1)));
     }
 
     Optional<Placement> next() {
+        // Waiting for all who are on their way keeps a shard from moving twice.
+        boolean allAreHere = current.holders().stream().allMatch(node -> isUp.test(node) || isGone.test(node));
+        var stranded = room.stranded();
         for (int shard = 0; shard < copies.size(); shard++) {
             finishMove(shard);
             callOffWithoutRoom(shard);
-            replaceGoneAndLent(shard);
+            replaceGoneAndLent(shard, stranded);
+            spread(shard, allAreHere);
         }
         boolean isCalm = copies.stream()
                 .allMatch(nodes -> nodes.size() == COPIES && nodes.stream().allMatch(isUp::test));
-        // Waiting for all who are on their way keeps a shard from moving twice.
-        boolean allAreHere = current.holders().stream().allMatch(node -> isUp.test(node) || isGone.test(node));
         var here = current.holders().stream().filter(isUp::test).toList();
         if (isCalm && allAreHere && isUneven(here)) {
             evenOut(here);
         }
-        var seats = nextSeats();
+        var seats = reseating.next();
         var members = current.members().stream()
                 .filter(member -> !hasLeft(member.id()))
                 .toList();
@@ -93,13 +113,8 @@ final class Rebalance {
         return current.retired().contains(node)
                 && current.shardsOf(node).isEmpty()
                 && !current.seats().contains(node)
-                && haveSeatsMoved()
+                && reseating.haveSeatsMoved()
                 && (isLogOnly(node) || !current.lendsCopies());
-    }
-
-    /** The log moves its seats at its own pace, and has done so when the five that are named sit in it, and no other. */
-    private boolean haveSeatsMoved() {
-        return seated.equals(Set.copyOf(current.seats()));
     }
 
     /** By more than zones of unequal size are. */
@@ -111,10 +126,16 @@ final class Rebalance {
     private void finishMove(int shard) {
         var nodes = copies.get(shard);
         var staying = staying(nodes);
-        if (staying.stream().allMatch(node -> isUp.test(node) && state.hasOnDisk(node, shard))) {
+        if (staying.stream().allMatch(node -> isUp.test(node) && state.hasOnDisk(node, shard))
+                && !endsInOneSite(nodes)) {
             boolean isLent = staying.stream().anyMatch(this::isLogOnly);
             nodes.removeIf(node -> !staying.contains(node) && (isLogOnly(node) || !isLent));
         }
+    }
+
+    /** As when a node is given another site in the middle of a move. */
+    private boolean endsInOneSite(List<Integer> nodes) {
+        return sites.binds() && sites.spanOf(staying(nodes)) == 1 && sites.spanOf(nodes) > 1;
     }
 
     /** The copy that the node was to replace stays instead. Three graph nodes always do. */
@@ -127,6 +148,9 @@ final class Rebalance {
             if (otherGraphNodes >= COPIES && hasNoRoomFor(node, shard) && canDoWithout(node, shard)) {
                 staying(nodes).forEach(other -> count(other, -1));
                 nodes.removeAll(List.of(node));
+                while (endsInOneSite(nodes)) {
+                    Collections.rotate(nodes, 1);
+                }
                 staying(nodes).forEach(other -> count(other, 1));
             }
         }
@@ -149,25 +173,55 @@ final class Rebalance {
         return state.isOverdue(node) && hasNoRoomFor(node, shard);
     }
 
-    private void replaceGoneAndLent(int shard) {
+    private void replaceGoneAndLent(int shard, Set<String> stranded) {
         var nodes = copies.get(shard);
         for (int node : staying(nodes)) {
-            if (isGone.test(node) || isLogOnly(node) || hasGivenUp(node, shard)) {
-                taker(current.holders(), shard, node)
-                        .or(() -> mustLend(shard, node) ? taker(logOnly(), shard, node) : Optional.empty())
+            if ((isGone.test(node) || isLogOnly(node) || hasGivenUp(node, shard))
+                    && !stranded.contains(sites.of(node))) {
+                takers(current.holders(), shard, node)
+                        .findFirst()
+                        .or(() -> mustLend(shard, node)
+                                ? takers(logOnly(), shard, node).findFirst()
+                                : Optional.empty())
                         .ifPresent(other -> move(nodes, node, other));
             }
         }
     }
 
-    private Optional<Integer> taker(List<Integer> among, int shard, int from) {
+    /** Those that the copy may move to, the best first. */
+    private Stream<Integer> takers(List<Integer> among, int shard, int from) {
         var nodes = copies.get(shard);
+        var staying = staying(nodes);
         return among.stream()
-                .filter(other -> isUp.test(other) && !staying(nodes).contains(other))
+                .filter(other -> isUp.test(other) && !staying.contains(other) && sites.allowsMove(staying, from, other))
                 .filter(other -> state.takesCopies(other) || (nodes.contains(other) && state.hasOnDisk(other, shard)))
-                .min(Comparator.<Integer, Boolean>comparing(other -> !nodes.contains(other))
+                .sorted(Comparator.<Integer, Boolean>comparing(this::isFull)
+                        .thenComparing(other -> sites.crowds(staying, from, other, usualCopies))
+                        .thenComparing(other -> !nodes.contains(other))
                         .thenComparingInt(this::loadOf)
                         .thenComparing(other -> Placement.zone(other) != Placement.zone(from)));
+    }
+
+    /** Sites can send many copies to a few nodes, so there it matters how many fit. */
+    private boolean isFull(int node) {
+        return sites.areNamed() && loadOf(node) >= state.capacity(node);
+    }
+
+    /** Moves a copy out of a site that has more than usual. Unless that has all three, it can wait for a quiet moment. */
+    private void spread(int shard, boolean allAreHere) {
+        var nodes = copies.get(shard);
+        var staying = staying(nodes);
+        boolean isUrgent = sites.binds() && sites.spanOf(staying) == 1;
+        if (isUrgent || (allAreHere && nodes.size() == COPIES)) {
+            staying.stream()
+                    .filter(node -> sites.count(staying, sites.of(node)) > usualCopies)
+                    .max(Comparator.<Integer, Boolean>comparing(node -> !isUp.test(node))
+                            .thenComparingInt(this::loadOf))
+                    .ifPresent(from -> takers(current.holders(), shard, from)
+                            .filter(to -> sites.count(staying, sites.of(to)) == 0 && (isUrgent || !isFull(to)))
+                            .findFirst()
+                            .ifPresent(to -> move(nodes, from, to)));
+        }
     }
 
     /** A graph node that is merely leaving keeps its copy until another graph node has it. */
@@ -192,21 +246,36 @@ final class Rebalance {
         return current.isLogOnly(node);
     }
 
-    /** Moves shards from the fullest nodes to the emptiest, until they differ by one at most. If need be, several copies of one shard move. */
+    /** Moves shards from the fullest nodes to the emptiest, until they differ by one at most or the sites allow no more. If need be, several copies of one shard move. */
     private void evenOut(List<Integer> here) {
-        var takers = here.stream().filter(state::takesCopies).toList();
-        while (!takers.isEmpty()) {
-            int emptiest = Collections.min(takers, Comparator.comparingInt(this::loadOf));
-            int fullest = Collections.max(here, Comparator.comparingInt(this::loadOf));
-            var movable = copies.stream()
-                    .filter(nodes ->
-                            staying(nodes).contains(fullest) && !staying(nodes).contains(emptiest))
-                    .min(Comparator.comparingInt(List::size));
-            if (movable.isEmpty() || loadOf(fullest) - loadOf(emptiest) <= 1) {
-                return;
-            }
-            move(movable.get(), fullest, emptiest);
+        var byLoad = Comparator.comparingInt(this::loadOf);
+        for (boolean hasMoved = true; hasMoved; ) {
+            var emptiestBySite = new LinkedHashMap<String, Integer>();
+            here.stream()
+                    .filter(node -> state.takesCopies(node) && !isFull(node))
+                    .sorted(byLoad)
+                    .forEach(node -> emptiestBySite.putIfAbsent(sites.of(node), node));
+            hasMoved = moveOne(here.stream().sorted(byLoad.reversed()).toList(), emptiestBySite.values());
         }
+    }
+
+    private boolean moveOne(List<Integer> givers, Collection<Integer> takers) {
+        for (int to : takers) {
+            for (int from : givers) {
+                if (loadOf(from) - loadOf(to) <= 1) {
+                    break;
+                }
+                var movable = copies.stream()
+                        .filter(nodes -> stays(nodes, from) && !stays(nodes, to))
+                        .filter(nodes -> !sites.crowds(staying(nodes), from, to, usualCopies))
+                        .min(Comparator.comparingInt(List::size));
+                if (movable.isPresent()) {
+                    move(movable.get(), from, to);
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private void move(List<Integer> nodes, int from, int to) {
@@ -217,39 +286,16 @@ final class Rebalance {
         count(to, 1);
     }
 
-    private List<Integer> nextSeats() {
-        var spares = current.staying().stream()
-                .map(Member::id)
-                .filter(node -> isUp.test(node) && !current.seats().contains(node))
-                .sorted(offers.likeliestFirst().thenComparing(node -> !seated.contains(node)))
-                .iterator();
-        var seats = new ArrayList<>(current.seats());
-        seats.replaceAll(node -> isGone.test(node) && spares.hasNext() ? spares.next() : node);
-        seats.replaceAll(node -> offers.hasLapsed(node) && spares.hasNext() ? spares.next() : node);
-        if (seats.equals(current.seats()) && haveSeatsMoved() && seats.stream().allMatch(isUp::test)) {
-            giveBackOne(seats);
-        }
-        return seats;
-    }
-
-    /** A node with shards has a seat only while no node without them can take it, since its checks slow the log. */
-    private void giveBackOne(List<Integer> seats) {
-        seats.stream()
-                .filter(current.holders()::contains)
-                .findFirst()
-                .ifPresent(lent -> current.unseated()
-                        .filter(isUp)
-                        .filter(node -> !offers.failedLately(node))
-                        .findFirst()
-                        .ifPresent(node -> seats.set(seats.indexOf(lent), node)));
-    }
-
     private void count(int node, int change) {
         load.merge(node, change, Integer::sum);
     }
 
     private int loadOf(int node) {
         return load.getOrDefault(node, 0);
+    }
+
+    private static boolean stays(List<Integer> nodes, int node) {
+        return nodes.indexOf(node) >= nodes.size() - COPIES;
     }
 
     private static List<Integer> staying(List<Integer> nodes) {

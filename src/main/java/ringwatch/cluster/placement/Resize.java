@@ -1,18 +1,19 @@
 package ringwatch.cluster.placement;
 
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
 
-/** An operator's wish for one node more or fewer. It changes only the members, and the placement controller then moves the rest. */
+/** An operator's wish for one node more or fewer, or in another site. It changes only the members, and the placement controller then moves the rest. */
 public sealed interface Resize {
     boolean isMetBy(Placement placement);
 
     /** Why it cannot be met, for people. */
-    Optional<String> objection(Placement placement);
+    Optional<String> objection(Placement placement, Set<Integer> declaredLost);
 
     Placement applyTo(Placement placement);
 
@@ -24,11 +25,14 @@ public sealed interface Resize {
         }
 
         @Override
-        public Optional<String> objection(Placement placement) {
+        public Optional<String> objection(Placement placement, Set<Integer> declaredLost) {
             if (member.id() < placement.nextId()) {
                 return Optional.of("Ids only rise and are never used again. The next is " + placement.nextId());
             } else if (placement.members().size() >= Blueprint.MAX_NODES) {
                 return Optional.of("A cluster has at most " + Blueprint.MAX_NODES + " nodes");
+            } else if (member.site() == null && placement.sites().areNamed()) {
+                return Optional.of("The nodes are in the sites "
+                        + placement.sites().names() + ", so a new one needs its site too: HOST@SITE");
             }
             return placement.members().stream()
                     .filter(other -> other.host().equals(member.host())
@@ -53,7 +57,7 @@ public sealed interface Resize {
         }
 
         @Override
-        public Optional<String> objection(Placement placement) {
+        public Optional<String> objection(Placement placement, Set<Integer> declaredLost) {
             var after = applyTo(placement);
             if (after.staying().size() == placement.staying().size()) {
                 return Optional.of("There is no node " + node);
@@ -61,13 +65,40 @@ public sealed interface Resize {
                     || after.holders().size() < Placement.COPIES) {
                 return Optional.of("Five nodes must stay, three of them holding the graph. Add one first");
             }
-            return Optional.empty();
+            var sites = placement.sites(declaredLost);
+            return after.sites(declaredLost)
+                    .shortfall()
+                    .filter(_ -> sites.binds())
+                    .map(why -> "Without node " + node + ", losing a site may lose saved transfers: " + why
+                            + ". Add a node first. To give site " + sites.of(node)
+                            + " up, stop its nodes and declare each lost");
         }
 
         @Override
         public Placement applyTo(Placement now) {
             var retired = Stream.concat(now.retired().stream(), Stream.of(node)).toList();
             return new Placement(now.version() + 1, now.members(), now.seats(), now.copies(), retired);
+        }
+    }
+
+    /** Says which site a node is in. */
+    record Locate(int node, String site) implements Resize {
+        @Override
+        public boolean isMetBy(Placement placement) {
+            return placement.members().stream().anyMatch(member -> member.id() == node && site.equals(member.site()));
+        }
+
+        @Override
+        public Optional<String> objection(Placement placement, Set<Integer> declaredLost) {
+            return isMetBy(applyTo(placement)) ? Optional.empty() : Optional.of("There is no node " + node);
+        }
+
+        @Override
+        public Placement applyTo(Placement now) {
+            var members = now.members().stream()
+                    .map(member -> member.id() == node ? member.in(site) : member)
+                    .toList();
+            return new Placement(now.version() + 1, members, now.seats(), now.copies(), now.retired());
         }
     }
 }

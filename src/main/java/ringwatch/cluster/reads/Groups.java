@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import ringwatch.base.config.Sites;
 import ringwatch.cluster.ledger.Placement;
 
 /** One placement as one node routes by it: the shards that have the same copies form a group. It never changes. */
@@ -36,9 +37,10 @@ final class Groups {
         }
         version = placement.version();
         byShard = new Group[placement.copies().size()];
+        var sites = placement.sites();
         int number = 0;
         for (var shards : shardsByCopies.values()) {
-            var copies = homeFirst(placement.copies().get(shards.nextSetBit(0)), placement.holders(), self);
+            var copies = homeFirst(placement.copies().get(shards.nextSetBit(0)), placement.holders(), sites, self);
             var group = new Group(number++, shards.toLongArray(), copies);
             shards.stream().forEach(shard -> byShard[shard] = group);
         }
@@ -83,18 +85,23 @@ final class Groups {
         return items;
     }
 
-    private static int[] homeFirst(List<Integer> copies, List<Integer> holders, int self) {
+    private static int[] homeFirst(List<Integer> copies, List<Integer> holders, Sites sites, int self) {
         var built = new ArrayList<>(copies.subList(0, Placement.COPIES));
-        int home = built.indexOf(home(built, holders, self));
+        int home = built.indexOf(home(built, holders, sites, self));
         return IntStream.range(0, copies.size())
                 .map(i -> copies.get(i < Placement.COPIES ? (home + i) % Placement.COPIES : i))
                 .toArray();
     }
 
-    /** This node, or else the copy in its zone. Where zones do not decide, the askers are dealt out evenly. */
-    private static int home(List<Integer> copies, List<Integer> holders, int self) {
+    /** This node, or else the copy in its site or zone. Where those do not decide, the askers are dealt out evenly. */
+    private static int home(List<Integer> copies, List<Integer> holders, Sites sites, int self) {
+        var near = copies.stream()
+                .filter(node -> sites.of(node).equals(sites.of(self)))
+                .toList();
         if (copies.contains(self)) {
             return self;
+        } else if (!near.isEmpty() && near.size() < copies.size()) {
+            return near.get(self % near.size());
         } else if (holders.size() >= Placement.MIN_NODES_FOR_ZONES
                 && copies.stream().map(Placement::zone).distinct().count() == Placement.COPIES) {
             return copies.stream()

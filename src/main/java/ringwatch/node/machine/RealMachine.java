@@ -2,11 +2,13 @@ package ringwatch.node.machine;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
@@ -56,6 +58,7 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     private final FolderDisk disk;
     private final RocksFactStore facts;
+    private final Path factsFolder;
     private final Volume edgesVolume;
     private final List<Volume> otherVolumes;
     private final Transport transport;
@@ -77,17 +80,28 @@ public final class RealMachine implements Machine, AutoCloseable {
         this.log = log;
         disk = new FolderDisk(new GraphFolder(graph).edges(), EDGE_BYTES);
         facts = GraphFiles.openFacts(new GraphFolder(graph), FACT_BYTES);
-        var ofFacts = Volume.of(new GraphFolder(graph).facts());
+        factsFolder = new GraphFolder(graph).facts();
+        var ofFacts = Volume.of(factsFolder);
         edgesVolume = lessWhatIsOwed(Volume.of(new GraphFolder(graph).edges()), ofFacts, facts);
         otherVolumes = List.of(lessWhatIsOwed(ofFacts, ofFacts, facts), lessWhatIsOwed(logVolume, ofFacts, facts));
     }
 
     /** The facts take their room long after they were let in, and then more at once than the reserve holds. */
     static Volume lessWhatIsOwed(Volume volume, Volume ofFacts, RocksFactStore facts) {
-        if (!volume.equals(ofFacts)) {
-            return volume;
+        return volume.equals(ofFacts) ? new WithFacts(volume, facts) : volume;
+    }
+
+    private record WithFacts(Volume volume, RocksFactStore facts) implements Volume {
+        @Override
+        public long freeBytes() {
+            return Math.max(0, volume.freeBytes() - Math.max(0, facts.owedBytes() - RESERVED_FOR_FACTS_BYTES));
         }
-        return () -> Math.max(0, volume.freeBytes() - Math.max(0, facts.owedBytes() - RESERVED_FOR_FACTS_BYTES));
+    }
+
+    @Override
+    public long factBytesOn(Volume volume) {
+        var files = volume instanceof WithFacts ? factsFolder.toFile().listFiles() : null;
+        return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
     }
 
     @Override

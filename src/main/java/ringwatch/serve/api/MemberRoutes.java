@@ -41,7 +41,7 @@ final class MemberRoutes {
             if (resize.isMetBy(placement)) {
                 return view(placement);
             }
-            throw resize.objection(placement)
+            throw resize.objection(placement, service.controls().declaredLost())
                     .map(cause -> new Problem(409, "id: " + cause))
                     .orElseGet(() -> Problem.unavailable("another change came first"));
         });

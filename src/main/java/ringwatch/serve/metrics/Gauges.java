@@ -1,10 +1,13 @@
 package ringwatch.serve.metrics;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.Arrays;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import ringwatch.base.loop.Nanos;
@@ -12,8 +15,10 @@ import ringwatch.base.model.Cutoff;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.RecentPast;
+import ringwatch.cluster.mesh.ClusterClock;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.placement.PlacementController;
 import ringwatch.pipeline.ingest.Ingest;
 
 /** How a node and its cluster stand. Values are worked out when they are scraped, on the scraper's thread. */
@@ -63,6 +68,29 @@ public final class Gauges {
                 "transfer_queue_delay_seconds",
                 "How long a transfer that this node took now would wait in all the queues on its way",
                 () -> Unit.nanosToSeconds(ingest.queueDelayNanos()));
+    }
+
+    public void watch(ClusterClock clock, LongSupplier nowNanos) {
+        add(
+                "stamping",
+                "1 if transfers without a time can be stamped",
+                () -> ledger.stamps().refusal() == null ? 1 : 0);
+        add(
+                "clock_offset_seconds",
+                "How far this node's wall clock is ahead of the cluster's",
+                () -> Unit.nanosToSeconds(MICROSECONDS.toNanos(
+                        clock.ownMicros() - clock.read(nowNanos.getAsLong()).micros())));
+    }
+
+    public void watch(PlacementController placement) {
+        add(
+                "sites",
+                "Sites that are named and not declared lost",
+                () -> placement.siteReport().sites());
+        add(
+                "sites_that_may_fail",
+                "How many sites could be lost now, whichever they are, with nothing saved lost and service going on",
+                () -> placement.siteReport().mayFail());
     }
 
     /** On the front loop, which owns the ledger. */

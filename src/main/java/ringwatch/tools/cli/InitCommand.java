@@ -7,11 +7,19 @@ import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import ringwatch.base.config.Sites;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
 
 @Command(name = "init", description = "Writes the configuration and credentials of a cluster on many machines.")
 final class InitCommand extends Printing implements Callable<Integer> {
+    private static final String HOW_TO_NAME_SITES =
+            "To survive that, spread the hosts over three sites or more, and name each as HOST@SITE.";
+    private static final String ANY_SITE_MAY_BE_LOST = """
+    Any one site may be lost, and nothing saved with it. Service then goes on for good if the other sites have room for its copies.
+    If not, it goes on until the log has filled the disks of its members: about 9 hours for each 100 GB free, at 30,000 transfers a second.
+    `status` says which holds, and for how long at your pace.""";
+
     @Mixin
     private DirOption dir = new DirOption();
 
@@ -19,8 +27,9 @@ final class InitCommand extends Printing implements Callable<Integer> {
             names = "--hosts",
             required = true,
             split = ",",
-            paramLabel = "HOST",
-            description = "A name or IPv4 address for each node, 5 or more. A host may repeat.")
+            paramLabel = "HOST[@SITE]",
+            description =
+                    "A name or IPv4 address for each node, 5 or more. A host may repeat. With three sites or more, any one may be lost.")
     private List<String> hosts = List.of();
 
     @Option(names = "--log-only", description = "The first five nodes keep the log and no graph. Needs 8 or more.")
@@ -37,6 +46,10 @@ final class InitCommand extends Printing implements Callable<Integer> {
         out().println("Created " + folder.dir() + ".");
         HostSteps.print(folder, config.members(), out());
         out().println("Clients need authority.pem and a token.");
+        out().println(new Sites(config.members())
+                .warning()
+                .map(warning -> warning + " " + HOW_TO_NAME_SITES)
+                .orElse(ANY_SITE_MAY_BE_LOST));
         return 0;
     }
 }

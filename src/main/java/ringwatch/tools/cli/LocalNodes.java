@@ -79,7 +79,7 @@ public final class LocalNodes {
         var known = folder.members();
         if (!members.equals(known)) {
             stop(known.stream()
-                    .filter(member -> !members.contains(member))
+                    .filter(member -> members.stream().noneMatch(staying -> staying.id() == member.id()))
                     .map(member -> new NodeClaim(folder, member.id()))
                     .toList());
             folder.setMembers(members);

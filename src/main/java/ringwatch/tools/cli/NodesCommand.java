@@ -15,6 +15,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.base.config.Blueprint;
+import ringwatch.base.config.Location;
+import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 import ringwatch.client.Call;
 import ringwatch.client.ClientSettings;
@@ -25,7 +27,7 @@ import ringwatch.tools.command.NodeReport;
 import ringwatch.tools.command.Printing;
 import ringwatch.tools.command.StatusPoll;
 
-@Command(name = "nodes", description = "Lists, adds and removes nodes, and declares one lost.")
+@Command(name = "nodes", description = "Lists, adds and removes nodes, names their sites, and declares one lost.")
 final class NodesCommand extends Printing {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final Duration RETRY_FOR = Duration.ofSeconds(10);
@@ -39,10 +41,14 @@ final class NodesCommand extends Printing {
             for (var node : answer.required("items")) {
                 out().printf(
                                 Locale.ROOT,
-                                "%4d  %s:%d  %d shards%s%s%n",
+                                "%4d  %s:%d  %s%d shards%s%s%n",
                                 node.path("id").asInt(),
                                 node.path("host").asString(),
                                 node.path("port").asInt(),
+                                node.path("site")
+                                        .stringValueOpt()
+                                        .map(site -> "site " + site + ", ")
+                                        .orElse(""),
                                 node.path("shards").asInt(),
                                 node.path("seated").asBoolean() ? ", a seat in the log" : "",
                                 node.path("leaving").asBoolean() ? ", leaving" : "");
@@ -63,7 +69,7 @@ final class NodesCommand extends Printing {
             @Option(
                             names = "--hosts",
                             split = ",",
-                            paramLabel = "HOST",
+                            paramLabel = "HOST[@SITE]",
                             description = "For a cluster from `init`: one for each.")
                     @Nullable
                     List<String> hosts)
@@ -76,7 +82,16 @@ final class NodesCommand extends Printing {
                             ? "This cluster has no TLS and stays on loopback. Use --count"
                             : "Name each new node's machine with --hosts, and leave --count out");
         }
-        Objects.requireNonNullElse(hosts, List.<String>of()).forEach(host -> Blueprint.requireHost(host.strip()));
+        var locations = Objects.requireNonNullElse(hosts, List.<String>of()).stream()
+                .map(Location::parse)
+                .toList();
+        if (locations.stream()
+                        .map(location -> location.site() == null)
+                        .distinct()
+                        .count()
+                > 1) {
+            throw new Failure("Name the site of every host, or of none");
+        }
         int wanted = hosts == null ? Objects.requireNonNullElse(count, 1) : hosts.size();
         int room = Blueprint.MAX_NODES - folder.members().size();
         if (wanted < 1 || wanted > room) {
@@ -85,8 +100,7 @@ final class NodesCommand extends Printing {
         var added = new ArrayList<Member>();
         try (var roster = new Roster(dir, err())) {
             for (int i = 0; i < wanted; i++) {
-                var member = roster.add(
-                        hosts == null ? Blueprint.LOOPBACK : hosts.get(i).strip());
+                var member = roster.add(hosts == null ? roster.nextLocal() : locations.get(i));
                 added.add(member);
                 out().println("Added node " + member.id() + " at " + folder.url(member));
             }
@@ -98,6 +112,21 @@ final class NodesCommand extends Printing {
             HostSteps.print(folder, added, out());
         }
         out().println("Shards move once all nodes are ready. `status` shows the progress.");
+    }
+
+    @Command(name = "site", description = "Names a node's site. Once every node has one, copies and seats move to fit.")
+    void site(
+            @Mixin DirOption dir,
+            @Parameters(index = "0", paramLabel = "I", description = "The node's number.") int id,
+            @Parameters(index = "1", paramLabel = "SITE", description = Sites.NAME_RULE + ".") String site)
+            throws IOException, InterruptedException {
+        try (var roster = new Roster(dir, err())) {
+            roster.locate(id, site);
+        }
+        out().println("Node " + id + " is in site " + dir.folder().member(id).site() + ".");
+        out().println(new Sites(dir.folder().members())
+                .warning()
+                .orElse("Copies and seats move to fit. `status` says when any one site may be lost."));
     }
 
     @Command(

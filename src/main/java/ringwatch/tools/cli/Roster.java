@@ -3,10 +3,14 @@ package ringwatch.tools.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.security.GeneralSecurityException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.config.Location;
+import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
@@ -33,17 +37,35 @@ final class Roster implements AutoCloseable {
         return adopt(Call.get("/v1/nodes"));
     }
 
-    Member add(String host) throws IOException, InterruptedException, GeneralSecurityException {
+    Member add(Location location) throws IOException, InterruptedException, GeneralSecurityException {
         int id = refresh().required("next_id").asInt();
         int port = folder.config().members().getFirst().port() + Blueprint.PORTS_PER_NODE * id;
-        var member = new Member(id, host, port, true);
+        var member = new Member(id, location.host(), port, true, location.site());
         if (folder.authority().isPresent()) {
             folder.issueCertificate(member);
         } else {
             UpCommand.requireFreePorts(member);
         }
-        adopt(Call.put("/v1/nodes/" + id + "?host=" + Call.encode(host) + "&port=" + port, Call.JSON, new byte[0]));
+        var query = "?host=" + Call.encode(member.host()) + "&port=" + port
+                + (member.site() == null ? "" : "&site=" + member.site());
+        adopt(Call.put("/v1/nodes/" + id + query, Call.JSON, new byte[0]));
         return member;
+    }
+
+    /** For a further node on this machine: in the site that has the fewest, if there are sites. */
+    Location nextLocal() throws IOException, InterruptedException {
+        refresh();
+        var sites = new Sites(folder.members());
+        var nodes = folder.members().stream().map(Member::id).toList();
+        return new Location(
+                Blueprint.LOOPBACK,
+                sites.names().stream()
+                        .min(Comparator.comparingInt(site -> sites.count(nodes, site)))
+                        .orElse(null));
+    }
+
+    void locate(int id, String site) throws IOException, InterruptedException {
+        adopt(Call.put("/v1/nodes/" + id + "/site?name=" + Call.encode(site), Call.JSON, new byte[0]));
     }
 
     /** The cluster takes one node at a time and never takes it back, so a list is tried out as a whole first. */
@@ -58,11 +80,16 @@ final class Roster implements AutoCloseable {
                 .boxed()
                 .filter(id -> !staying.contains(id))
                 .toList();
+        var lost = answer.required("items")
+                .valueStream()
+                .filter(item -> item.path("lost").asBoolean())
+                .map(item -> item.required("id").asInt())
+                .collect(Collectors.toSet());
         var placement = new Placement(0, folder.members(), List.of(), List.of(), retired);
         for (int id : ids) {
             var removal = new Resize.Remove(id);
             if (!removal.isMetBy(placement)) {
-                removal.objection(placement).ifPresent(objection -> {
+                removal.objection(placement, lost).ifPresent(objection -> {
                     throw new Failure(objection + ". Nothing was changed");
                 });
                 placement = removal.applyTo(placement);
@@ -87,7 +114,8 @@ final class Roster implements AutoCloseable {
                         item.required("id").asInt(),
                         item.required("host").asString(),
                         item.required("port").asInt(),
-                        item.required("holds_graph").asBoolean()))
+                        item.required("holds_graph").asBoolean(),
+                        item.path("site").stringValue(null)))
                 .toList();
         local.adopt(members);
         return answer;

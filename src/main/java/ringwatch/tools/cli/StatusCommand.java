@@ -4,7 +4,6 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,23 +28,26 @@ final class StatusCommand extends Printing implements Runnable {
 
     @Override
     public void run() {
-        var nodes = new StatusPoll(dir.folder()).take(PATIENCE);
+        var overview = new StatusPoll(dir.folder()).overview(PATIENCE);
         if (json) {
-            out().println(JsonMapper.shared().writeValueAsString(Map.of("nodes", nodes)));
+            out().println(JsonMapper.shared().writeValueAsString(overview));
         } else {
-            print(nodes, out());
+            print(overview.nodes(), out());
+            overview.notes().forEach(out()::println);
         }
     }
 
     private static void print(List<NodeReport> nodes, PrintWriter out) {
         int width = nodes.stream().mapToInt(node -> node.url().length()).max().orElse(1);
-        var row = "%4s  %-" + width + "s  %8s  %-8s  %6s  %13s  %9s  %11s  %s%n";
-        out.printf(row, "NODE", "URL", "PID", "LOG", "SHARDS", "EDGES", "DISK LEFT", "MEMORY LEFT", "STATE");
+        int siteWidth = nodes.stream().mapToInt(node -> site(node).length()).reduce("SITE".length(), Math::max);
+        var row = "%4s  %-" + width + "s  %-" + siteWidth + "s  %8s  %-8s  %6s  %13s  %9s  %11s  %s%n";
+        out.printf(row, "NODE", "URL", "SITE", "PID", "LOG", "SHARDS", "EDGES", "DISK LEFT", "MEMORY LEFT", "STATE");
         for (var node : nodes) {
             out.printf(
                     row,
                     node.id(),
                     node.url(),
+                    site(node),
                     Objects.toString(node.pid(), "-"),
                     Objects.toString(node.log(), "-"),
                     node.shards(),
@@ -54,6 +56,10 @@ final class StatusCommand extends Printing implements Runnable {
                     hours(node.memoryHoursLeft()),
                     state(node));
         }
+    }
+
+    private static String site(NodeReport node) {
+        return Objects.toString(node.site(), "-");
     }
 
     private static String hours(@Nullable Double hours) {

@@ -7,14 +7,17 @@ import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
@@ -31,6 +34,12 @@ final class UpCommand extends Printing implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "N", description = "5 or more. Default: 5.")
     private @Nullable Integer nodes;
 
+    @Option(
+            names = "--sites",
+            paramLabel = "S",
+            description = "Puts node I in site I mod S, to try out the loss of a site.")
+    private @Nullable Integer sites;
+
     @Mixin
     private CreationOptions creation = new CreationOptions();
 
@@ -46,12 +55,16 @@ final class UpCommand extends Printing implements Callable<Integer> {
                         + ". Leave the option out, or use `nodes add` or `nodes remove`");
             }
             creation.requireSameAs(folder.config());
+            CreationOptions.requireSame(
+                    "--sites",
+                    sites,
+                    new Sites(folder.config().members()).names().size());
             for (var member : folder.members()) {
                 requireLocal(member);
             }
         } else {
             var hosts = Blueprint.loopbackHosts(requireNonNullElse(nodes, ClusterConfig.LOG_SEATS));
-            var blueprint = creation.blueprint(hosts, false, false);
+            var blueprint = creation.blueprint(sites == null ? hosts : inSites(hosts, sites), false, false);
             // Before the ports are fixed for good.
             blueprint.members().forEach(UpCommand::requireFreePorts);
             creation.create(folder, blueprint, err());
@@ -61,6 +74,15 @@ final class UpCommand extends Printing implements Callable<Integer> {
                         "%d nodes are ready, the first at %s. The admin token is in %s%n",
                         folder.urls().size(), folder.urls().getFirst(), folder.tokenFile());
         return 0;
+    }
+
+    private static List<String> inSites(List<String> hosts, int sites) {
+        if (sites < 1 || sites > hosts.size()) {
+            throw new Failure("--sites must be 1 to the number of nodes, not " + sites);
+        }
+        return IntStream.range(0, hosts.size())
+                .mapToObj(id -> hosts.get(id) + "@" + id % sites)
+                .toList();
     }
 
     private static void requireLocal(Member member) throws IOException {

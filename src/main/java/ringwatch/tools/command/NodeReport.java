@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node, as {@code status} shows it.
  *
+ * @param site null if it has not been named
  * @param pid null if it is not running
  * @param log {@code leader}, {@code follower}, or null if it has no seat in the log or does not answer
  * @param edges 0 if it does not answer
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeReport(
         int id,
         String url,
+        @Nullable String site,
         @Nullable Long pid,
         String data,
         boolean ready,

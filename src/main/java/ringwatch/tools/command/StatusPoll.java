@@ -60,16 +60,27 @@ public final class StatusPoll {
         this.token = folder.adminToken();
     }
 
+    /** The notes are what a node that is ready says of the whole cluster. */
+    public record Overview(List<NodeReport> nodes, List<String> notes) {}
+
     public List<NodeReport> take(Duration patience) {
+        return overview(patience).nodes;
+    }
+
+    public Overview overview(Duration patience) {
         var members = folder.members();
         var answers = withHearsay(members, statuses(members, patience));
         long term = answers.stream()
                 .mapToLong(answer -> answer.path("term").asLong(0))
                 .max()
                 .orElse(0);
-        return IntStream.range(0, members.size())
-                .mapToObj(i -> report(members.get(i), answers.get(i), term))
-                .toList();
+        var nodes = IntStream.range(0, members.size()).mapToObj(i -> report(members.get(i), answers.get(i), term));
+        var notes = answers.stream()
+                .filter(answer -> answer.has("notes") && answer.path("ready").asBoolean(false))
+                .limit(1)
+                .flatMap(answer -> answer.path("notes").valueStream())
+                .map(JsonNode::asString);
+        return new Overview(nodes.toList(), notes.toList());
     }
 
     /** The nodes that do not answer this folder's admin token. */
@@ -182,6 +193,7 @@ public final class StatusPoll {
         return new NodeReport(
                 member.id(),
                 folder.url(member).toString(),
+                answer.path("site").stringValue(member.site()),
                 pid.orElse(null),
                 claim.data().toString(),
                 ready,

@@ -3,6 +3,7 @@ package ringwatch.tools.warmup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.log.ReplicatedLog;
 
@@ -40,7 +41,7 @@ final class InProcessLog implements ReplicatedLog {
     public void trim(long throughIndex) {}
 
     @Override
-    public void seat(List<Member> seats) {}
+    public void seat(List<Member> seats, Sites sites) {}
 
     @Override
     public void handOver(int successor) {}

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.base.config.Sites;
 import ringwatch.base.loop.ManualLoop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
@@ -249,7 +250,7 @@ class FollowerTest {
         public void trim(long throughIndex) {}
 
         @Override
-        public void seat(List<Member> seats) {}
+        public void seat(List<Member> seats, Sites sites) {}
 
         @Override
         public void handOver(int successor) {}

@@ -124,7 +124,7 @@ class AsideWatchTest {
                 shards,
                 Long.MAX_VALUE,
                 shortage,
-                true,
+                1,
                 false,
                 true,
                 List.of());

@@ -78,7 +78,7 @@ class StatusLogTest {
                 new int[0],
                 0,
                 shortage,
-                true,
+                1,
                 false,
                 true,
                 List.of());

@@ -95,7 +95,7 @@ class WriterBacklogsTest {
                 shards,
                 freeDisk,
                 "",
-                true,
+                1,
                 false,
                 true,
                 List.of());

@@ -166,7 +166,7 @@ class FakeService implements Service, Intake, Results, Imports {
                 new int[0],
                 0,
                 "",
-                true,
+                1,
                 false,
                 true,
                 List.of());

@@ -10,6 +10,7 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.slf4j.Logger;
+import ringwatch.base.config.Sites;
 import ringwatch.cluster.log.ReplicatedLog;
 
 /** What a leader does besides sending entries: it gives way, and moves seats. Owned by the loop. */
@@ -28,13 +29,13 @@ final class LeaderDuties {
         this.node = node;
     }
 
-    void tick(Replica replica, List<Seat> named) {
+    void tick(Replica replica, List<Seat> named, Sites sites) {
         if (!replica.info().isLeader()) {
             sinceChange.reset();
         } else if (sinceChange.passed(SETTLE) && change.isDone() && !named.isEmpty()) {
             // A leader that is not named may first have to seat its successor.
             if (Seat.among(named, node) || !handOver(replica, named, ReplicatedLog.NOBODY)) {
-                moveOneSeat(replica, named);
+                moveOneSeat(replica, named, sites);
             }
         }
     }
@@ -63,28 +64,38 @@ final class LeaderDuties {
     /** Ratis first catches the newcomer up, and then commits under both sets of five. A silent member leaves first. Newcomers
      * take turns, so that one which is down holds up no other.
      */
-    private void moveOneSeat(Replica replica, List<Seat> named) {
+    private void moveOneSeat(Replica replica, List<Seat> named, Sites sites) {
         var seats = new ArrayList<>(replica.seating().current());
         var joining = named.stream()
                 .filter(seat -> !Seat.among(seats, seat.node()))
                 .min(Comparator.comparing((Seat seat) -> seat.node() <= lastInvited)
                         .thenComparingInt(Seat::node));
+        if (joining.isEmpty()) {
+            return;
+        }
+        lastInvited = joining.get().node();
         var leaving = replica.rpc().appenders().followers().stream()
                 .filter(follower -> !Seat.among(named, Seat.node(follower.getId())))
                 .filter(follower -> Seat.among(seats, Seat.node(follower.getId())))
+                .filter(follower ->
+                        sites.allowsStep(nodes(seats), nodes(named), Seat.node(follower.getId()), lastInvited))
                 .min(Comparator.comparingLong(FollowerInfo::getMatchIndex))
                 .map(follower -> Seat.node(follower.getId()));
-        if (joining.isEmpty() || leaving.isEmpty()) {
+        if (leaving.isEmpty()) {
             return;
         }
         seats.removeIf(seat -> seat.node() == leaving.get());
         seats.add(joining.get());
-        lastInvited = joining.get().node();
+
         logger.info(
                 "Moving a seat in the log from node {} to node {}",
                 leaving.get(),
                 joining.get().node());
         begin(() -> replica.reseat(seats));
+    }
+
+    private static List<Integer> nodes(List<Seat> seats) {
+        return seats.stream().map(Seat::node).toList();
     }
 
     private void begin(CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> attempt) {

@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Credentials;
+import ringwatch.base.config.Sites;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Member;
 import ringwatch.base.tls.MutualTls;
@@ -48,6 +49,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     private volatile Runnable listener = () -> {};
     private volatile List<Seat> named = List.of();
+    private volatile Sites sites = new Sites(List.of());
 
     /** What the listener was last told of. */
     private record Shown(long commit, State state) {}
@@ -188,9 +190,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
-    public void seat(List<Member> seats) {
+    public void seat(List<Member> seats, Sites sitesNow) {
         Invariant.check(
                 seats.stream().map(Member::id).distinct().count() == ClusterConfig.LOG_SEATS, "the log has five seats");
+        sites = sitesNow;
         named = Seat.of(seats);
     }
 
@@ -275,7 +278,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             var log = running.log();
             running.lastIfOpen().ifPresent(gate::onLogEndsAt);
             running.rpc().appenders().tick();
-            leadership.tick(running, named);
+            leadership.tick(running, named, sites);
             succession.tick(running, diskLag.tick(log.getFlushIndex(), log.getNextIndex() - 1, System.nanoTime()));
         });
         show();

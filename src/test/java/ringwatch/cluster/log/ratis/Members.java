@@ -35,6 +35,7 @@ import org.apache.ratis.util.function.CheckedRunnable;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Credentials;
+import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.log.ReplicatedLog;
 
@@ -292,8 +293,12 @@ final class Members implements AutoCloseable {
     }
 
     void seat(List<Integer> told, List<Integer> seats) {
+        seat(told, seats, new Sites(config.members()));
+    }
+
+    void seat(List<Integer> told, List<Integer> seats, Sites sites) {
         told.forEach(
-                node -> log(node).seat(seats.stream().map(config.members()::get).toList()));
+                node -> log(node).seat(seats.stream().map(config.members()::get).toList(), sites));
     }
 
     void moveSeats(List<Integer> seats) {
