@@ -64,7 +64,14 @@ public sealed interface Event {
     record Traced(int lane, long source, long through, long[] traces) implements Event {}
 
     /** A file's rows are to undo no change above this position. Of a file's several, the lowest counts. */
-    record ImportBegan(String fileDigest, long position) implements Event {}
+    record ImportBegan(
+            String fileDigest,
+            long position,
+            @Since(4) @Nullable String dialect) implements Event {
+        public ImportBegan(String fileDigest, long position) {
+            this(fileDigest, position, null);
+        }
+    }
 
     /** All of a file's chunks are saved, so its own changes need no longer be told from others. */
     record ImportEnded(String fileDigest) implements Event {}

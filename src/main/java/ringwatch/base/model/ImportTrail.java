@@ -1,17 +1,20 @@
 package ringwatch.base.model;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the import of a file began, and which later changes of reference data are its own.
  *
  * @param edges rising. Its own lie above the first and through the second, above the third and through the fourth, and so on.
  *     An odd number leaves the last stretch open
+ * @param dialect how the import reads the file, in its own words, if it has said
  */
-public record ImportTrail(long began, long[] edges) {
+public record ImportTrail(
+        long began, long[] edges, @Nullable String dialect) {
     /** One that calls no change its own. */
     public static ImportTrail from(long began) {
-        return new ImportTrail(began, new long[0]);
+        return new ImportTrail(began, new long[0], null);
     }
 
     public boolean isOpen() {
@@ -22,7 +25,7 @@ public record ImportTrail(long began, long[] edges) {
     public ImportTrail withEdge(long position) {
         var more = Arrays.copyOf(edges, edges.length + 1);
         more[edges.length] = position;
-        return new ImportTrail(began, more);
+        return new ImportTrail(began, more, dialect);
     }
 
     /** The highest position, through this one, that lies in no stretch of its own. */

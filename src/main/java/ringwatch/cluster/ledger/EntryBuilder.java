@@ -40,9 +40,9 @@ public final class EntryBuilder {
     }
 
     /** Gives the entry, and starts afresh. */
-    public byte[] seal(long wallMicros) {
+    public byte[] seal(int format, long wallMicros) {
         endRuns();
-        var entry = Envelope.seal(wallMicros, proposals);
+        var entry = Envelope.seal(format, wallMicros, proposals);
         proposals.clear();
         bytes = 0;
         return entry;

@@ -3,25 +3,28 @@ package ringwatch.cluster.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import ringwatch.base.model.Invariant;
 import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.log.ReplicatedLog;
 
-/** One entry of the log as the leader writes it. The proposals stay packed, so the leader does no work for each event. */
-public record Envelope(int format, long wallMicros, List<byte[]> proposals) {
-    /** The format that 0.1.0 wrote. Its bytes are alike, but a change of term in it means more: see {@link Ledger}. */
-    public static final int FORMAT_0_1_0 = 4;
+/**
+ * One entry of the log as the leader writes it. The proposals stay packed, so the leader does no work for each event.
+ *
+ * @param version of the format that was in force, which says what the entry means
+ */
+public record Envelope(int version, long wallMicros, List<byte[]> proposals) {
+    /** Three versions came before the first release. */
+    private static final int VERSION_LESS_FORMAT = 3;
 
-    private static final int FORMAT = 6;
     private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
 
     /** An entry, unpacked and ready for the ledger. */
     public record Opened(int format, long index, long term, long wallMicros, List<Proposal> proposals, int bytes) {
         public Opened(long index, long term, long wallMicros, List<Proposal> proposals, int bytes) {
-            this(FORMAT, index, term, wallMicros, proposals, bytes);
+            this(Formats.NEWEST, index, term, wallMicros, proposals, bytes);
         }
 
-        /** Empty in the formats before 6. */
+        /** Empty in the formats before 3. */
         Optional<Proposal.Uptime> uptime() {
             return !proposals.isEmpty() && proposals.getLast() instanceof Proposal.Uptime uptime
                     ? Optional.of(uptime)
@@ -29,20 +32,19 @@ public record Envelope(int format, long wallMicros, List<byte[]> proposals) {
         }
     }
 
-    public Envelope {
-        Invariant.check(
-                format >= FORMAT_0_1_0 && format <= FORMAT, "the log's format is one that this release reads", format);
+    public static byte[] seal(int format, long wallMicros, List<byte[]> proposals) {
+        return CODEC.encode(new Envelope(format + VERSION_LESS_FORMAT, wallMicros, proposals));
     }
 
     public static byte[] seal(long wallMicros, List<byte[]> proposals) {
-        return CODEC.encode(new Envelope(FORMAT, wallMicros, proposals));
+        return seal(Formats.NEWEST, wallMicros, proposals);
     }
 
     public static Opened open(ReplicatedLog.Entry entry) {
         var envelope = CODEC.decode(entry.bytes());
+        int format = Formats.requireKnown(envelope.version - VERSION_LESS_FORMAT, "An entry of the log");
         var proposals = new ArrayList<Proposal>(envelope.proposals.size());
         envelope.proposals.forEach(proposal -> proposals.add(Proposal.CODEC.decode(proposal)));
-        return new Opened(
-                envelope.format, entry.index(), entry.term(), envelope.wallMicros, proposals, entry.bytes().length);
+        return new Opened(format, entry.index(), entry.term(), envelope.wallMicros, proposals, entry.bytes().length);
     }
 }

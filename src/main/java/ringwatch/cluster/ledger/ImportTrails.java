@@ -1,12 +1,10 @@
 package ringwatch.cluster.ledger;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Chunk;
@@ -15,12 +13,9 @@ import ringwatch.base.model.ImportTrail;
 
 /**
  * The {@link ImportTrail} of each file of reference data. A stretch lasts until someone else changes reference data, and all
- * are dropped when the import ends. So a file costs one position for good.
+ * are dropped when the import ends. So a file costs one position and its dialect for good.
  */
 final class ImportTrails {
-    /** The state has no other room for a trail than that of a file's chunks. No digest has a space. */
-    private static final String PREFIX = "trail ";
-
     private final Map<String, ImportTrail> trails = new TreeMap<>();
 
     /** The file that made the last change, if its trail is open. */
@@ -28,19 +23,9 @@ final class ImportTrails {
 
     private long bytes;
 
-    ImportTrails(List<LedgerState.SeenFile> files) {
-        for (var file : files) {
-            if (isTrail(file)) {
-                long[] numbers = file.chunks();
-                put(
-                        file.digest().substring(PREFIX.length()),
-                        new ImportTrail(numbers[0], Arrays.copyOfRange(numbers, 1, numbers.length)));
-            }
-        }
-    }
-
-    private static boolean isTrail(LedgerState.SeenFile file) {
-        return file.digest().startsWith(PREFIX);
+    ImportTrails(LedgerState.Seen seen) {
+        seen.madeUpFiles().forEach(file -> file.ifTrail(this::put));
+        seen.trails().forEach(file -> put(file.digest(), file.trail()));
     }
 
     Optional<ImportTrail> of(String digest) {
@@ -51,14 +36,19 @@ final class ImportTrails {
         return bytes;
     }
 
-    /** The earliest counts. */
-    void begin(String digest, long position) {
+    /** The earliest position counts, and the first dialect. */
+    void begin(String digest, long position, @Nullable String dialect) {
         var trail = of(digest).orElse(ImportTrail.from(position));
-        put(digest, new ImportTrail(Math.min(trail.began(), position), trail.edges()));
+        put(
+                digest,
+                new ImportTrail(
+                        Math.min(trail.began(), position),
+                        trail.edges(),
+                        trail.dialect() == null ? dialect : trail.dialect()));
     }
 
     void end(String digest) {
-        of(digest).ifPresent(trail -> put(digest, ImportTrail.from(trail.began())));
+        of(digest).ifPresent(trail -> put(digest, new ImportTrail(trail.began(), new long[0], trail.dialect())));
     }
 
     /** Takes each batch that is saved, with the position before it. */
@@ -72,14 +62,10 @@ final class ImportTrails {
         }
     }
 
-    Stream<LedgerState.SeenFile> state() {
+    List<LedgerState.FileTrail> state() {
         return trails.entrySet().stream()
-                .map(file -> new LedgerState.SeenFile(
-                        PREFIX + file.getKey(),
-                        LongStream.concat(
-                                        LongStream.of(file.getValue().began()),
-                                        Arrays.stream(file.getValue().edges()))
-                                .toArray()));
+                .map(file -> new LedgerState.FileTrail(file.getKey(), file.getValue()))
+                .toList();
     }
 
     private void put(String digest, ImportTrail trail) {
@@ -93,7 +79,9 @@ final class ImportTrails {
     }
 
     private static long bytesOf(ImportTrail trail) {
-        return Repeats.DIGEST_BYTES + (long) Long.BYTES * trail.edges().length;
+        return Repeats.DIGEST_BYTES
+                + (long) Long.BYTES * trail.edges().length
+                + (trail.dialect() == null ? 0 : trail.dialect().length());
     }
 
     private static boolean hasReferenceData(Events events) {

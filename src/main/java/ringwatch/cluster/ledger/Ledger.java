@@ -35,7 +35,7 @@ public final class Ledger {
     private long trimmedThrough;
     private OwedChecks owed;
     private Repeats repeats;
-    private OldNamesEnd oldNamesEnd;
+    private FormatHistory formats;
     private Conditions conditions;
     private RecentChanges recent;
     private Policy policy;
@@ -44,6 +44,7 @@ public final class Ledger {
     private volatile Map<String, Grant> grants;
     private volatile Placement placement;
     private volatile long appliedThrough;
+    private volatile int format;
 
     public Ledger(LedgerState state) {
         load(state);
@@ -61,7 +62,8 @@ public final class Ledger {
         unannounced.add(SavedEvents.of(state.unannounced()));
         owed = new OwedChecks(state.decisions());
         repeats = new Repeats(state.seen());
-        oldNamesEnd = new OldNamesEnd(state);
+        formats = new FormatHistory(state);
+        format = formats.inForce();
         conditions = new Conditions(state.kept());
         recent = new RecentChanges(state.kept());
         appliedThrough = lastPosition;
@@ -81,13 +83,14 @@ public final class Ledger {
                 announcedThrough,
                 kept(),
                 owed.state(),
-                oldNamesEnd.addedTo(repeats.state(), lastPosition),
+                repeats.state(),
                 policy,
                 grants(),
                 placement,
                 placementIndex,
                 aging.state(),
-                announcedCutoff);
+                announcedCutoff,
+                formats.state());
     }
 
     private SavedEvents kept() {
@@ -103,12 +106,13 @@ public final class Ledger {
         Invariant.check(entry.index() > index, "entries come in order", entry.index());
         index = entry.index();
         var changes = new ArrayList<Change>();
-        oldNamesEnd.onEntry(entry, lastPosition);
+        formats.reach(entry.format(), lastPosition);
+        format = formats.inForce();
         age(entry, changes);
         long wallMicros = entry.wallMicros();
         stamps.onEntry(wallMicros, Agreement.UNCHECKED);
-        if (entry.term() > term && entry.format() == Envelope.FORMAT_0_1_0) {
-            // That release showed a timeout for all that a change of leader found undecided.
+        if (entry.term() > term && entry.format() == 1) {
+            // Release 0.1.0 showed a timeout for all that a change of leader found undecided.
             owed.onOverdue(lastPosition, new Moment(wallMicros, announcedThrough, changes));
         }
         term = Math.max(term, entry.term());
@@ -155,9 +159,14 @@ public final class Ledger {
         return appliedThrough;
     }
 
-    /** The last position that an earlier release saved. */
-    public long oldNamesThrough() {
-        return oldNamesEnd.orElse(lastPosition);
+    /** The format in force: no node writes a later one. Any thread may ask. */
+    public int format() {
+        return format;
+    }
+
+    /** The last position that was saved before a format came into force. It must be 3 or later. */
+    public long savedBefore(int laterFormat) {
+        return formats.savedBefore(laterFormat, lastPosition);
     }
 
     public RecentChanges recent() {
@@ -355,8 +364,8 @@ public final class Ledger {
                 grants = byHash(
                         grants().stream().filter(grant -> !grant.tokenHash().equals(hash)));
             case Event.RetentionChanged(var retention) -> aging.set(retention);
-            case Event.ImportBegan(var digest, long position) ->
-                repeats.begin(digest, Math.min(position, saved.position()));
+            case Event.ImportBegan(var digest, long position, var dialect) ->
+                repeats.begin(digest, Math.min(position, saved.position()), dialect);
             case Event.ImportEnded(var digest) -> repeats.trails().end(digest);
             default -> policy = policy.after(saved);
         }

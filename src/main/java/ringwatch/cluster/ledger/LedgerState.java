@@ -7,17 +7,21 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Saved;
+import ringwatch.base.model.Since;
 import ringwatch.base.model.Subject;
+import ringwatch.cluster.legacy.MadeUpFile;
 import ringwatch.cluster.log.RestoredLog;
 
 /**
  * The whole ledger after the entry at an index: what a checkpoint stores, and what an empty node starts from.
  *
  * @param kept the {@link RecentChanges}, the announced events that {@link Conditions} still needs, and then all that are not announced
+ * @param savedBeforeFormats see {@link FormatHistory}
  */
 public record LedgerState(
         long index,
@@ -33,7 +37,8 @@ public record LedgerState(
         Placement placement,
         long placementIndex,
         Aging.State aging,
-        Cutoff announcedCutoff) {
+        Cutoff announcedCutoff,
+        @Since(4) long[] savedBeforeFormats) {
 
     /** The counts of results, and the checks still owed. */
     public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {}
@@ -51,10 +56,23 @@ public record LedgerState(
         record SomeAlerts(Row row, List<Reason> reasons) implements Recorded {}
     }
 
-    /** The last batch of each sender, and the saved chunks of each imported file. */
-    public record Seen(List<BatchId> batches, List<SeenFile> files) {}
+    /** The last batch of each sender, and the saved chunks and the trail of each imported file. */
+    public record Seen(
+            List<BatchId> batches,
+            List<SeenFile> files,
+            @Since(4) List<FileTrail> trails) {
+        static final Seen NOTHING = new Seen(List.of(), List.of(), List.of());
 
-    /** The chunks are the bits of a {@link java.util.BitSet}, except in the entries of {@link ImportTrails} and {@link OldNamesEnd}, whose names have a space. */
+        Stream<MadeUpFile> madeUpFiles() {
+            return files.stream()
+                    .filter(file -> MadeUpFile.isOne(file.digest))
+                    .map(file -> new MadeUpFile(file.digest, file.chunks));
+        }
+    }
+
+    public record FileTrail(String digest, ImportTrail trail) {}
+
+    /** The chunks are the bits of a {@link java.util.BitSet}. */
     public record SeenFile(String digest, long[] chunks) {}
 
     public static LedgerState first(ClusterConfig config) {
@@ -66,13 +84,14 @@ public record LedgerState(
                 0,
                 List.of(),
                 new Decisions(0, 0, 0, List.of()),
-                new Seen(List.of(), List.of()),
+                Seen.NOTHING,
                 Policy.DEFAULT,
                 List.of(),
                 Placement.first(config),
                 0,
                 Aging.State.FIRST,
-                Cutoff.NONE);
+                Cutoff.NONE,
+                FormatHistory.beginningIn(1));
     }
 
     public List<Saved> unannounced() {
@@ -127,7 +146,8 @@ public record LedgerState(
                 placement,
                 placementIndex,
                 aging,
-                announcedCutoff);
+                announcedCutoff,
+                savedBeforeFormats);
     }
 
     /** The same past as the start of a new cluster, whose log, senders and placement begin afresh. */
@@ -143,12 +163,13 @@ public record LedgerState(
                 announcedThrough,
                 kept,
                 new Decisions(decisions.liveTransfers, decisions.rows, decisions.alerts, owed),
-                new Seen(List.of(), seen.files),
+                new Seen(List.of(), seen.files, seen.trails),
                 policy,
                 Stream.concat(grants.stream(), Stream.of(furtherGrant)).toList(),
                 Placement.first(config),
                 0,
                 aging,
-                announcedCutoff);
+                announcedCutoff,
+                savedBeforeFormats);
     }
 }

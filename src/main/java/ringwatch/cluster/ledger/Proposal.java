@@ -53,7 +53,7 @@ public sealed interface Proposal {
     }
 
     /**
-     * Ends each entry since format 6: the leader's monotonic clock, which can be compared only within a term.
+     * Ends each entry since format 3: the leader's monotonic clock, which can be compared only within a term.
      *
      * @param isServing every shard has a copy that is ready, as far as the leader knows
      */

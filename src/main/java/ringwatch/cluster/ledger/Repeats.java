@@ -6,8 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Chunk;
+import ringwatch.cluster.legacy.MadeUpFile;
 
 /** Tells a new batch from one that is sent again. It grows by 16 bytes for each start of a node, and a bit a chunk. */
 final class Repeats {
@@ -23,9 +24,9 @@ final class Repeats {
 
     Repeats(LedgerState.Seen seen) {
         seen.batches().forEach(last -> lastSequence.put(last.sender(), last.sequence()));
-        trails = new ImportTrails(seen.files());
+        trails = new ImportTrails(seen);
         seen.files().stream()
-                .filter(file -> !file.digest().contains(" "))
+                .filter(file -> !MadeUpFile.isOne(file.digest()))
                 .forEach(file -> chunks.put(file.digest(), BitSet.valueOf(file.chunks())));
         fileBytes = chunks.values().stream()
                 .mapToLong(saved -> bytesOfFile(saved.length()))
@@ -64,11 +65,12 @@ final class Repeats {
     }
 
     /** Where an earlier release began a file is not known, so its remaining rows may replace nothing. With no room, it begins none. */
-    void begin(String fileDigest, long position) {
+    void begin(String fileDigest, long position, @Nullable String dialect) {
         if (hasRoomFor(new Chunk(fileDigest, 0))) {
             trails.begin(
                     fileDigest,
-                    chunks.containsKey(fileDigest) && trails.of(fileDigest).isEmpty() ? 0 : position);
+                    chunks.containsKey(fileDigest) && trails.of(fileDigest).isEmpty() ? 0 : position,
+                    dialect);
         }
     }
 
@@ -91,11 +93,10 @@ final class Repeats {
                         .map(last -> new BatchId(last.getLongKey(), last.getLongValue()))
                         .sorted(Comparator.comparingLong(BatchId::sender))
                         .toList(),
-                Stream.concat(
-                                chunks.entrySet().stream()
-                                        .map(file -> new LedgerState.SeenFile(
-                                                file.getKey(), file.getValue().toLongArray())),
-                                trails.state())
-                        .toList());
+                chunks.entrySet().stream()
+                        .map(file -> new LedgerState.SeenFile(
+                                file.getKey(), file.getValue().toLongArray()))
+                        .toList(),
+                trails.state());
     }
 }

@@ -165,7 +165,7 @@ public final class Sequencer {
                 long sealedNanos = loop.nowNanos();
                 var time = dating.read(sealedNanos);
                 entry.add(stopwatch.read(sealedNanos));
-                log.append(entry.seal(time.micros()));
+                log.append(entry.seal(ledger.format(), time.micros()));
                 underWayNanos.enqueue(now);
                 appendedNanos = now;
             }

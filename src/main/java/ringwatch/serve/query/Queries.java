@@ -85,9 +85,8 @@ public final class Queries implements Results {
     @Override
     public CompletableFuture<Read<AccountView>> formerAccount(Name account) {
         return inquiries.<Long, AccountView>ofShards(
-                ledger -> ledger.oldNamesThrough() == 0
-                                || ledger.policy().cutoff().equals(Cutoff.NONE)
-                        ? ledger.oldNamesThrough()
+                ledger -> ledger.savedBefore(3) == 0 || ledger.policy().cutoff().equals(Cutoff.NONE)
+                        ? ledger.savedBefore(3)
                         : Long.MAX_VALUE,
                 through -> accountThrough(account, through));
     }

@@ -12,6 +12,7 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.serve.casework.Pulse;
 
@@ -76,7 +77,7 @@ final class LedgerCosts {
                 }
                 entry.add(outcomes.take());
             }
-            entries.add(new ReplicatedLog.Entry(index, 1, entry.seal(index)));
+            entries.add(new ReplicatedLog.Entry(index, 1, entry.seal(Formats.NEWEST, index)));
         }
         return entries;
     }

@@ -200,7 +200,7 @@ class LedgerTest {
                 new Proposal.Place(placement),
                 new Proposal.Trim(9));
         var packed = proposals.stream().map(Proposal.CODEC::encode).toList();
-        var entry = Codec.of(Envelope.class).encode(new Envelope(Envelope.FORMAT_0_1_0, 5, packed));
+        var entry = Envelope.seal(1, 5, packed);
 
         assertThat(HexFormat.of().formatHex(Digests.sha256().digest(entry)))
                 .isEqualTo("06ffa55be69857d06330108a049cb97d8d23f53eebb2157404127938eab88441");
@@ -221,7 +221,7 @@ class LedgerTest {
                         new Proposal.Uptime(3, true))
                 .forEach(entry::add);
 
-        assertThat(HexFormat.of().formatHex(entry.seal(5)))
+        assertThat(HexFormat.of().formatHex(entry.seal(3, 5)))
                 .isEqualTo("0605041606140104060c00010300543101020041000101020202250823070000000000000001018e0300"
                         + "5431020041020042640001000700000000000000020002070903090301");
     }
@@ -233,7 +233,7 @@ class LedgerTest {
         Stream.of(batch(1, "T1"), batch(1, "T1"), batch(2, "T2"), rules, batch(5, "T5"), batch(4, "T4"))
                 .forEach(entry::add);
 
-        var opened = Envelope.open(new ReplicatedLog.Entry(1, 1, entry.seal(5)));
+        var opened = Envelope.open(new ReplicatedLog.Entry(1, 1, entry.seal(ledger.format(), 5)));
         changes.addAll(ledger.apply(opened));
 
         assertThat(opened.proposals()).hasSize(3);
@@ -296,17 +296,6 @@ class LedgerTest {
 
         assertThat(events.map(Codec.of(Event.class)::encode).map(HexFormat.of()::formatHex))
                 .containsExactly("0a0102", "0b07060504030201");
-    }
-
-    @Test
-    void itKnowsWhereAnEarlierReleaseLeftOff() {
-        apply(batch(1, "T1", "T2"));
-        restart();
-        apply(batch(2, "T3"), new Proposal.Uptime(1, true));
-        restart();
-        apply(batch(3, "T4"), new Proposal.Uptime(2, true));
-
-        assertThat(ledger.oldNamesThrough()).isEqualTo(2);
     }
 
     private void apply(Proposal... proposals) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Row;
 import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.log.ReplicatedLog;
 
 /**
@@ -60,7 +61,8 @@ class ReleasedLogTest {
         var proposals = Stream.of(
                 new Proposal.Notice(ledger.announcedThrough(), ledger.lastPosition(), new long[0]),
                 new Proposal.Overdue(ledger.lastPosition()));
-        var bytes = Envelope.seal(0, proposals.map(Proposal.CODEC::encode).toList());
+        var bytes = Envelope.seal(
+                Formats.NEWEST, 0, proposals.map(Proposal.CODEC::encode).toList());
 
         var changes =
                 ledger.apply(Envelope.open(new ReplicatedLog.Entry(ledger.index() + 1, ledger.term() + 1, bytes)));

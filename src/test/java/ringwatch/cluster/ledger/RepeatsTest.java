@@ -2,7 +2,6 @@ package ringwatch.cluster.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.wire.Codec;
@@ -10,7 +9,7 @@ import ringwatch.base.wire.Codec;
 class RepeatsTest {
     @Test
     void madeUpFilesRunOutOfRoomAndKnownChunksDoNot() {
-        var repeats = new Repeats(new LedgerState.Seen(List.of(), List.of()));
+        var repeats = new Repeats(LedgerState.Seen.NOTHING);
         int files = 0;
         while (repeats.hasRoomFor(new Chunk("file" + files, 999_999))) {
             repeats.take(new Chunk("file" + files++, 999_999));

@@ -25,6 +25,7 @@ import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Saved;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.ledger.BatchId;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Envelope;
@@ -190,7 +191,10 @@ public final class ImportBenchmark implements GraphWriter.Listener {
                                     .toList());
         });
         return new ReplicatedLog.Entry(
-                index, 1, Envelope.seal(0, proposals.map(Proposal.CODEC::encode).toList()));
+                index,
+                1,
+                Envelope.seal(
+                        Formats.NEWEST, 0, proposals.map(Proposal.CODEC::encode).toList()));
     }
 
     private void apply(Envelope.Opened entry) {

@@ -335,7 +335,8 @@ class RespellingTest {
                 first.placement(),
                 0,
                 first.aging(),
-                first.announcedCutoff());
+                first.announcedCutoff(),
+                first.savedBeforeFormats());
     }
 
     /** Counts the calls that change something. The store in memory refuses a key's second value, which RocksDB takes. */

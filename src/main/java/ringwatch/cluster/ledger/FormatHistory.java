@@ -1,0 +1,48 @@
+package ringwatch.cluster.ledger;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import ringwatch.base.wire.Formats;
+
+/** The format in force, and the position at which each began. Every node learns both from the log, and a backup carries them along. */
+final class FormatHistory {
+    /** The first whose beginning is kept. */
+    private static final int FIRST = 3;
+
+    private final LongArrayList savedBefore;
+
+    FormatHistory(LedgerState state) {
+        savedBefore = new LongArrayList(state.savedBeforeFormats());
+        state.seen()
+                .madeUpFiles()
+                .forEach(file -> file.savedBeforeFormat3(state.lastPosition()).ifPresent(savedBefore::add));
+    }
+
+    /** The state of a cluster that is created in a format. */
+    static long[] beginningIn(int format) {
+        return new long[Math.max(0, format - FIRST + 1)];
+    }
+
+    /** The format never falls. */
+    void reach(int format, long lastPosition) {
+        while (reached() < format) {
+            savedBefore.add(lastPosition);
+        }
+    }
+
+    /** One that this release cannot write gives way to the oldest that it can, with its first entry. */
+    int inForce() {
+        return Math.max(reached(), Formats.WRITTEN.oldest());
+    }
+
+    long savedBefore(int format, long lastPosition) {
+        return format > reached() ? lastPosition : savedBefore.getLong(format - FIRST);
+    }
+
+    long[] state() {
+        return savedBefore.toLongArray();
+    }
+
+    private int reached() {
+        return FIRST - 1 + savedBefore.size();
+    }
+}
