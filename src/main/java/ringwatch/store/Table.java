@@ -1,5 +1,7 @@
 package ringwatch.store;
 
+import ringwatch.base.model.Since;
+
 /** The kinds of fact. Their order is part of the stored format: add at the end. */
 public enum Table {
     /** Keys alone, which {@link Ids} lays out, for the first transfer with each id. It is scanned whole or by one stem. */
@@ -35,5 +37,14 @@ public enum Table {
     /** A number in the feed of alerts, to its weak alert. On the shard of the transfer's id. */
     WEAK_ALERTS,
     /** Keys alone: a transfer's position and the number of one of its weak alerts. */
-    TRANSFER_WEAK_ALERTS
+    TRANSFER_WEAK_ALERTS,
+    /** A transfer's id, a case, and the number of an alert there that cites it, to that alert's positions. On the case's shard. */
+    @Since(4)
+    CITATIONS,
+    /** A weak alert's number and the position at which an analyst opened a case from it, to the alert. On the case's shard. */
+    @Since(4)
+    OPENED_ALERTS,
+    /** A version of graded rules that has raised an alert, to those rules. */
+    @Since(4)
+    RULES
 }

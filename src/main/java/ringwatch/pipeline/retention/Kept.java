@@ -32,7 +32,16 @@ public final class Kept implements Facts {
             case TRANSFERS, ROWS, STRAY_IDS -> cutoff.records();
             case ROW_FEED, TIMEOUTS -> cutoff.rows();
             case ALERTS, WEAK_ALERTS, CASE_ALERTS, CASE_FEED -> cutoff.alerts();
-            case IDS, WORKLISTS, TRANSFER_ALERTS, TRANSFER_WEAK_ALERTS, REFERENCE, ACTIONS, COUNTRIES -> 0;
+            case IDS,
+                    WORKLISTS,
+                    TRANSFER_ALERTS,
+                    TRANSFER_WEAK_ALERTS,
+                    REFERENCE,
+                    ACTIONS,
+                    COUNTRIES,
+                    CITATIONS,
+                    OPENED_ALERTS,
+                    RULES -> 0;
         };
     }
 

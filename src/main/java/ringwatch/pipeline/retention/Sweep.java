@@ -58,10 +58,11 @@ final class Sweep {
                 eraseResults(shard, table, row -> RowSink.rowIn(row).position());
             case ALERTS, WEAK_ALERTS ->
                 eraseResults(shard, table, alert -> AlertSink.alertIn(alert).position());
-            case CASE_ALERTS -> eraseCasesAlerts(shard);
+            case CASE_ALERTS, CITATIONS -> eraseWithAlerts(shard, table);
+            case OPENED_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.alerts() + 1));
             case SELF_PAYERS, STRAY_IDS -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);
             case WORKLISTS -> eraseEach(shard, table, key -> Indexes.listsAlertThrough(key, cutoff.alerts()));
-            case REFERENCE, ACTIONS, COUNTRIES -> true;
+            case REFERENCE, ACTIONS, COUNTRIES, RULES -> true;
         };
     }
 
@@ -92,13 +93,13 @@ final class Sweep {
     }
 
     /** The alerts themselves have been erased by now: tables are swept in their stored order, which cannot change. */
-    private boolean eraseCasesAlerts(int shard) {
+    private boolean eraseWithAlerts(int shard, Table table) {
         long firstKept = page(shard, Table.ALERTS, FactKey.NONE, 1).stream()
                 .mapToLong(alert -> FactKey.number(alert.key()))
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
         long erased = Math.min(cutoff.alerts(), firstKept - 1);
-        return eraseEach(shard, Table.CASE_ALERTS, key -> FactKey.number(key) <= erased);
+        return eraseEach(shard, table, key -> FactKey.number(key) <= erased);
     }
 
     private boolean eraseEach(int shard, Table table, Predicate<byte[]> isForgotten) {

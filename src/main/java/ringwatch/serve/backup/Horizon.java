@@ -20,11 +20,12 @@ public record Horizon(long lastPosition, long announcedThrough, long rows, long 
     boolean includes(FactStore.Fact fact) {
         return switch (fact.table()) {
             case IDS -> Transfers.positionIn(fact) <= lastPosition;
-            case TRANSFERS, ACTIONS, COUNTRIES, STRAY_IDS -> FactKey.number(fact.key()) <= lastPosition;
+            case TRANSFERS, ACTIONS, OPENED_ALERTS, RULES, COUNTRIES, STRAY_IDS ->
+                FactKey.number(fact.key()) <= lastPosition;
             case SELF_PAYERS -> FactKey.number(fact.key()) <= announcedThrough;
             case ROWS -> FactKey.number(fact.value()) <= rows;
             case ROW_FEED, TIMEOUTS -> FactKey.number(fact.key()) <= rows;
-            case ALERTS, CASE_ALERTS, CASE_FEED, TRANSFER_ALERTS, WEAK_ALERTS, TRANSFER_WEAK_ALERTS ->
+            case ALERTS, CASE_ALERTS, CASE_FEED, CITATIONS, TRANSFER_ALERTS, WEAK_ALERTS, TRANSFER_WEAK_ALERTS ->
                 FactKey.number(fact.key()) <= alerts;
             case WORKLISTS -> Indexes.wasListedBy(fact.key(), lastPosition, alerts);
             case REFERENCE -> ~FactKey.number(fact.key()) <= lastPosition;

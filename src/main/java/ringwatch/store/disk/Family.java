@@ -35,7 +35,8 @@ enum Family {
                     COUNTRIES,
                     WEAK_ALERTS,
                     TRANSFER_WEAK_ALERTS -> PACKS;
-            case CASE_ALERTS, REFERENCE, ACTIONS, WORKLISTS, SELF_PAYERS, STRAY_IDS -> LOOKUPS;
+            case CASE_ALERTS, REFERENCE, ACTIONS, WORKLISTS, SELF_PAYERS, STRAY_IDS, CITATIONS, OPENED_ALERTS, RULES ->
+                LOOKUPS;
         };
     }
 
