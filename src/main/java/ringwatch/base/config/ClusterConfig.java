@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Member;
+import ringwatch.base.wire.Formats;
 
 /**
  * What is fixed when a cluster is created. It is the same on every node.
@@ -22,6 +23,7 @@ import ringwatch.base.model.Member;
  * @param groupsOfThree how its shards were first placed, from which the log replays. Release 0.1.0 did not store it
  * @param currentNamesOnly no earlier release, with its other rules for names, can have stored anything here. Those left it out
  * @param lineage earlier releases left it out too
+ * @param createdInFormat formats 1 to 3 left it out
  */
 public record ClusterConfig(
         UUID id,
@@ -35,7 +37,8 @@ public record ClusterConfig(
         @Nullable UUID restoredFrom,
         @Nullable Boolean groupsOfThree,
         @Nullable Boolean currentNamesOnly,
-        Lineage lineage) {
+        Lineage lineage,
+        @Nullable Integer createdInFormat) {
     public static final int LOG_SEATS = 5;
 
     public ClusterConfig {
@@ -65,7 +68,8 @@ public record ClusterConfig(
                 restoredFrom,
                 true,
                 restoredFrom == null,
-                Lineage.NONE);
+                Lineage.NONE,
+                Formats.NEWEST);
     }
 
     /** A cluster with no past. */
@@ -79,6 +83,11 @@ public record ClusterConfig(
             String adminTokenHash,
             Duration rebuildAfter) {
         this(id, keySeed, shards, currency, zone, members, adminTokenHash, rebuildAfter, null);
+    }
+
+    /** The format that the cluster was created or restored in. Formats 1 to 3 all give 1. */
+    public int firstFormat() {
+        return Objects.requireNonNullElse(createdInFormat, 1);
     }
 
     public boolean mayHaveOldNames() {
@@ -113,7 +122,8 @@ public record ClusterConfig(
                 restoredFrom,
                 groupsOfThree,
                 currentNamesOnly,
-                lineage);
+                lineage,
+                createdInFormat);
     }
 
     public ClusterConfig withLineage(Lineage newLineage) {
@@ -129,7 +139,8 @@ public record ClusterConfig(
                 restoredFrom,
                 groupsOfThree,
                 currentNamesOnly,
-                newLineage);
+                newLineage,
+                createdInFormat);
     }
 
     public ClusterConfig withAdminTokenHash(String hash) {
@@ -145,6 +156,7 @@ public record ClusterConfig(
                 restoredFrom,
                 groupsOfThree,
                 currentNamesOnly,
-                lineage);
+                lineage,
+                createdInFormat);
     }
 }

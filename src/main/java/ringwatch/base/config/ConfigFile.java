@@ -11,20 +11,22 @@ import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Member;
+import ringwatch.base.wire.Formats;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The settings as JSON, with a checksum: nodes that disagreed on them would place the same account differently. */
 final class ConfigFile {
-    private static final int FORMAT = 1;
     private static final JsonMapper JSON = new JsonMapper();
 
     private ConfigFile() {}
 
     static byte[] encode(Object content) {
         JsonNode settings = JSON.valueToTree(content);
-        var file = JSON.createObjectNode().put("format", FORMAT).put("checksum", checksum(settings));
+        // An earlier release must not start a cluster that was created for a later format.
+        int format = content instanceof Settings all ? all.cluster.firstFormat() : 1;
+        var file = JSON.createObjectNode().put("format", format).put("checksum", checksum(settings));
         file.set("settings", settings);
         return (file.toPrettyString() + "\n").getBytes(UTF_8);
     }
@@ -38,9 +40,7 @@ final class ConfigFile {
     static <T> T read(Path path, Class<T> type) {
         try {
             var file = JSON.readTree(Files.readAllBytes(path));
-            if (file.path("format").asInt(0) != FORMAT) {
-                throw new IllegalArgumentException(path + " is not in format " + FORMAT + ", which this version reads");
-            }
+            Formats.requireKnown(file.path("format").asInt(0), path.toString());
             if (file.path("checksum").asLong(-1) != checksum(file.path("settings"))) {
                 throw new IllegalArgumentException(
                         path + " was changed or damaged: its checksum is wrong. Copy it again from another node");

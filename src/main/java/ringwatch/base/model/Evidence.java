@@ -17,7 +17,7 @@ public record Evidence(
         List<Name> accounts,
         List<String> links,
         long highestPosition,
-        @Unstored boolean weak) {
+        @Since(4) boolean weak) {
     /** Of a strong finding. */
     public Evidence(Reason kind, List<Name> transfers, List<Name> accounts, List<String> links, long highestPosition) {
         this(kind, transfers, accounts, links, highestPosition, false);

@@ -13,11 +13,7 @@ public record Row(
         List<Reason> reasons,
         long decidedAtMicros,
         long rulesVersion,
-        @Unstored List<Reason> weakReasons) {
-    public Row {
-        weakReasons = weakReasons == null ? List.of() : weakReasons;
-    }
-
+        @Since(4) List<Reason> weakReasons) {
     /** With no weak finding. */
     public Row(Name id, long position, List<Reason> reasons, long decidedAtMicros, long rulesVersion) {
         this(id, position, reasons, decidedAtMicros, rulesVersion, List.of());

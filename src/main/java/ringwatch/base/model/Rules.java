@@ -25,7 +25,7 @@ public record Rules(
         long flowWindowMicros,
         int flowMinLegs,
         boolean ringSkipsExempt,
-        @Unstored List<Long> further) {
+        @Since(4) List<Long> further) {
     public static final long NO_WINDOW = Long.MAX_VALUE;
     public static final long NO_AMOUNT = 0;
     public static final int MIN_RING_LEGS = 3;
@@ -65,12 +65,18 @@ public record Rules(
         FLOW_WINDOW(Unit.WINDOW, NO_WINDOW, "The most time from a chain's first leg to its last", HIGH_RISK_FLOW),
         FLOW_MIN_LEGS(Unit.LEGS, 2, "The fewest legs of a high-risk flow", HIGH_RISK_FLOW),
         RING_SKIPS_EXEMPT(Unit.SWITCH, 0, "Whether no ring runs through an exempt account", RING),
+        @Since(4)
         POLICY(Unit.POLICY, 1, "Whether only strong findings stop money, or all", RING, NEAR_MULE, HIGH_RISK_FLOW),
+        @Since(4)
         STRONG_MIN_AMOUNT(
                 Unit.AMOUNT, NO_AMOUNT, "The least transfer with a strong finding", RING, NEAR_MULE, HIGH_RISK_FLOW),
+        @Since(4)
         BUSY_LIMIT(Unit.TRANSFERS, 5, "An account with more transfers is busy", RING, NEAR_MULE, HIGH_RISK_FLOW),
+        @Since(4)
         BUSY_WINDOW(Unit.DURATION, days(90), "How far either way transfers make it busy", NEAR_MULE, HIGH_RISK_FLOW),
+        @Since(4)
         RECENT_WINDOW(Unit.DURATION, days(7), "How far either way a transfer is recent", NEAR_MULE, HIGH_RISK_FLOW),
+        @Since(4)
         MULE_MONEY(Unit.AMOUNT, 1000, "The least sum that is followed away from a mule", NEAR_MULE);
 
         public static final List<Field> ALL = List.of(values());
@@ -108,10 +114,6 @@ public record Rules(
         private static long days(int days) {
             return TimeUnit.DAYS.toMicros(days);
         }
-    }
-
-    public Rules {
-        further = further == null ? List.of() : further;
     }
 
     /** Strict rules. */

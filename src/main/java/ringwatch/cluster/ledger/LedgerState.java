@@ -91,7 +91,7 @@ public record LedgerState(
                 0,
                 Aging.State.FIRST,
                 Cutoff.NONE,
-                FormatHistory.beginningIn(1));
+                FormatHistory.beginningIn(config.firstFormat()));
     }
 
     public List<Saved> unannounced() {
