@@ -52,6 +52,19 @@ public final class Zones {
 
     private Zones() {}
 
+    /** Whether a word in upper case, such as {@code CET} or {@code UTC+2}, names a zone or several. */
+    public static boolean isAbbreviation(String word) {
+        return ABBREVIATIONS.containsKey(word) || word.matches("(?:UTC|GMT)(?:[+-].*)?|[ABCI]ST");
+    }
+
+    /** As against an abbreviation, which holds only for a part of the year. */
+    public static void requireRegionOrOffset(String field, String text) {
+        var name = text.strip().toUpperCase(Locale.ROOT);
+        if (!REGION_IDS.containsKey(name)) {
+            var _ = offset(field, text, name);
+        }
+    }
+
     /** The offset that the zone had at this time. In the hour that its clocks repeat, it is the earlier of the two. */
     public static ZoneOffset offsetAt(LocalDateTime time, String field, String text) {
         var name = text.strip().toUpperCase(Locale.ROOT);

@@ -4,10 +4,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.ImportTrail;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Receipt;
@@ -18,6 +20,8 @@ import tools.jackson.core.JsonGenerator;
 
 /** What the {@code import} command speaks: files in numbered chunks, each of which is saved only once. See {@link Imports}. */
 final class ImportRoutes {
+    private static final int MAX_DIALECT_CHARS = 4096;
+
     private final Service service;
     private final FormerNames names;
 
@@ -50,7 +54,7 @@ final class ImportRoutes {
                 imports().file(digest(call)),
                 file -> Reply.ok(json -> {
                     write(json, "chunks", file.chunks());
-                    file.trail().ifPresent(trail -> json.writeNumberProperty("began", trail.began()));
+                    file.trail().ifPresent(trail -> write(json, trail));
                 }));
     }
 
@@ -61,10 +65,10 @@ final class ImportRoutes {
                         file -> file.trail()
                                 .filter(trail -> trail.began() <= position)
                                 .isEmpty(),
-                        new Event.ImportBegan(digest(call), position))
+                        new Event.ImportBegan(digest(call), position, dialect(call)))
                 .thenCompose(_ -> call.read(imports().file(digest(call)), file -> {
-                    long began = file.trail().orElseThrow(ImportRoutes::noRoom).began();
-                    return Reply.ok(json -> json.writeNumberProperty("began", began));
+                    var trail = file.trail().orElseThrow(ImportRoutes::noRoom);
+                    return Reply.ok(json -> write(json, trail));
                 }));
     }
 
@@ -175,6 +179,25 @@ final class ImportRoutes {
 
     private static String digest(Call call) {
         return matching(call, "digest", "\\p{Graph}{1,128}", "1 to 128 visible ASCII characters");
+    }
+
+    /** Only the command reads it. */
+    private static @Nullable String dialect(Call call) {
+        var body = call.body().take();
+        var text = body.length == 0
+                ? null
+                : new JsonRow().read(body, 0, body.length).get("dialect");
+        if (text != null && text.length() > MAX_DIALECT_CHARS) {
+            throw new BadInput("dialect", text, "at most " + MAX_DIALECT_CHARS + " characters. Give fewer options");
+        }
+        return text;
+    }
+
+    private static void write(JsonGenerator json, ImportTrail trail) {
+        json.writeNumberProperty("began", trail.began());
+        if (trail.dialect() != null) {
+            json.writeStringProperty("dialect", trail.dialect());
+        }
     }
 
     private static String matching(Call call, String parameter, String pattern, String accepted) {

@@ -10,7 +10,9 @@ import picocli.CommandLine.Parameters;
 import ringwatch.base.input.EventParser;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
+import ringwatch.tools.dataset.EarlierReleases;
 import ringwatch.tools.dataset.Importer;
+import ringwatch.tools.legacy.EarlierImports;
 
 @Command(name = "import", description = "Loads reference data and history. Run again, it loads only what is missing.")
 final class ImportCommand extends Printing implements Callable<Integer> {
@@ -25,6 +27,11 @@ final class ImportCommand extends Printing implements Callable<Integer> {
             description = "Also save the rows that undo what was changed or removed before this run.")
     private boolean overwrite;
 
+    @Option(
+            names = "--new-dialect",
+            description = "Read files by the given options alone, and not also by those of their earlier imports.")
+    private boolean newDialect;
+
     @Parameters(paramLabel = "DATASET", description = "A folder of CSV files, plain or .gz.")
     private Path dataSet = Path.of("");
 
@@ -33,8 +40,10 @@ final class ImportCommand extends Printing implements Callable<Integer> {
         var config = dir.folder().config();
         var parser = new EventParser(config.currency(), config.zone());
         try (var client = dir.connect()) {
-            return new Importer(client, parser, new ImportProgress(out(), err()))
-                            .load(dataSet, files.options(config.currency()), overwrite)
+            var earlier = config.mayHaveOldNames() ? new EarlierImports(client) : EarlierReleases.NONE;
+            return new Importer(client, parser, earlier, new ImportProgress(out(), err()))
+                            .load(new Importer.Request(
+                                    dataSet, files.options(config.currency()), overwrite, newDialect))
                     ? 0
                     : 1;
         }

@@ -23,8 +23,9 @@ final class ImportProgress implements Importer.Listener {
     }
 
     @Override
-    public void started(Path file, long bytes) {
+    public void started(Path file, long bytes, String dialect) {
         name = String.valueOf(file.getFileName());
+        out.println(name + ": " + dialect);
         fileBytes = bytes;
         startNanos = System.nanoTime();
         shownNanos = startNanos;

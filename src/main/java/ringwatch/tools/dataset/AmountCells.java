@@ -9,10 +9,9 @@ import ringwatch.base.input.NonValues;
 import ringwatch.tools.dataset.ReadOptions.DecimalMark;
 
 /** Rewrites amounts with a decimal comma, grouped digits or an exponent as plain decimals. Other text is left for the parser. */
-final class AmountCells {
+public final class AmountCells {
     private static final Pattern BOTH_WAYS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
     private static final Pattern THREE_AFTER_MARK = Pattern.compile("\\d+[.,]\\d{3}");
-    private static final Pattern SINCE_ALWAYS = Pattern.compile("\\d+(?:\\D\\d{3})*(?:[.,]\\d+)?");
     private static final Pattern WITH_POINT = grouped(",", "\\.");
     private static final Pattern WITH_COMMA = grouped("\\.", ",");
     private static final Pattern NOT_A_DIGIT_OR_POINT = Pattern.compile("[^\\d.]");
@@ -24,24 +23,16 @@ final class AmountCells {
     private static final int GROUP_DIGITS = 3;
     private static final int MAX_CHARS = 40;
 
-    private final Spelling<DecimalMark> mark;
+    private final Dialect.Conventions conventions;
     private final ReadOptions options;
-    private final boolean isPointUsual;
 
-    /** Between commas, a point is the decimal point of a currency with three decimals, unless the file shows otherwise. */
-    AmountCells(ReadOptions options, boolean commaSeparated, Runnable learnAll) {
-        this.options = options;
-        isPointUsual = commaSeparated && options.hasThreeDecimals();
-        this.mark = new Spelling<>(options.decimalMark(), learnAll);
-    }
-
-    /** Gives the spelling for which the cell shows a convention, if any. */
-    Optional<Spelling<?>> learn(String cell) {
-        return shownBy(bare(cell)).map(mark::shows);
+    AmountCells(Dialect dialect) {
+        conventions = dialect.conventions();
+        options = dialect.stated();
     }
 
     /** Empty if either mark may have written the text, or neither. */
-    static Optional<DecimalMark> shownBy(String text) {
+    public static Optional<DecimalMark> shownBy(String text) {
         if (text.length() > MAX_CHARS || readsBothWays(text)) {
             return Optional.empty();
         }
@@ -51,27 +42,11 @@ final class AmountCells {
                 : Optional.of(point ? DecimalMark.POINT : DecimalMark.COMMA);
     }
 
-    static boolean readsBothWays(String text) {
-        return BOTH_WAYS.matcher(text).matches();
-    }
-
-    /** As against a sign, or groups of two digits. */
-    static boolean hasOldestForm(String text) {
-        return SINCE_ALWAYS.matcher(text).matches();
-    }
-
-    /** For an amount that reads both ways. */
-    Optional<DecimalMark> markOf(String text) {
-        return mark.convention(isPointUsual && text.contains(".") ? Optional.of(DecimalMark.POINT) : Optional.empty());
-    }
-
-    /** Whether every release takes the cell, also without the option that only says what the file shows. */
-    boolean wasAlwaysTaken(String cell) {
-        var text = cell.strip();
-        return cell.length() <= MAX_CHARS
-                && hasOldestForm(text)
-                && !EXPONENT.matcher(text).matches()
-                && !(readsBothWays(text) && mark.isDisputed());
+    public static boolean readsBothWays(String text) {
+        int mark = text.length() - GROUP_DIGITS - 1;
+        return mark > 0
+                && !Character.isDigit(text.charAt(mark))
+                && BOTH_WAYS.matcher(text).matches();
     }
 
     /** Safe on any thread. */
@@ -100,12 +75,13 @@ final class AmountCells {
         } else if (readsBothWays(text)) {
             return readWith(
                     text,
-                    markOf(text)
+                    conventions
+                            .markOf(text)
                             .orElseThrow(() -> new BadInput("amount: \"" + text + "\" may have a decimal mark or a"
                                     + " thousands mark. Give --decimal-mark point or --decimal-mark comma")));
-        } else if (mark.stated().isPresent()
+        } else if (options.decimalMark().isPresent()
                 && THREE_AFTER_MARK.matcher(text).matches()
-                && !shownBy(text).equals(mark.stated())) {
+                && !shownBy(text).equals(options.decimalMark())) {
             throw new BadInput("amount", text, "the mark that --decimal-mark gives, or whole groups of thousands");
         }
         if (EXPONENT.matcher(text).matches()) {
@@ -125,7 +101,7 @@ final class AmountCells {
     }
 
     /** Without the padding and the plus sign that some banks give a credit. */
-    private static String bare(String cell) {
+    static String bare(String cell) {
         var text = NonValues.unpadded(cell);
         var unsigned = text.startsWith("+") ? NonValues.unpadded(text.substring(1)) : text;
         return unsigned.startsWith("+") ? text : unsigned;

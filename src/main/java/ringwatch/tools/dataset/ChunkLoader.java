@@ -7,14 +7,12 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.wire.Codec;
@@ -22,6 +20,7 @@ import ringwatch.client.Call;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Loads one sequence of history and reference events, as numbered chunks that the cluster takes once each.
@@ -36,7 +35,7 @@ public final class ChunkLoader {
     private static final int MAX_PREPARING = 16;
 
     /** How far the newest chunk may be ahead of the oldest unanswered one, so that one slow answer holds up no others. */
-    private static final int MAX_AHEAD = 4 * ChunkWindow.WIDEST;
+    static final int MAX_AHEAD = 4 * ChunkWindow.WIDEST;
 
     private static final Codec<ImportChunk> CODEC = Codec.of(ImportChunk.class);
     private static final Hasher64 HASH = Hashing.komihash5_0();
@@ -57,25 +56,14 @@ public final class ChunkLoader {
     /** A chunk's events, and who hears once they are saved. */
     record Part(List<Event> events, Consumer<Loaded> whenLoaded) {}
 
+    record Beginning(long position, String dialect) {}
+
     private record Prepared(int number, Part part, byte[] body, long[] keys) {}
 
     private record UnderWay(Prepared chunk, CompletableFuture<LeftOut> leftOut) {}
 
     private final RingwatchClient client;
-    private final String digest;
-    private final String path;
-    private final Set<Integer> savedEarlier;
-    private final boolean wasBegun;
-
-    /** These are the chunks that an earlier release's import has left. */
-    private final boolean isRemainder;
-
-    /** The chunks that are saved under another digest. */
-    private final Set<Integer> inherited;
-
-    /** A run that was cut short may not have heard the conflicts of its last chunks. Sending them again tells. */
-    private final int askAgainFrom;
-
+    private final SavedChunks saved;
     private final Deque<CompletableFuture<Prepared>> preparing = new ArrayDeque<>();
     private final Deque<UnderWay> underWay = new ArrayDeque<>();
     private final LongOpenHashSet keysUnderWay = new LongOpenHashSet();
@@ -84,44 +72,12 @@ public final class ChunkLoader {
 
     /** Equal digests, SHA-256 in hex, must mean equal sequences of events. */
     public ChunkLoader(RingwatchClient client, String digest) {
-        this(client, digest, false, Set.of());
+        this(client, SavedChunks.ask(client, digest));
     }
 
-    private ChunkLoader(RingwatchClient client, String digest, boolean isRemainder, Set<Integer> inherited) {
+    ChunkLoader(RingwatchClient client, SavedChunks saved) {
         this.client = client;
-        this.digest = digest;
-        this.isRemainder = isRemainder;
-        this.inherited = inherited;
-        path = "/v1/imports/" + Call.encode(digest);
-        var file = client.get(path).join();
-        savedEarlier = Stream.concat(inherited.stream(), numbers(file, "chunks").stream())
-                .collect(Collectors.toUnmodifiableSet());
-        wasBegun = file.json().has("began");
-        askAgainFrom = savedEarlier.stream().max(Integer::compare).orElse(0) - MAX_AHEAD;
-    }
-
-    /**
-     * For reference data. What an earlier release's import has left goes under a digest of its own, so that each later run can
-     * tell it apart. That is the whole file if the import {@code brokeOffBefore} it.
-     */
-    ChunkLoader apartFromEarlierRelease(boolean brokeOffBefore) {
-        if (wasBegun) {
-            return this;
-        }
-        var remainder = new ChunkLoader(client, digest + "-left", true, savedEarlier);
-        return brokeOffBefore || remainder.wasBegun || !savedEarlier.isEmpty() ? remainder : this;
-    }
-
-    boolean isRemainder() {
-        return isRemainder;
-    }
-
-    boolean wasBegun() {
-        return wasBegun;
-    }
-
-    Set<Integer> savedByEarlierRelease() {
-        return inherited;
+        this.saved = saved;
     }
 
     /** The position above which a run that starts now is to undo nothing. */
@@ -134,36 +90,31 @@ public final class ChunkLoader {
                 .asLong();
     }
 
-    /**
-     * From now on the cluster lets no row undo a change above a position: this one, or that of an earlier run. Gives which.
-     * Where an earlier release began is not known.
-     */
-    long begin(long position) {
-        return post("/begin?position=" + (isRemainder ? 0 : position))
-                .json()
-                .required("began")
-                .asLong();
+    /** From now on the cluster lets no row undo a change above a position. An earlier run's position and dialect stand. */
+    Beginning begin(long position, String dialect) {
+        var json =
+                post("/begin?position=" + position, Map.of("dialect", dialect)).json();
+        return new Beginning(
+                json.required("began").asLong(), json.path("dialect").asString(""));
     }
 
     /** Once every chunk is saved. */
     void end() {
-        post("/end");
+        post("/end", Map.of());
     }
 
     /** Finds what these chunks would set back. They must have been {@linkplain #begin begun}. */
     StaleRows staleRows() {
-        return new StaleRows(client, path + "/compare");
+        return new StaleRows(client, saved.path() + "/compare");
     }
 
-    private Reply post(String step) {
-        return client.call(Call.post(path + step, Call.JSON, new byte[0]).asRepeatable())
-                .join()
-                .orThrow();
+    private Reply post(String step, Map<String, String> body) {
+        var call = Call.post(saved.path() + step, Call.JSON, JsonMapper.shared().writeValueAsBytes(body));
+        return client.call(call.asRepeatable()).join().orThrow();
     }
 
-    /** The numbers of the chunks that were saved when this loader was made. */
-    Set<Integer> savedEarlier() {
-        return savedEarlier;
+    static Call put(SavedChunks under, int number, byte[] chunk) {
+        return Call.put(under.path() + "/" + number, "application/octet-stream", chunk);
     }
 
     /**
@@ -196,7 +147,7 @@ public final class ChunkLoader {
     }
 
     private boolean isSettled(int number) {
-        return inherited.contains(number) || (savedEarlier.contains(number) && number < askAgainFrom);
+        return saved.numbers().contains(number) && !saved.isAmongLast(number);
     }
 
     private Prepared prepare(int number, Part part) {
@@ -225,7 +176,7 @@ public final class ChunkLoader {
     private CompletableFuture<LeftOut> put(Prepared chunk) {
         window.take();
         long sentNanos = System.nanoTime();
-        return client.call(Call.put(path + "/" + chunk.number(), "application/octet-stream", chunk.body()))
+        return client.call(put(saved, chunk.number(), chunk.body()))
                 .whenComplete((_, _) -> window.onAnswered(System.nanoTime() - sentNanos))
                 .thenApply(reply -> new LeftOut(numbers(reply, "conflicts"), numbers(reply, "overtaken")));
     }
@@ -239,7 +190,7 @@ public final class ChunkLoader {
                 .whenLoaded()
                 .accept(new Loaded(
                         chunk.part().events(),
-                        savedEarlier.contains(chunk.number()),
+                        saved.numbers().contains(chunk.number()),
                         leftOut.conflicts,
                         leftOut.overtaken));
     }

@@ -40,6 +40,15 @@ final class CsvLines implements Closeable {
         static Line refused(long number, String problem) {
             return new Line(number, new String[0], false, problem);
         }
+
+        /** As does a line of a table that has another separator. */
+        boolean holdsOneCell() {
+            int last = cells.length - 1;
+            while (last > 0 && cells[last].isBlank()) {
+                last--;
+            }
+            return last == 0;
+        }
     }
 
     private final DataFile file;

@@ -1,6 +1,7 @@
 package ringwatch.tools.dataset;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -13,14 +14,17 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.security.DigestOutputStream;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.model.Digests;
 
 /** A file of input, plain or {@code .gz}. It is read more than once, so it cannot be a pipe. */
-final class DataFile {
+public final class DataFile {
     private static final int BUFFER_BYTES = 1 << 16;
     private static final List<String> GZIP_AND_ZIP_STARTS = List.of("\037\213", "PK\003\004");
 
@@ -107,7 +111,15 @@ final class DataFile {
                 .get();
     }
 
-    Path path() {
+    /** Of a text and then the bytes on disk, in hex. */
+    public String sha256After(String text) throws IOException {
+        var digest = Digests.sha256();
+        digest.update(text.getBytes(UTF_8));
+        Files.copy(path, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+        return HexFormat.of().formatHex(digest.digest());
+    }
+
+    public Path path() {
         return path;
     }
 

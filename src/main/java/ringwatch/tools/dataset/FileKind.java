@@ -2,11 +2,13 @@ package ringwatch.tools.dataset;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import ringwatch.base.input.States;
 
 /** The files of a data set, in the order they are loaded: history comes last, so that a backtest of it sees the flags. */
-enum FileKind {
+public enum FileKind {
     ACCOUNTS(List.of("account"), List.of("customer", "bank", "country", "remove")),
     IDENTIFIERS(List.of("customer", "kind", "value"), List.of("remove")),
     HIGH_RISK(List.of("country"), List.of("remove")),
@@ -32,8 +34,26 @@ enum FileKind {
     }
 
     /** The required ones first. */
-    List<String> columns() {
+    public List<String> columns() {
         return columns;
+    }
+
+    /** Whether it has amounts and times. */
+    public boolean hasValues() {
+        return this == HISTORY || this == LIVE;
+    }
+
+    /**
+     * Those in which its rows hold. An account's row does in any. A file with states is an export, in which a payment that is
+     * still pending may never settle.
+     */
+    Optional<States> states() {
+        return switch (this) {
+            case ACCOUNTS -> Optional.empty();
+            case IDENTIFIERS -> Optional.of(States.NOT_ENDED);
+            case HIGH_RISK, FLAGS -> Optional.of(States.IN_FORCE);
+            case HISTORY, LIVE -> Optional.of(States.SETTLED);
+        };
     }
 
     /** The column by which a row is best told from prose. */

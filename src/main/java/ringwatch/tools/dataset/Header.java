@@ -13,7 +13,7 @@ import ringwatch.base.input.BadInput;
  * @param names as they are written
  * @param sources one for each of the kind's columns
  */
-record Header(FileKind kind, long line, char separator, List<String> names, List<Source> sources) {
+public record Header(FileKind kind, long line, char separator, List<String> names, List<Source> sources) {
     /** What a spreadsheet writes beside a pivot table's filter. */
     private static final List<String> PIVOT_FILTERS = List.of("(All)", "(Multiple Items)");
 
@@ -35,11 +35,19 @@ record Header(FileKind kind, long line, char separator, List<String> names, List
         return !Source.of(given, normal(names)).equals(Source.NONE);
     }
 
-    List<String> ignored() {
+    /** Where each of the kind's columns comes from. */
+    public String places() {
+        return sources.toString();
+    }
+
+    /** Those of the named columns that are none of the kind's, and that no mapping has replaced. */
+    List<Integer> otherPlaces() {
         var places = cells().map(Source.Cell::place).toList();
+        var own = normal(kind.columns());
         return IntStream.range(0, names.size())
-                .filter(cell -> !places.contains(cell) && !names.get(cell).isBlank())
-                .mapToObj(cell -> BadInput.shown(names.get(cell).strip()))
+                .filter(cell ->
+                        !places.contains(cell) && !names.get(cell).isBlank() && !own.contains(normal(names.get(cell))))
+                .boxed()
                 .toList();
     }
 

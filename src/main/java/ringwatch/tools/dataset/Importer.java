@@ -7,13 +7,14 @@ import java.util.EnumSet;
 import java.util.List;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
+import ringwatch.base.model.Event;
 import ringwatch.client.RingwatchClient;
 
 /** Loads a data set's reference data and history. A bad row or file is reported, and spoils nothing else. */
 public final class Importer {
     /** Hears how an import goes, on the thread that runs it. */
     public interface Listener {
-        void started(Path file, long bytes);
+        void started(Path file, long bytes, String dialect);
 
         void progress(Tally soFar, long readBytes);
 
@@ -25,68 +26,95 @@ public final class Importer {
     /** One file's rows: saved by this run, saved by an earlier one, and not saved. */
     public record Tally(long saved, long earlier, long bad) {}
 
+    /**
+     * What a user asks for.
+     *
+     * @param overwrites a file may bring back what has been changed or removed
+     * @param settlesAnew the options of a file's earlier imports do not count
+     */
+    public record Request(Path dataSet, ReadOptions options, boolean overwrites, boolean settlesAnew) {}
+
     private final RingwatchClient client;
     private final EventParser parser;
+    private final EarlierReleases earlierReleases;
     private final Listener listener;
+    private final SharedValues sharedValues = new SharedValues();
+
+    /** One for each file that has been started. */
+    private final List<BankIds> bankIds = new ArrayList<>();
+
     private boolean clean = true;
 
-    public Importer(RingwatchClient client, EventParser parser, Listener listener) {
+    public Importer(RingwatchClient client, EventParser parser, EarlierReleases earlierReleases, Listener listener) {
         this.client = client;
         this.parser = parser;
+        this.earlierReleases = earlierReleases;
         this.listener = listener;
     }
 
-    /**
-     * Returns when all that can be saved is, and tells whether that was everything.
-     *
-     * @param overwrites a file may bring back what has been changed or removed
-     */
-    public boolean load(Path dataSet, ReadOptions options, boolean overwrites) throws IOException {
-        var folder = new DataSetFolder(dataSet);
-        var run = new TableImport.Run(ChunkLoader.position(client), overwrites);
+    /** Returns when all that can be saved is, and tells whether that was everything. */
+    public boolean load(Request request) throws IOException {
+        var folder = new DataSetFolder(request.dataSet);
+        var run = new TableImport.Run(client, listener, ChunkLoader.position(client), request.overwrites, this::watch);
         folder.unread()
                 .forEach(file -> listener.problem(BadInput.shown(String.valueOf(file.getFileName()))
                         + ": not read, since a data set has no file of this name"));
-        var tables = new ArrayList<Table>();
+        var imports = openAll(folder, request, run);
+        // All begin before any row is saved, so a later run knows of each what was changed meanwhile. A file that is
+        // begun
+        // no longer shows that it was left over, so those behind it go first.
+        for (int i = imports.size() - 1; i >= 0; i--) {
+            imports.get(i).begin(imports.subList(0, i + 1));
+        }
+        for (var each : imports) {
+            var current = each;
+            if (each.table().file().hasChanged()) {
+                current = open(each.table().file().path(), each.table().kind(), request, run);
+                current.begin(List.of(current));
+            }
+            bankIds.add(new BankIds());
+            clean &= current.run();
+        }
+        sharedValues.note().ifPresent(listener::problem);
+        bankIds.stream().flatMap(ids -> ids.note(client).stream()).findFirst().ifPresent(listener::problem);
+        return clean;
+    }
+
+    private List<TableImport> openAll(DataSetFolder folder, Request request, TableImport.Run run) throws IOException {
+        var imports = new ArrayList<TableImport>();
         for (var kind : EnumSet.complementOf(EnumSet.of(FileKind.LIVE))) {
             try {
                 var file = folder.find(kind);
                 if (file.isPresent()) {
-                    tables.add(new Table(new DataFile(file.get()), kind, options, parser));
+                    imports.add(open(file.get(), kind, request, run));
                 }
             } catch (BadInput e) {
                 problem(String.valueOf(e.getMessage()));
             }
         }
-        if (clean && tables.isEmpty() && folder.find(FileKind.LIVE).isEmpty()) {
-            throw new BadInput(dataSet + " has none of accounts.csv, identifiers.csv, history.csv, high_risk.csv and"
-                    + " flags.csv, plain or .gz");
+        if (clean && imports.isEmpty() && folder.find(FileKind.LIVE).isEmpty()) {
+            throw new BadInput(
+                    request.dataSet + " has none of accounts.csv, identifiers.csv, history.csv, high_risk.csv and"
+                            + " flags.csv, plain or .gz");
         }
         if (clean) {
-            Table.requireMapped(options, tables);
+            Table.requireMapped(
+                    request.options, imports.stream().map(TableImport::table).toList());
         }
-        beginAll(tables, run);
-        for (var table : tables) {
-            var current = table.file().hasChanged()
-                    ? new Table(new DataFile(table.file().path()), table.kind(), options, parser)
-                    : table;
-            clean &= new TableImport(client, parser, listener, current, run, false).run();
-        }
-        return clean;
+        return imports;
     }
 
-    /** All begin before any row is saved, so a later run knows of each what was changed meanwhile. */
-    private void beginAll(List<Table> tables, TableImport.Run run) throws IOException {
-        var imports = new ArrayList<TableImport>();
-        boolean brokeOff = false;
-        for (var table : tables) {
-            if (table.kind() != FileKind.HISTORY) {
-                brokeOff = brokeOff || (!imports.isEmpty() && imports.getLast().brokeOff());
-                imports.add(new TableImport(client, parser, listener, table, run, brokeOff));
-            }
-        }
-        // A file that is begun no longer shows that it broke off, so those behind it go first.
-        imports.reversed().forEach(TableImport::begin);
+    /** Only asks the cluster. */
+    private TableImport open(Path path, FileKind kind, Request request, TableImport.Run run) throws IOException {
+        var file = new ImportedFile(client, new DataFile(path), kind);
+        var reading = request.settlesAnew ? file.settle(request.options, parser) : file.resume(request.options, parser);
+        reading.table().file().requireUnchanged();
+        return new TableImport(run, reading, earlierReleases.readingsOf(reading.table()));
+    }
+
+    private void watch(List<Event> events) {
+        sharedValues.add(events);
+        bankIds.getLast().add(events);
     }
 
     private void problem(String message) {

@@ -6,26 +6,19 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
-import ringwatch.base.input.NonValues;
 import ringwatch.tools.dataset.CsvLines.Line;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
 
 /**
- * Which line of a CSV file is its header. A file holds one table: where another line, above or below, {@linkplain
- * Header#mayStartTable may start one}, reading stops until the user says which is the header.
+ * Which line of a CSV file is its header. A file holds one table: where a line above it {@linkplain
+ * Header#mayStartTable may start one}, reading stops until the user says which is the header. {@link SecondTables} watches the lines below.
  */
 final class Layout {
-    private static final String SEPARATORS = ",;\t|";
-    private static final Pattern SEPARATOR = Pattern.compile("[" + SEPARATORS + "]");
-    private static final int MAX_LINES_ABOVE = 50;
-
-    /** Those whose header can be told in a file of any kind, since it has several required names. */
-    private static final List<FileKind> WIDE_KINDS =
-            Stream.of(FileKind.values()).filter(it -> it.required().size() > 1).toList();
+    static final String SEPARATORS = ",;\t|";
+    static final int MAX_LINES_ABOVE = 50;
 
     private final DataFile file;
     private final FileKind kind;
@@ -36,10 +29,8 @@ final class Layout {
     /** The lines above the header, under each separator. */
     private final List<Header> title;
 
-    /** In their normal form. A line that has none of them is no header. */
-    private final String[] columnNames;
-
-    Layout(DataFile file, FileKind kind, ReadOptions options) throws IOException {
+    /** Looks for the header, unless a dialect has {@code settled} where it is. */
+    Layout(DataFile file, FileKind kind, ReadOptions options, @Nullable Dialect settled) throws IOException {
         this.file = file;
         this.kind = kind;
         mapping = options.columns();
@@ -49,23 +40,19 @@ final class Layout {
         for (int i = 0; i < SEPARATORS.length(); i++) {
             top.addAll(topLines(SEPARATORS.charAt(i)));
         }
-        header = isStated
-                ? best(top.stream().filter(line -> line.line() == stated.get()))
-                : belowTitle(best(top.stream()), top);
+        if (settled != null) {
+            header = best(top.stream()
+                    .filter(line -> line.line() == settled.headerLine() && line.separator() == settled.separator()));
+        } else {
+            header = isStated
+                    ? best(top.stream().filter(line -> line.line() == stated.get()))
+                    : belowTitle(best(top.stream()), top);
+        }
         title = top.stream().filter(line -> line.line() < header.line()).toList();
         requireColumns();
-        if (!isStated) {
+        if (!isStated && settled == null) {
             requireNoTableInTitle();
         }
-        columnNames = Stream.concat(
-                        Stream.concat(
-                                kind.columns().stream(), WIDE_KINDS.stream().map(FileKind::tellingColumn)),
-                        header.cells()
-                                .filter(Source.Cell::named)
-                                .map(cell -> header.names().get(cell.place())))
-                .map(Header::normal)
-                .distinct()
-                .toArray(String[]::new);
     }
 
     Header header() {
@@ -85,83 +72,9 @@ final class Layout {
                         file.at(header.line()) + "this is the header, and the lines above it are skipped as a title");
     }
 
-    /**
-     * For a line below the header. Files that were joined have a header each. Throws at that of another table.
-     *
-     * @param aboveGap the last row, if blank lines set this line apart from it
-     */
-    boolean isRepeat(Line line, @Nullable Line aboveGap) {
-        var cells = holdsOneCell(line) ? SEPARATOR.split(line.cells()[0], -1) : line.cells();
-        if (!hasColumnName(cells)) {
-            if (!isStated && aboveGap != null && turnsToWords(aboveGap, line)) {
-                throw mayBeHeader(line);
-            }
-            return false;
-        } else if (header.isSameAs(line)) {
-            return true;
-        }
-        var split = new Line(line.number(), cells, false, null);
-        var other = Header.of(split, header.separator(), kind, mapping);
-        var name = Header.normal(header.sources().getFirst().read(line, ":"));
-        boolean isLikeHeader = other.mayStartTable()
-                || kind.columns().contains(name)
-                || WIDE_KINDS.stream()
-                        .anyMatch(it -> Header.of(split, header.separator(), it, Map.of())
-                                .isComplete());
-        boolean isAccount = kind == FileKind.ACCOUNTS && aboveGap == null && other.known() <= 1 && isNumber(name);
-        if (!isStated && !isAccount && (other.isComplete() || (isLikeHeader && !header.findsValueIn(line)))) {
-            throw mayBeHeader(line);
-        }
-        return false;
-    }
-
-    /** Any text is an account, so a header in words of its own shows only by having no digits where the rows had some. */
-    private boolean turnsToWords(Line row, Line next) {
-        return kind == FileKind.ACCOUNTS
-                && header.sources().getFirst().cells().stream().allMatch(cell -> digits(cell.in(next)) == 0)
-                && header.cells()
-                        .filter(cell -> digits(cell.in(row)) > 0)
-                        .map(cell -> cell.in(next))
-                        .anyMatch(text -> !text.isEmpty() && digits(text) == 0 && !NonValues.isNone(text));
-    }
-
     /** No column is named so. */
-    private static boolean isNumber(String text) {
-        return !text.isEmpty() && 2 * digits(text) >= text.length();
-    }
-
-    private static long digits(String text) {
-        return text.chars().filter(Character::isDigit).count();
-    }
-
-    private BadInput mayBeHeader(Line line) {
-        return new BadInput(file.at(line.number())
-                + "reading stops here: this may be a header, and is not the same as"
-                + " that on line " + header.line() + ". Give each table a file of its own. If this is a row, give "
-                + option(header.line())
-                + (line.number() <= header.line() + MAX_LINES_ABOVE
-                        ? ". If all above it is a title, give " + option(line.number())
-                        : ""));
-    }
-
-    /** As does a line of a table that has another separator. */
-    private static boolean holdsOneCell(Line line) {
-        int last = line.cells().length - 1;
-        while (last > 0 && line.cells()[last].isBlank()) {
-            last--;
-        }
-        return last == 0;
-    }
-
-    private boolean hasColumnName(String[] cells) {
-        for (var cell : cells) {
-            for (var name : columnNames) {
-                if (Header.spells(cell, name)) {
-                    return true;
-                }
-            }
-        }
-        return false;
+    static boolean isNumber(String text) {
+        return !text.isEmpty() && 2 * text.chars().filter(Character::isDigit).count() >= text.length();
     }
 
     private List<Header> topLines(char separator) throws IOException {
@@ -229,7 +142,7 @@ final class Layout {
 
     private void requireNoTableInTitle() {
         long last = title.stream().mapToLong(Header::line).max().orElse(0);
-        var wayOut = ". If all above line " + header.line() + " is a title, give " + option(header.line());
+        var wayOut = ". If all above line " + header.line() + " is a title, give " + option(file, header.line());
         for (var line : title) {
             if (line.line() < last && line.mayStartTable() && !line.isComplete()) {
                 throw new BadInput(lacks(line) + ". Give each table a file of its own" + wayOut);
@@ -260,10 +173,10 @@ final class Layout {
                 && FileKind.HIGH_RISK.tellingValue().matcher(cells.get(country)).matches();
         return line.cells().length >= header.namedWidth()
                 && line.cells().length <= header.names().size()
-                && (hasCountry || (isNumber(cells.getFirst()) && (header.namedWidth() == 1 || !holdsOneCell(line))));
+                && (hasCountry || (isNumber(cells.getFirst()) && (header.namedWidth() == 1 || !line.holdsOneCell())));
     }
 
-    private String option(long line) {
+    static String option(DataFile file, long line) {
         return "--header-line " + file.path().getFileName() + "=" + line;
     }
 }

@@ -38,6 +38,10 @@ final class NameCells {
         return COLUMNS.contains(column);
     }
 
+    static boolean isAccount(String column) {
+        return ACCOUNTS.contains(column);
+    }
+
     /** Also looks at each part of {@code bank:branch:number}. A colon in an id or an identifier's value may be that of a time or a version. */
     static void requireUnchanged(String column, String cell) {
         if (column.equals("customer") && isPadded(cell)) {

@@ -2,8 +2,10 @@ package ringwatch.tools.dataset;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Event;
 
 /** A chunk's valid rows, with their lines, and the causes of the others by line. */
@@ -21,10 +23,33 @@ record Parsed(List<Event> events, List<Long> lines, SortedMap<Long, String> prob
         lines.add(line);
     }
 
-    Parsed followedBy(Parsed later) {
-        events.addAll(later.events);
-        lines.addAll(later.lines);
-        problems.putAll(later.problems);
-        return this;
+    /** Leaves out the rows that are to be skipped. Runs on any thread. */
+    static Parsed of(List<TableRow> rows) {
+        var parsed = new Parsed();
+        for (var row : rows) {
+            try {
+                if (!row.isSkipped()) {
+                    parsed.add(row.event(), row.line());
+                }
+            } catch (BadInput e) {
+                parsed.problems.put(row.line(), String.valueOf(e.getMessage()));
+            }
+        }
+        return parsed;
+    }
+
+    int size() {
+        return events.size() + problems.size();
+    }
+
+    /** The valid rows on these lines. Both share their problems. */
+    Parsed only(Set<Long> some) {
+        var picked = new Parsed(problems);
+        for (int i = 0; i < events.size(); i++) {
+            if (some.contains(lines.get(i))) {
+                picked.add(events.get(i), lines.get(i));
+            }
+        }
+        return picked;
     }
 }

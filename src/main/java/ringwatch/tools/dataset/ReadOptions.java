@@ -1,10 +1,14 @@
 package ringwatch.tools.dataset;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
+import ringwatch.base.input.BadInput;
 
 /**
  * What a user can say about their files where the files do not.
@@ -26,7 +30,8 @@ public record ReadOptions(
         boolean exactExponents,
         Optional<Quotes> quotes,
         boolean hasThreeDecimals,
-        Map<String, Long> headerLines) {
+        Map<String, Long> headerLines,
+        Meanings meanings) {
     public static final ReadOptions NONE = new ReadOptions(Map.of(), Optional.empty(), Optional.empty());
 
     /** For files whose times are dates, and whose amounts are exact. */
@@ -40,28 +45,67 @@ public record ReadOptions(
                 false,
                 Optional.empty(),
                 false,
-                Map.of());
+                Map.of(),
+                Meanings.NONE);
     }
 
-    /** As if the user had left out the mark, the order or both. Empty if neither is given. */
-    List<ReadOptions> withFewerSpellings() {
-        return Stream.of(
-                        with(Optional.empty(), Optional.empty()),
-                        with(decimalMark, Optional.empty()),
-                        with(Optional.empty(), dateOrder))
-                .filter(fewer -> !fewer.equals(this))
-                .distinct()
-                .toList();
-    }
-
-    /** Whether there is an option for amounts or times that release 0.1.0 did not have. */
-    boolean hasLaterOnes() {
-        return timeUnit.isPresent() || roundTo.isPresent() || exactExponents;
-    }
-
-    private ReadOptions with(Optional<DecimalMark> mark, Optional<DateOrder> order) {
+    /** These, and what the earlier ones say of all else. */
+    ReadOptions over(ReadOptions earlier) {
         return new ReadOptions(
-                columns, mark, order, timeUnit, roundTo, exactExponents, quotes, hasThreeDecimals, headerLines);
+                over(columns, earlier.columns),
+                decimalMark.or(earlier::decimalMark),
+                dateOrder.or(earlier::dateOrder),
+                timeUnit.or(earlier::timeUnit),
+                roundTo.isPresent() ? roundTo : earlier.roundTo,
+                exactExponents || earlier.exactExponents,
+                quotes.or(earlier::quotes),
+                hasThreeDecimals,
+                over(headerLines, earlier.headerLines),
+                meanings.over(earlier.meanings));
+    }
+
+    static <V> Map<String, V> over(Map<String, V> later, Map<String, V> earlier) {
+        var both = new TreeMap<>(earlier);
+        both.putAll(later);
+        return both;
+    }
+
+    /** Only those that matter for this file, so that an option for one file of a data set gives no other a new dialect. */
+    ReadOptions narrowedTo(DataFile file, Header header, boolean needsQuotes) {
+        var mapped = new TreeMap<>(columns);
+        mapped.entrySet().removeIf(it -> !header.kind().columns().contains(it.getKey()) || !header.has(it.getValue()));
+        var values = header.kind().hasValues() ? this : NONE;
+        return new ReadOptions(
+                mapped,
+                values.decimalMark,
+                values.dateOrder,
+                values.timeUnit,
+                values.roundTo,
+                values.exactExponents,
+                quotes.filter(_ -> needsQuotes),
+                hasThreeDecimals,
+                headerLine(file)
+                        .map(line -> Map.of(String.valueOf(file.path().getFileName()), line))
+                        .orElse(Map.of()),
+                meanings.narrowedTo(header));
+    }
+
+    /** As a command line has them, but for those that show in a dialect's other traits. */
+    List<String> asArguments() {
+        var words = new TreeSet<String>();
+        columns.forEach((column, source) -> words.add("--column " + column + "=" + source));
+        timeUnit.ifPresent(unit -> words.add("--time-unit " + unit.name().toLowerCase(Locale.ROOT)));
+        roundTo.ifPresent(_ -> words.add("--round-amounts"));
+        if (exactExponents) {
+            words.add("--exact-exponents");
+        }
+        quotes.ifPresent(way -> words.add("--quotes " + way.name().toLowerCase(Locale.ROOT)));
+        meanings.zones().forEach((name, zone) -> words.add("--zone " + (name.isEmpty() ? zone : name + "=" + zone)));
+        meanings.keptStates().forEach(state -> words.add("--keep-state " + state));
+        meanings.skippedStates().forEach(state -> words.add("--skip-state " + state));
+        meanings.ignoredColumns().forEach(column -> words.add("--ignore-column " + column));
+        meanings.bankDigits().ifPresent(digits -> words.add("--bank-digits " + digits));
+        return words.stream().map(BadInput::shown).toList();
     }
 
     Optional<Long> headerLine(DataFile file) {
@@ -77,7 +121,8 @@ public record ReadOptions(
                 || !headerLines.isEmpty()
                 || Stream.of(decimalMark, dateOrder, timeUnit, quotes).anyMatch(Optional::isPresent)
                 || roundTo.isPresent()
-                || exactExponents;
+                || exactExponents
+                || !meanings.equals(Meanings.NONE);
     }
 
     /** Whether a quote opens a cell, which may then hold separators and line breaks, or is text like any other. */

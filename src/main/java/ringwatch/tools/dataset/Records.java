@@ -23,7 +23,7 @@ final class Records implements Closeable {
     /** Banks pass on a few hundred characters of a payer's text. */
     private static final int MAX_ROWS_IN_A_NOTE = 10;
 
-    private final Layout layout;
+    private final SecondTables secondTables;
     private final Header header;
     private final boolean trustsQuotes;
     private final CsvLines lines;
@@ -33,9 +33,9 @@ final class Records implements Closeable {
     private boolean hasStrayQuotes;
 
     /** Without {@code quotes} they enclose cells, unless rows would vanish in one. */
-    Records(DataFile file, Layout layout, Optional<Quotes> quotes) throws IOException {
-        this.layout = layout;
-        header = layout.header();
+    Records(DataFile file, Header header, ReadOptions options, Optional<Quotes> quotes) throws IOException {
+        this.header = header;
+        secondTables = new SecondTables(file, header, options);
         trustsQuotes = quotes.isPresent();
         lines = new CsvLines(file, header.separator(), header.padded(), quotes.orElse(Quotes.CSV));
     }
@@ -53,7 +53,7 @@ final class Records implements Closeable {
                 hasStrayQuotes = true;
             } else if (line.number() > header.line()) {
                 hasStrayQuotes |= line.problem() != null;
-                boolean isRepeat = layout.isRepeat(line, aboveGap(line));
+                boolean isRepeat = secondTables.isRepeat(line, aboveGap(line));
                 last = isRepeat || line.problem() != null ? null : line;
                 if (!isRepeat) {
                     return line;

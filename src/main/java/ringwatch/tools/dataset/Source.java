@@ -34,7 +34,7 @@ record Source(List<Piece> pieces) {
     static Source of(String given, List<String> names) {
         int whole = names.indexOf(Header.normal(given));
         if (whole >= 0) {
-            return new Source(List.of(new Cell(whole, true)));
+            return of(new Cell(whole, true));
         }
         var pieces = new ArrayList<Piece>();
         for (var word : PLUS_OUTSIDE_QUOTES.split(given, -1)) {
@@ -45,6 +45,10 @@ record Source(List<Piece> pieces) {
             pieces.add(piece.get());
         }
         return new Source(List.copyOf(pieces));
+    }
+
+    static Source of(Piece piece) {
+        return new Source(List.of(piece));
     }
 
     private static Optional<Piece> piece(String word, List<String> names) {
@@ -85,7 +89,7 @@ record Source(List<Piece> pieces) {
         return text;
     }
 
-    /** It is part of an imported file's digest, so for one cell it stays that cell's place. */
+    /** It is part of the digests of earlier releases, so for one cell it stays that cell's place. */
     @Override
     public String toString() {
         return pieces.isEmpty()

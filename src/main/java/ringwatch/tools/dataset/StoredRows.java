@@ -8,11 +8,13 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.Accounts;
+import ringwatch.base.input.ImportChunk;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Codec;
 import ringwatch.client.Call;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
@@ -38,7 +40,18 @@ final class StoredRows {
         this.client = client;
     }
 
-    List<State> of(List<Event> events) {
+    /** The indexes of the transfers whose ids others have. They go as a chunk that is saved already, so none is saved. */
+    synchronized List<Integer> takenIdsAmong(List<Event> events, SavedChunks saved) {
+        if (events.isEmpty() || !(events.getFirst() instanceof Event.History)) {
+            return List.of();
+        }
+        var call = ChunkLoader.put(
+                saved, saved.numbers().last(), Codec.of(ImportChunk.class).encode(new ImportChunk(events)));
+        return ChunkLoader.numbers(client.call(call).join(), "conflicts");
+    }
+
+    /** Threads take turns, so that the look-ups crowd out no reader. */
+    synchronized List<State> of(List<Event> events) {
         var states = events.stream()
                 .gather(Gatherers.windowFixed(AT_ONCE))
                 .flatMap(some -> some.stream().map(this::ask).toList().stream().map(CompletableFuture::join))

@@ -12,6 +12,7 @@ import ringwatch.client.CallFailed;
 import ringwatch.client.RingwatchClient;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.tools.dataset.TransferReader.Entry;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -38,6 +39,7 @@ public final class Submitter {
     private final DataFile file;
     private final Listener listener;
     private final List<Entry> batch = new ArrayList<>();
+    private final BankIds bankIds = new BankIds();
     private int batchBytes;
     private boolean clean = true;
 
@@ -57,6 +59,7 @@ public final class Submitter {
             throw e;
         }
         flush();
+        bankIds.note(client).ifPresent(listener::problem);
         return clean;
     }
 
@@ -97,20 +100,30 @@ public final class Submitter {
                 .toList();
         listener.answers(answers);
         for (int i = 0; i < answers.size(); i++) {
-            check(entries.get(i).place(), answers.get(i));
+            check(entries.get(i), answers.get(i));
         }
     }
 
-    private void check(String place, String answer) {
+    private void check(Entry entry, String answer) {
         var json = JsonMapper.shared().readTree(answer);
         int status = json.path("status").asInt(0);
-        var problem = place + json.path("detail").asString(answer);
+        var problem = entry.place() + json.path("detail").asString(answer);
         if (status == 400 || status == 409) {
             clean = false;
             listener.problem(problem);
         } else if (status != 200 && status != 202) {
             // Going on would put later transfers before this one.
             throw new CallFailed(problem + ". Stopped; submitting the file again is safe");
+        } else if (!bankIds.isFull()) {
+            bankIds.add(payeeOf(entry));
+        }
+    }
+
+    private static String payeeOf(Entry entry) {
+        try {
+            return JsonMapper.shared().readTree(entry.json()).path("payee").asString("");
+        } catch (JacksonException _) {
+            return ""; // A node skips over fields that are past this reader's limits.
         }
     }
 }

@@ -4,67 +4,41 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
-import ringwatch.base.input.Names;
-import ringwatch.base.input.NonValues;
+import ringwatch.base.model.Event;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
 
-/** A CSV file whose header and spellings are known. Its rows give their fields as the API would take them. */
-final class Table {
-    private static final char UNDECODABLE = '\uFFFD';
-
+/** A CSV file with its dialect. Its rows give their fields as the API would take them. Any thread may call. */
+public final class Table {
     private final DataFile file;
     private final FileKind kind;
+    private final Dialect dialect;
     private final EventParser parser;
     private final Layout layout;
-    private final Header header;
-    private final ReadOptions options;
-    private final Optional<Quotes> quotes;
-    private final int namedWidth;
-    private final Spellings spellings;
+    private final QualifierColumns qualifierColumns;
+    private final AmountCells amounts;
+    private final TimeCells times;
 
-    /** Those of an earlier run that lacked an option for them. An option for one may settle the other too. */
-    private final List<Spellings> unaided;
-
+    /** Settles its dialect. */
     Table(DataFile file, FileKind kind, ReadOptions options, EventParser parser) throws IOException {
+        this(file, kind, new DialectSurvey(file, kind, options, parser).settle(), parser);
+    }
+
+    Table(DataFile file, FileKind kind, Dialect dialect, EventParser parser) throws IOException {
         this.file = file;
-        this.parser = parser;
         this.kind = kind;
-        layout = new Layout(file, kind, options);
-        header = layout.header();
-        namedWidth = header.namedWidth();
-        this.options = options;
-        spellings = spellingsWith(options);
-        var fewer = options.withFewerSpellings();
-        unaided = fewer.isEmpty()
-                ? List.of(spellings)
-                : fewer.stream().map(this::spellingsWith).toList();
-        quotes = options.quotes().isPresent() && hasStrayQuotes() ? options.quotes() : Optional.empty();
-    }
-
-    private Spellings spellingsWith(ReadOptions given) {
-        return new Spellings(given, header.separator() == ',', this::passOver);
-    }
-
-    /** The option is meant for such files alone, and must not make a new file of the data set's others. */
-    private boolean hasStrayQuotes() throws IOException {
-        try (var records = new Records(file, layout, Optional.empty())) {
-            var line = records.next();
-            while (line != null && !records.hasStrayQuotes()) {
-                line = records.next();
-            }
-            return records.hasStrayQuotes();
-        } catch (BadInput _) {
-            return false; // The reading that counts stops at the same place, and says why.
-        }
+        this.dialect = dialect;
+        this.parser = parser;
+        layout = new Layout(file, kind, dialect.stated(), dialect);
+        qualifierColumns =
+                new QualifierColumns(layout.header(), dialect.stated().meanings());
+        amounts = new AmountCells(dialect);
+        times = new TimeCells(dialect);
     }
 
     /** A mapping with a slip of the pen would otherwise drop an optional column without a word. */
@@ -75,68 +49,108 @@ final class Table {
             }
         });
         options.columns().forEach((column, name) -> {
-            if (tables.stream().noneMatch(table -> table.kind.columns().contains(column) && table.header.has(name))) {
+            if (tables.stream()
+                    .noneMatch(table -> table.kind.columns().contains(column)
+                            && table.header().has(name))) {
                 throw new BadInput("--column " + column + "=" + name + ": no file that takes a column " + column
                         + " has a header " + name);
             }
         });
     }
 
-    DataFile file() {
+    /** The same file, with a dialect that is settled from other options. */
+    public Table readWith(ReadOptions options) throws IOException {
+        return new Table(file.copy(), kind, options, parser);
+    }
+
+    Table readWith(Dialect other) throws IOException {
+        return new Table(file.copy(), kind, other, parser);
+    }
+
+    public DataFile file() {
         return file;
     }
 
-    FileKind kind() {
+    public FileKind kind() {
         return kind;
+    }
+
+    public Dialect dialect() {
+        return dialect;
+    }
+
+    public Header header() {
+        return layout.header();
+    }
+
+    /** Whether a line of the title has all required columns too. */
+    public boolean isHeaderMoved() {
+        return layout.isHeaderMoved();
+    }
+
+    QualifierColumns qualifierColumns() {
+        return qualifierColumns;
+    }
+
+    TimeCells times() {
+        return times;
+    }
+
+    /** How it is read, in one line. */
+    String description() {
+        var traits = new ArrayList<>(dialect.traits());
+        for (var column : qualifierColumns.qualifiers().all()) {
+            var meaning = column.kind().isState() ? "state" : column.kind().isZone() ? "zone" : "currency";
+            traits.add(meaning + " from " + BadInput.shown(column.name()));
+        }
+        return String.join(", ", traits);
     }
 
     /** What is not read. An optional column under another name, such as {@code timestamp}, would be dropped without a word. */
     List<String> notes() {
         var notes = new ArrayList<String>();
         layout.titleNote().ifPresent(notes::add);
-        var ignored = header.ignored();
+        var ignored = qualifierColumns.ignored();
         if (!ignored.isEmpty()) {
             notes.add(file.path().getFileName() + ": ignoring the columns " + String.join(", ", ignored));
         }
         return notes;
     }
 
-    Layout layout() {
-        return layout;
+    String skipNote(long rows) {
+        return file.path().getFileName() + ": rows left out by --skip-state: " + rows;
     }
 
-    Header header() {
-        return header;
+    /** An amount as a plain decimal, a time as RFC 3339, and any other cell as it is. */
+    public String plain(String column, String cell) {
+        return switch (column) {
+            case "amount" -> amounts.plain(cell);
+            case "time" -> times.plain(cell);
+            default -> cell;
+        };
     }
 
-    ReadOptions options() {
-        return options;
-    }
-
-    /** Whether it has amounts and times. */
-    boolean hasValues() {
-        return kind.columns().contains("amount");
-    }
-
-    Spellings spellings() {
-        return spellings;
-    }
-
-    /** Empty if the user has not said, or the file does not need it. */
-    Optional<Quotes> quotes() {
-        return quotes;
+    public Event event(Fields row) {
+        return switch (kind) {
+            case ACCOUNTS -> parser.account(row);
+            case IDENTIFIERS -> parser.identifier(row);
+            case HISTORY -> parser.history(row);
+            case HIGH_RISK -> parser.highRisk(row);
+            case FLAGS -> parser.flag(row);
+            case LIVE -> new Event.Live(parser.transfer(row));
+        };
     }
 
     Rows rows() throws IOException {
         return new Rows(file);
     }
 
-    private void passOver(Predicate<Row> goesOn) throws IOException {
+    void passOverFitting(Predicate<TableRow> goesOn) throws IOException {
         passOverAll(row -> !row.fits() || goesOn.test(row));
     }
 
     /** Also over the rows that do not fit the header. */
-    void passOverAll(Predicate<Row> goesOn) throws IOException {
+    public void passOverAll(Predicate<TableRow> goesOn) throws IOException {
         try (var rows = new Rows(file.copy())) {
             var row = rows.next();
             while (row != null && goesOn.test(row)) {
@@ -147,15 +161,16 @@ final class Table {
         }
     }
 
-    /** As earlier releases read: every quote counts, and a repeated header is a row, as is all of another table. */
-    void passOverPlainly(Predicate<Row> goesOn) throws IOException {
+    /** Over the records as plain CSV has them: every quote counts, and a repeated header is a row, as is all of another table. */
+    public void passOverPlainly(Predicate<TableRow> goesOn) throws IOException {
+        var header = header();
         try (var lines = new CsvLines(file.copy(), header.separator(), header.padded(), Quotes.CSV)) {
             var line = lines.next();
-            while (line != null && (line.number() <= header.line() || goesOn.test(new Row(line, false)))) {
+            while (line != null && (line.number() <= header.line() || goesOn.test(new TableRow(this, line, false)))) {
                 line = lines.next();
             }
         } catch (BadInput _) {
-            // They too went by the rows before it.
+            // The records before it count.
         }
     }
 
@@ -165,17 +180,18 @@ final class Table {
         private boolean isCutEarly;
 
         private Rows(DataFile file) throws IOException {
-            records = new Records(file, layout, quotes);
+            records = new Records(
+                    file, header(), dialect.stated(), dialect.stated().quotes());
         }
 
         /** Null at the end. */
         @Nullable
-        Row next() throws IOException {
+        TableRow next() throws IOException {
             var line = records.next();
-            return line == null ? null : new Row(line, isCutEarly || records.isRecounted());
+            return line == null ? null : new TableRow(Table.this, line, isCutEarly || records.isRecounted());
         }
 
-        /** A chunk ends here that earlier releases made longer. */
+        /** A chunk ends here that the first two releases made longer. */
         void cutEarly() {
             isCutEarly = true;
         }
@@ -183,153 +199,6 @@ final class Table {
         @Override
         public void close() throws IOException {
             records.close();
-        }
-    }
-
-    /** Reading a field throws {@link BadInput} if the row, or that cell, cannot be read for certain. */
-    final class Row implements Fields {
-        private final long line;
-        private final String[] cells = new String[header.sources().size()];
-        private final @Nullable String problem;
-        private final boolean isRecounted;
-
-        /** The cells of each column that is joined from several pieces. */
-        private Map<String, List<String>> joined = Map.of();
-
-        private int chars;
-
-        private Row(CsvLines.Line record, boolean isRecounted) {
-            this.isRecounted = isRecounted;
-            line = record.number();
-            problem = record.problem() != null ? record.problem() : misfit(record.cells());
-            for (int i = 0; i < cells.length; i++) {
-                cells[i] = header.sources()
-                        .get(i)
-                        .read(record, kind.columns().get(i).equals("time") ? " " : ":");
-                chars += cells[i].length();
-                var source = header.sources().get(i);
-                if (source.pieces().size() > 1) {
-                    joined = joined.isEmpty() ? new HashMap<>() : joined;
-                    joined.put(
-                            kind.columns().get(i),
-                            source.cells().stream().map(cell -> cell.in(record)).toList());
-                }
-            }
-        }
-
-        long line() {
-            return line;
-        }
-
-        int chars() {
-            return chars;
-        }
-
-        /** A few letters become two or three characters in the form in which names are saved. */
-        int composedChars() {
-            int composed = 0;
-            for (var cell : cells) {
-                composed += Names.composed(cell).length();
-            }
-            return composed;
-        }
-
-        boolean fits() {
-            return problem == null;
-        }
-
-        /** Whether earlier releases counted the rows up to this one in another way. */
-        boolean isRecounted() {
-            return isRecounted;
-        }
-
-        /** Whether every release that read the file took this row, given that this one does, and that they {@linkplain EarlierSpellings settle it alike}. */
-        boolean wasAlwaysTaken() {
-            if (joined.values().stream().flatMap(List::stream).anyMatch(NonValues::isNone)) {
-                return false;
-            }
-            for (int i = 0; i < cells.length; i++) {
-                var cell = cells[i];
-                boolean taken = switch (kind.columns().get(i)) {
-                    case "amount" ->
-                        unaided.stream().allMatch(it -> it.amounts().wasAlwaysTaken(cell));
-                    case "time" -> unaided.stream().allMatch(it -> it.times().wasAlwaysTaken(cell));
-                    case "country", "payee_country", "currency", "remove" ->
-                        cell.isBlank() || isCode(kind.columns().get(i), cell.strip());
-                    case "bank", "value" -> true;
-                    default -> cell.replace(" ", "").length() <= Names.MAX_ID_CHARS;
-                };
-                if (!taken) {
-                    return false;
-                }
-            }
-            return true;
-        }
-
-        /** As against a mark for none, which is absent today. */
-        private static boolean isCode(String column, String text) {
-            return column.equals("remove") ? text.matches("(?i)true|false") : !NonValues.isNone(text);
-        }
-
-        /** As it is written; empty if there is none. */
-        String cell(String name) {
-            int column = kind.columns().indexOf(name);
-            return column < 0 ? "" : cells[column];
-        }
-
-        /** Whether a transfer's row is valid if it is read so. */
-        boolean isValid(Spellings reading) {
-            try {
-                return !parser.transfer(name -> get(name, reading)).stamped() || kind == FileKind.LIVE;
-            } catch (BadInput _) {
-                return false;
-            }
-        }
-
-        @Override
-        public String get(String name) {
-            return get(name, spellings);
-        }
-
-        private String get(String name, Spellings reading) {
-            if (problem != null) {
-                throw new BadInput(problem);
-            }
-            var text = cell(name);
-            // Two ids that differ only in such bytes would be taken for one.
-            if (text.indexOf(UNDECODABLE) >= 0) {
-                throw new BadInput(name, text, "UTF-8 text. Save the file as UTF-8");
-            }
-            var parts = joined.get(name);
-            if (parts != null && !NameCells.isPresent(name, parts)) {
-                return "";
-            } else if (NameCells.isName(name) && !cell("remove").strip().equalsIgnoreCase("true")) {
-                for (var cell : parts == null ? List.of(text) : parts) {
-                    NameCells.requireUnchanged(name, parts == null ? cell : cell.strip());
-                }
-                if (text.startsWith("\"") && quotes.equals(Optional.of(Quotes.NONE))) {
-                    throw new BadInput(name, text, "no quote before it, since quotes are read as text");
-                }
-            }
-            return switch (name) {
-                case "amount" -> reading.amounts().plain(text);
-                case "time" -> reading.times().plain(text);
-                default -> text;
-            };
-        }
-
-        /** A row with a cell too many or too few has its values under the wrong names. */
-        private @Nullable String misfit(String[] found) {
-            boolean fits =
-                    found.length >= namedWidth && found.length <= header.names().size();
-            for (int i = namedWidth; fits && i < found.length; i++) {
-                fits = found[i].isBlank();
-            }
-            if (fits) {
-                return null;
-            }
-            return "the row has " + found.length + " cells, but the header names " + namedWidth
-                    + (found.length > namedWidth ? ". Put quotes around a value that holds the separator" : "");
         }
     }
 }

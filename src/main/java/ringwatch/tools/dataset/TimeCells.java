@@ -3,6 +3,8 @@ package ringwatch.tools.dataset;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDateTime;
 import java.time.Month;
 import java.util.Arrays;
 import java.util.Locale;
@@ -10,90 +12,51 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.Fields;
+import ringwatch.base.input.NonValues;
+import ringwatch.base.input.Qualifiers;
 import ringwatch.base.input.Times;
+import ringwatch.base.input.Zones;
 import ringwatch.base.model.Transfer;
 import ringwatch.tools.dataset.ReadOptions.DateOrder;
-import ringwatch.tools.dataset.ReadOptions.EpochUnit;
 
-/** Rewrites other spellings of a date and time of day as RFC 3339. Other text is left for the parser. */
-final class TimeCells {
+/** Rewrites other spellings of a date and time of day as RFC 3339. */
+public final class TimeCells {
     private static final String CLOCK = "(?:T|,? +)(?<h>\\d\\d?):(?<min>\\d\\d)(?::(?<s>\\d\\d)(?:[.,](?<f>\\d+))?)?"
             + "\\h*(?<half>[AP]M)?\\h*(?<zone>Z|UTC|GMT|(?<sign>[+-])(?<zh>\\d\\d)(?::?(?<zm>\\d\\d))?)?";
     private static final Pattern YEAR_FIRST = spelled("(?<y>\\d{4})[-/.](?<m>\\d\\d?)[-/.](?<d>\\d\\d?)");
-    private static final Pattern DOTTED = spelled("(?<a>\\d\\d?)\\.(?<b>\\d\\d?)\\.(?<y>\\d{4})");
     private static final Pattern DAY_THEN_NAME = spelled("(?<d>\\d\\d?)[ -](?<m>[A-Z]{3,9})[ -](?<y>\\d{4})");
     private static final Pattern NAME_THEN_DAY = spelled("(?<m>[A-Z]{3,9}) (?<d>\\d\\d?),? (?<y>\\d{4})");
-    private static final Pattern EITHER_FIRST = spelled("(?<a>\\d\\d?)[-/](?<b>\\d\\d?)[-/](?<y>\\d{4})");
+    private static final Pattern WITH_ZONE_NAME = Pattern.compile(
+            "(?i)(?<time>[^:]++:\\d\\d[\\d:.,]*+(?:\\h*[AP]M\\b)?+)\\h*+(?!(?:Z|UTC|GMT|[+-]\\d\\d(?::?\\d\\d)?)$)(?<zone>.+)");
+    private static final Pattern LOCAL =
+            Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)[Tt ](\\d\\d:\\d\\d):\\d\\d(?:\\.\\d+)?");
     private static final Pattern COMPACT = Pattern.compile("^(\\d{4})(\\d\\d)(\\d\\d)T(\\d\\d)(\\d\\d)(\\d\\d)");
     private static final Pattern NUMBER = Pattern.compile("\\d{1,19}(?:\\.\\d{1,9})?");
     private static final Pattern CLOCK_ALONE = Pattern.compile("\\d\\d?:\\d\\d[^/-]*");
     private static final BigDecimal END_OF_1970 = BigDecimal.valueOf(365L * 24 * 3600 * 1_000_000);
     private static final long SECONDS_TO_2001 = 1_000_000_000;
-    private static final int MONTHS = 12;
+    private static final int MAX_CHARS = 128;
     private static final int HALF_DAY_HOURS = 12;
     private static final int TO_SECONDS_CHARS = "2027-01-05T10:00:00".length();
 
-    private final Spelling<DateOrder> order;
+    private final Dialect.Conventions conventions;
+    private final ReadOptions options;
 
-    /** Dates with dots have the day first, unless they themselves cast doubt on it or the user says otherwise. */
-    private final Spelling<DateOrder> dottedOrder;
-
-    private final Optional<EpochUnit> unit;
-
-    TimeCells(ReadOptions options, Runnable learnAll) {
-        order = new Spelling<>(options.dateOrder(), learnAll);
-        dottedOrder = new Spelling<>(options.dateOrder(), learnAll);
-        unit = options.timeUnit();
+    TimeCells(Dialect dialect) {
+        conventions = dialect.conventions();
+        options = dialect.stated();
     }
 
-    /** Gives the spelling for which the cell shows a convention, if any. */
-    Optional<Spelling<?>> learn(String cell) {
-        return shownBy(cell)
-                .<Spelling<?>>map(order::shows)
-                .or(() -> shownBy(DOTTED, cell).map(dottedOrder::shows));
+    /** Leaves a plain offset, {@code Z}, {@code UTC} and {@code GMT}. */
+    public static String withoutZoneName(String cell) {
+        return zoned(cell).map(parts -> parts.group("time")).orElse(cell);
     }
 
-    /** Empty unless the date has slashes or dashes, and only one of its first two numbers can be a month. */
-    static Optional<DateOrder> shownBy(String cell) {
-        return shownBy(EITHER_FIRST, cell);
-    }
-
-    private static Optional<DateOrder> shownBy(Pattern spelling, String cell) {
-        var parts = spelling.matcher(cell.strip());
-        if (!parts.matches() || number(parts, "a") > MONTHS == number(parts, "b") > MONTHS) {
-            return Optional.empty();
-        }
-        return Optional.of(number(parts, "a") > MONTHS ? DateOrder.DMY : DateOrder.MDY);
-    }
-
-    /** Whether it is a date with slashes or dashes, and the year last. */
-    static boolean hasEitherFirst(String cell) {
-        return EITHER_FIRST.matcher(cell.strip()).matches();
-    }
-
-    /** For such a date that reads both ways. */
-    Optional<DateOrder> eitherFirstOrder() {
-        return order.convention(Optional.empty());
-    }
-
-    /** Of a date with slashes or dashes. */
-    static boolean readsBothWays(String cell) {
-        var parts = EITHER_FIRST.matcher(cell.strip());
-        return parts.matches() && readsBothWays(number(parts, "a"), number(parts, "b"));
-    }
-
-    private static boolean readsBothWays(int first, int second) {
-        return first != second && first <= MONTHS && second <= MONTHS;
-    }
-
-    /** Whether every release takes the cell, with and without the option that only says what the file's first rows show. */
-    boolean wasAlwaysTaken(String cell) {
-        if (isPlain(cell)) {
-            return true;
-        }
-        return DOTTED.matcher(cell.strip()).matches()
-                ? !dottedOrder.hints().contains(DateOrder.MDY)
-                : !(hasEitherFirst(cell) && order.isDisputed());
+    private static Optional<Matcher> zoned(String cell) {
+        return isPlain(cell) || cell.length() > MAX_CHARS
+                ? Optional.empty()
+                : Optional.of(WITH_ZONE_NAME.matcher(cell.strip())).filter(Matcher::matches);
     }
 
     /** Safe on any thread. */
@@ -101,6 +64,42 @@ final class TimeCells {
         if (isPlain(cell)) {
             return cell;
         }
+        return zoned(cell)
+                .map(parts -> inZone(
+                        rewrite(parts.group("time")),
+                        "time",
+                        options.meanings().zoneOf(parts.group("zone").replaceAll("^[(\\[](.*)[)\\]]$", "$1"))))
+                .orElseGet(() -> rewrite(cell));
+    }
+
+    /**
+     * Gives a plain time the offset of the file's zone, unless it or its row has one. A row's zone is left to the parser, so that
+     * a node can still tell the resend of a transfer whose zone an earlier release ignored.
+     */
+    String inItsZone(String time, Fields row) {
+        var columns = row.qualifiers().zones(row);
+        for (var column : columns) {
+            var _ = inZone(time, BadInput.shown(column.name()), Qualifiers.valueOf(row, column));
+        }
+        var zone = options.meanings().zones().get("");
+        return zone == null || !columns.isEmpty() ? time : inZone(time, "--zone", zone);
+    }
+
+    private static String inZone(String time, String field, String zone) {
+        var parts = LOCAL.matcher(time);
+        try {
+            return parts.matches()
+                    ? time + Zones.offsetAt(LocalDateTime.parse(parts.group(1) + "T" + parts.group(2)), field, zone)
+                    : time;
+        } catch (DateTimeException _) {
+            return time;
+        } catch (BadInput e) {
+            throw new BadInput(
+                    e.getMessage() + ". Say which it is, as in --zone " + BadInput.shown(zone) + "=Europe/London");
+        }
+    }
+
+    private String rewrite(String cell) {
         var text = COMPACT.matcher(cell.strip()).replaceFirst("$1-$2-$3T$4:$5:$6");
         for (var spelling : new Pattern[] {YEAR_FIRST, DAY_THEN_NAME, NAME_THEN_DAY}) {
             var parts = spelling.matcher(text);
@@ -108,24 +107,30 @@ final class TimeCells {
                 return write(parts, month(parts.group("m")), number(parts, "d")).orElse(cell);
             }
         }
-        boolean isDotted = DOTTED.matcher(text).matches();
-        var parts = (isDotted ? DOTTED : EITHER_FIRST).matcher(text);
-        if (!parts.matches()) {
+        var form = YearLast.DOTTED.fits(text) ? YearLast.DOTTED : YearLast.SLASHED;
+        var parts = form.parts(text).orElse(null);
+        if (parts == null) {
             return withoutDate(text).orElse(cell);
         }
-        int first = number(parts, "a");
-        int second = number(parts, "b");
-        return (dayFirst(text, isDotted, first, second) ? write(parts, second, first) : write(parts, first, second))
+        int first = YearLast.first(parts);
+        int second = YearLast.second(parts);
+        return (orderOf(text, form) == DateOrder.DMY ? write(parts, second, first) : write(parts, first, second))
                 .orElse(cell);
     }
 
     private Optional<String> withoutDate(String text) {
         if (CLOCK_ALONE.matcher(text).matches()) {
             throw new BadInput("time", text, "a date too. If another column has it, give --column time=DATE+TIME");
-        } else if (!NUMBER.matcher(text).matches()) {
+        } else if (text.isEmpty() || NonValues.isNone(text) || isPlain(text)) {
             return Optional.empty();
+        } else if (!NUMBER.matcher(text).matches()) {
+            throw new BadInput(
+                    "time",
+                    text,
+                    "a date with its whole year and a time of day, such as 2026-06-13 21:05 or 13 Jun 2026 9:05 PM CEST");
         }
-        int power = unit.orElseThrow(() -> new BadInput(
+        int power = options.timeUnit()
+                .orElseThrow(() -> new BadInput(
                         "time",
                         text,
                         "a date and a time of day. If it counts from 1970, give --time-unit s, ms, us or ns"))
@@ -139,27 +144,19 @@ final class TimeCells {
         return Optional.of(Times.format(micros.longValue()));
     }
 
-    private boolean dayFirst(String text, boolean isDotted, int first, int second) {
-        boolean bothWays = readsBothWays(first, second);
-        var known = !bothWays ? order.stated() : isDotted ? dottedConvention() : eitherFirstOrder();
-        if (known.isEmpty() && bothWays) {
-            throw new BadInput("time: in \"" + BadInput.shown(text)
-                    + "\" the day or the month may come first. Give --date-order dmy or --date-order mdy");
+    private DateOrder orderOf(String text, YearLast form) {
+        if (!form.readsBothWays(text)) {
+            return options.dateOrder().or(() -> form.shownBy(text)).orElse(DateOrder.DMY);
         }
-        return known.map(DateOrder.DMY::equals).orElse(first > MONTHS);
-    }
-
-    /** A date with dots and the month first is as likely a slip as the file's way, so it settles nothing. */
-    private Optional<DateOrder> dottedConvention() {
-        return dottedOrder
-                .stated()
-                .or(() -> dottedOrder.convention(Optional.of(DateOrder.DMY)).filter(DateOrder.DMY::equals));
+        return (form == YearLast.DOTTED ? conventions.dottedOrder() : conventions.order())
+                .orElseThrow(() -> new BadInput("time: in \"" + BadInput.shown(text)
+                        + "\" the day or the month may come first. Give --date-order dmy or --date-order mdy"));
     }
 
     private static Optional<String> write(Matcher parts, int month, int day) {
         int hour = number(parts, "h");
         var half = parts.group("half");
-        if (month < 1 || month > MONTHS || (half != null && (hour < 1 || hour > HALF_DAY_HOURS))) {
+        if (month < 1 || month > YearLast.MONTHS || (half != null && (hour < 1 || hour > HALF_DAY_HOURS))) {
             return Optional.empty();
         }
         if (half != null) {
@@ -190,7 +187,7 @@ final class TimeCells {
     }
 
     /** Spares nearly every row of a large file the patterns. */
-    private static boolean isPlain(String cell) {
+    static boolean isPlain(String cell) {
         int length = cell.length();
         return length >= TO_SECONDS_CHARS
                 && cell.charAt(4) == '-'
@@ -199,7 +196,10 @@ final class TimeCells {
                 && (length == TO_SECONDS_CHARS
                         || (cell.charAt(10) == 'T'
                                 && cell.charAt(TO_SECONDS_CHARS) != ','
-                                && (cell.endsWith("Z") || cell.charAt(length - 3) == ':')));
+                                && (cell.endsWith("Z")
+                                        ? Character.isDigit(cell.charAt(length - 2))
+                                        : cell.charAt(length - 3) == ':'
+                                                && Character.isDigit(cell.charAt(length - 7)))));
     }
 
     private static String twoDigits(int number) {
@@ -210,7 +210,7 @@ final class TimeCells {
         return Integer.parseInt(parts.group(group));
     }
 
-    private static Pattern spelled(String date) {
+    static Pattern spelled(String date) {
         return Pattern.compile(date + CLOCK, Pattern.CASE_INSENSITIVE);
     }
 }

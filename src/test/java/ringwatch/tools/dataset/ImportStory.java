@@ -27,6 +27,9 @@ import ringwatch.base.model.Name;
 import ringwatch.client.FakeNode;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.dataset.Importer.Tally;
+import ringwatch.tools.legacy.EarlierImports;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A fake node that keeps what an import saves, and the words in which its stories are told. */
 abstract class ImportStory {
@@ -41,6 +44,8 @@ abstract class ImportStory {
     final Map<String, String> readable = new ConcurrentHashMap<>();
     final List<Event> saved = new CopyOnWriteArrayList<>();
     final Map<String, Integer> began = new ConcurrentHashMap<>();
+    final Map<String, JsonNode> dialects = new ConcurrentHashMap<>();
+    final List<String> printedDialects = new ArrayList<>();
     final Map<Integer, String> savedBy = new ConcurrentHashMap<>();
     final List<Event> replaced = new CopyOnWriteArrayList<>();
     final FakeNode node = new FakeNode(this::serve);
@@ -135,9 +140,14 @@ abstract class ImportStory {
     }
 
     boolean load(ReadOptions options, boolean overwrites) throws IOException {
+        return load(new Importer.Request(dir, options, overwrites, false));
+    }
+
+    boolean load(Importer.Request request) throws IOException {
         var listener = new Importer.Listener() {
             @Override
-            public void started(Path file, long bytes) {
+            public void started(Path file, long bytes, String dialect) {
+                printedDialects.add(dialect);
                 onStarted.run();
             }
 
@@ -155,8 +165,12 @@ abstract class ImportStory {
             }
         };
         try (var client = new RingwatchClient(FakeNode.settings(node))) {
-            return new Importer(client, new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC), listener)
-                    .load(dir, options, overwrites);
+            return new Importer(
+                            client,
+                            new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC),
+                            new EarlierImports(client),
+                            listener)
+                    .load(request);
         }
     }
 
@@ -181,7 +195,7 @@ abstract class ImportStory {
             call.answer(
                     200,
                     "{\"chunks\":" + chunksOf(steps[3])
-                            + (began.containsKey(steps[3]) ? ",\"began\":" + began.get(steps[3]) : "") + "}");
+                            + (began.containsKey(steps[3]) ? "," + beginningOf(steps[3]) : "") + "}");
         } else {
             call.answer(200, serveFile(call, steps[3], steps[4]));
         }
@@ -194,12 +208,20 @@ abstract class ImportStory {
                 int position = chunksOf(digest).isEmpty()
                         ? Integer.parseInt(call.request().getParam("position"))
                         : 0;
-                yield "{\"began\":" + began.computeIfAbsent(digest, _ -> position) + "}";
+                began.putIfAbsent(digest, position);
+                dialects.putIfAbsent(
+                        digest,
+                        JsonMapper.shared().readTree(call.body().getBytes()).required("dialect"));
+                yield "{" + beginningOf(digest) + "}";
             }
             case "compare" -> "{\"rows\":" + among(call, row -> isStale(digest, row)) + "}";
             case "end" -> "{}";
             default -> saveChunk(call, digest, Integer.parseInt(step));
         };
+    }
+
+    private String beginningOf(String digest) {
+        return "\"began\":" + began.get(digest) + ",\"dialect\":" + dialects.get(digest);
     }
 
     String saveChunk(FakeNode.Seen call, String digest, int number) {

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
@@ -362,7 +361,6 @@ class ImporterTest extends ImportStory {
     }
 
     @Test
-    @KnownBug("a second header in words of its own, with no blank line above it, is read as an account")
     void savesNoAccountsOfSuchATableThatFollowsAtOnce() throws IOException {
         Files.writeString(dir.resolve("accounts.csv"), "account,customer\nA1,C1\nKunde,Konto\nC2,A2\n");
 

@@ -126,7 +126,7 @@ class NameCellsTest {
         assertThat(read).containsExactly("C7", "null", "null");
     }
 
-    private Table.Row row(FileKind kind, String text, Map<String, String> mapping) throws IOException {
+    private TableRow row(FileKind kind, String text, Map<String, String> mapping) throws IOException {
         var file = new DataFile(Files.writeString(dir.resolve("file.csv"), text));
         try (var rows = new Table(
                         file,

@@ -37,7 +37,7 @@ class OtherReadingTest extends ImportStory {
                 .mapToObj(i -> (i % (rows - 500) == 0 ? HEADER : "") + dated("H" + i, "13/06/2026"))
                 .collect(Collectors.joining()));
         loadFirstChunkOnly();
-        isLost = digest -> digest.endsWith("-rest");
+        isLost = digest -> digest.endsWith("-1");
         load(DAY_FIRST);
         isLost = _ -> false;
 

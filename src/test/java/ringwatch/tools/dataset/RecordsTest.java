@@ -227,6 +227,38 @@ class RecordsTest {
                 .noneMatch(row -> row.contains(":"));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "A1,C1/Kunde,Konto/C2,A2",
+                "ANN,ann/Titulaire,N° de compte/bob,BOB",
+                "A1,C1/Kundennummer;IBAN/C2;A2",
+                "1001,7/Asiakas,Tili/8,1002",
+                "A1,C1/Party,Ledger/shop,SHOP/C2,A2"
+            })
+    void stopsAtAHeaderInWordsOfItsOwnThatFollowsAtOnce(String lines) throws IOException {
+        var text = "account,customer\n" + lines.replace('/', '\n');
+
+        assertThatThrownBy(() -> readUnchecked(FileKind.ACCOUNTS, text))
+                .hasMessageContainingAll(":3: reading stops here", "--header-line file.csv=1");
+        assertThat(read(FileKind.ACCOUNTS, text, Optional.empty(), Map.of("file.csv", 1L)))
+                .hasSameSizeAs(lines.split("/", -1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "A1,c1/M,cm/A2,c2",
+                "A1,c1/SHOP,c-shop/A2,c2",
+                "A1,c1/MULE,c9/A2,c2",
+                "A1,c1/A2,c2/CASH,house",
+                "ANN,c1/CASH,house/A2,c2"
+            })
+    void aNamedAccountAmongNumberedOnesIsARow(String lines) {
+        assertThat(readUnchecked(FileKind.ACCOUNTS, "account,customer\n" + lines.replace('/', '\n')))
+                .hasSize(3);
+    }
+
     @Test
     void loneQuotesSwallowNoAccountThatReadsAsWords() {
         var text = "account,customer,note\nA,c,\"new\nAcme Ltd,d,old\nBolt Ltd,e,TV 55\"\n";
@@ -273,7 +305,8 @@ class RecordsTest {
                 false,
                 quotes,
                 false,
-                headerLines);
+                headerLines,
+                Meanings.NONE);
         var table = new Table(new DataFile(Files.writeString(dir.resolve("file.csv"), text)), kind, options, PARSER);
         var read = new ArrayList<String>();
         try (var rows = table.rows()) {

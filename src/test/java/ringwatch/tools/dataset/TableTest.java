@@ -52,6 +52,17 @@ class TableTest {
                 HEADER + "T1,A,B,1'234.50,20260613T210500Z",
                 HEADER + "T1,A,B,1234.5,\"June 13, 2026 21:05:00\"",
                 HEADER + "T1,A,B,1234.5,2026/6/13 21:05:00.000",
+                HEADER + "T1,A,B,1234.5,2026-06-13 23:05 CEST",
+                HEADER + "T1,A,B,1234.5,6/13/2026 2:05 PM (PDT)",
+                HEADER + "T1,A,B,1234.5,2026-06-13T23:05:00 GMT+02:00",
+                HEADER + "T1,A,B,1234.5,2026-06-13T23:05+02:00[Europe/Berlin]",
+                HEADER + "T1,A,B,1234.5,2026-06-13T21:05:00Z[UTC]",
+                HEADER + "T1,A,B,1234.5,2026-06-13T23:05:00 MESZ",
+                HEADER + "T1,A,B,1234.5,2026-06-14 02:35:00 +0530 IST",
+                HEADER + "T1,A,B,1234.5,13.06.2026 22:05 Europe/London",
+                "id;payer;payee;amount;time\nT1;A;B;1234.50;2026-06-13 21:05;\n",
+                "id,payer,payee,amount,time,currency\n" + ROW + ",Euro,\n",
+                "id,payer,payee,amount,time,Ccy,State,TimeZone\nT1,A,B,1234.5,2026-06-13 14:05,978,COMPLETED,PDT",
             })
     void readsTheSameTransferHoweverItWasSaved(String text) throws IOException {
         assertThat(read(text)).containsExactly(MEANING);
@@ -82,6 +93,9 @@ class TableTest {
                 "T0,A,B,12,31.02.2026 10:00 | time",
                 "T0,A,B,12,2026-06-13 13:00 PM | time",
                 "T0,A,B,12,01/02/2026 10:00 | --date-order",
+                "T0,A,B,12,2026-06-13 13:00 IST | --zone IST=",
+                "T0,A,B,12,2026-06-13 13:00 CET | --zone CET=",
+                "T0,A,B,12,2026-06-13 13:00, | 6 cells",
             })
     void namesTheLineAndCauseOfABadRowAndReadsOn(String row, String cause) throws IOException {
         var read = read(HEADER + ROW + "\n\n" + row + "\n" + ROW + "\nT2,A,B,x,\n");
@@ -117,7 +131,8 @@ class TableTest {
                 false,
                 Optional.empty(),
                 true,
-                Map.of());
+                Map.of(),
+                Meanings.NONE);
 
         assertThat(read(text).getFirst()).contains("--decimal-mark");
         assertThat(read(text.getBytes(UTF_8), dinars).getFirst()).startsWith("T1 A>B 120 ");
@@ -257,7 +272,8 @@ class TableTest {
                 true,
                 Optional.empty(),
                 false,
-                Map.of());
+                Map.of(),
+                Meanings.NONE);
 
         assertThat(read(text.getBytes(UTF_8), told))
                 .satisfiesExactly(

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 
 /** An earlier release saved the first chunk of {@code high_risk.csv}, and none of {@code flags.csv}. Then M was flagged. */
 class UnreachedFilesTest extends ImportStory {
@@ -55,22 +54,25 @@ class UnreachedFilesTest extends ImportStory {
     }
 
     @Test
-    void soIsOneBehindAFileOfWhichOnlyInvalidRowsAreMissing() throws IOException {
+    void aFileBehindOneThatLooksFinishedReplacesSomethingOnlyIfAsked() throws IOException {
         importedWith("no country,\n");
 
         load(ReadOptions.NONE);
+        assertThat(inForce(mule("M", true))).isEqualTo(mule("M", false));
+        load(ReadOptions.NONE, true);
 
         assertThat(inForce(mule("M", true))).isEqualTo(mule("M", true));
     }
 
     @Test
-    @KnownBug("an earlier release's import that stopped exactly between two files passes for finished")
     void aStopBetweenTwoFilesUndoesNoChange() throws IOException {
         importedWith("");
 
-        load(ReadOptions.NONE);
+        assertThat(load(ReadOptions.NONE)).isFalse();
+        assertThat(load(ReadOptions.NONE)).isFalse();
 
-        assertThat(saved).doesNotContain(mule("M", true));
+        assertThat(saved).contains(mule("N", false)).doesNotContain(mule("M", true));
+        assertThat(problems).hasSize(2).allMatch(it -> it.contains("flags.csv:2: ") && it.contains("--overwrite"));
     }
 
     private void importedWith(String unsavedRows) throws IOException {

@@ -1,28 +1,45 @@
-package ringwatch.tools.dataset;
+package ringwatch.tools.legacy;
 
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import ringwatch.tools.dataset.AmountCells;
+import ringwatch.tools.dataset.ReadOptions;
 import ringwatch.tools.dataset.ReadOptions.DateOrder;
 import ringwatch.tools.dataset.ReadOptions.DecimalMark;
+import ringwatch.tools.dataset.Table;
+import ringwatch.tools.dataset.TableRow;
+import ringwatch.tools.dataset.YearLast;
 
 /** The spellings that a file's leading rows show, valid or not. Stored digests name them, so none of this may change. */
 final class Sample {
     private static final int FIRST_ROWS = 1000;
+    private static final Pattern OLDEST_FORM = Pattern.compile("\\d+(?:\\D\\d{3})*(?:[.,]\\d+)?");
 
     private final Column<DecimalMark> marks;
     private final Column<DateOrder> orders;
     private final boolean commaSeparated;
+
+    /** Then no row fitted. */
+    private final boolean hasSurplusCells;
+
     private long rows;
 
-    Sample(Table table) {
-        marks = new Column<>(table.options().decimalMark());
-        orders = new Column<>(table.options().dateOrder());
+    Sample(Table table, ReadOptions options) {
+        hasSurplusCells = table.dialect().surplusCells() > 0;
+        marks = new Column<>(options.decimalMark());
+        orders = new Column<>(options.dateOrder());
         commaSeparated = table.header().separator() == ',';
     }
 
+    /** As against an amount with a sign, an exponent, or groups of two digits. */
+    static boolean hasOldestForm(String amount) {
+        return OLDEST_FORM.matcher(amount).matches();
+    }
+
     /** Tells whether the next row is among the first ones too. */
-    boolean add(Table.Row row) {
+    boolean add(TableRow row) {
         return add(row, row.cell("amount").strip());
     }
 
@@ -30,18 +47,18 @@ final class Sample {
      * Tells whether release 0.1.0 read on, as it did while a cell waited for a spelling. Any date that shows no order did, also
      * 01/01. It knew no groups of two digits.
      */
-    boolean addAsFirstRelease(Table.Row row) {
+    boolean addAsFirstRelease(TableRow row) {
         var amount = row.cell("amount").strip();
-        return add(row, AmountCells.hasOldestForm(amount) ? amount : "") || marks.isOpen() || orders.isOpen();
+        return add(row, hasOldestForm(amount) ? amount : "") || marks.isOpen() || orders.isOpen();
     }
 
-    private boolean add(Table.Row row, String amount) {
-        if (row.fits()) {
+    private boolean add(TableRow row, String amount) {
+        if (row.fits() && !hasSurplusCells) {
             var time = row.cell("time");
             marks.add(
                     AmountCells.shownBy(amount),
                     AmountCells.readsBothWays(amount) && usualMark(amount).isEmpty());
-            orders.add(TimeCells.shownBy(time), TimeCells.hasEitherFirst(time));
+            orders.add(YearLast.SLASHED.shownBy(time), YearLast.SLASHED.fits(time));
         }
         return ++rows < FIRST_ROWS;
     }
@@ -60,6 +77,11 @@ final class Sample {
     /** Likewise for a date that reads both ways. */
     Optional<DateOrder> order() {
         return orders.undisputed();
+    }
+
+    /** Then an option, of which a digest may show nothing, refused the dates of the other order. */
+    boolean showsBothOrders() {
+        return orders.shown.size() > 1;
     }
 
     /** In any currency. */

@@ -1,0 +1,74 @@
+package ringwatch.tools.dataset;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import ringwatch.base.input.EventParser;
+import ringwatch.client.RingwatchClient;
+
+/**
+ * A file as a cluster knows it: by its kind and bytes, with one reading for each dialect in which an import of it was begun.
+ * Each reading has chunks of its own.
+ */
+final class ImportedFile {
+    /** A stored dialect must always give the same rows and chunks. Raise this with any change to that, and treat the last as legacy. */
+    private static final String READER = "3-";
+
+    /** How a run reads the file, and what the cluster has of that reading and of the others that matter. */
+    record Reading(Table table, SavedChunks saved, List<OtherReading> others) {}
+
+    private final RingwatchClient client;
+    private final DataFile file;
+    private final FileKind kind;
+    private final String name;
+    private final List<SavedChunks> begun;
+    private final List<Dialect> dialects;
+
+    ImportedFile(RingwatchClient client, DataFile file, FileKind kind) throws IOException {
+        this.client = client;
+        this.file = file;
+        this.kind = kind;
+        name = READER + file.sha256After(kind + "\n") + "-";
+        begun = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> SavedChunks.ask(client, name + index))
+                .takeWhile(SavedChunks::exists)
+                .toList();
+        dialects =
+                begun.stream().map(saved -> Dialect.fromJson(saved.dialect())).toList();
+    }
+
+    /** Takes the dialect that was stored for these options. Any others are added to those of the latest. */
+    Reading resume(ReadOptions given, EventParser parser) throws IOException {
+        var options = dialects.isEmpty() ? given : given.over(dialects.getLast().stated());
+        var stored = storedFor(given).or(() -> storedFor(options));
+        return stored.isPresent() ? readingOf(new Table(file, kind, stored.get(), parser)) : settle(options, parser);
+    }
+
+    /** Goes by these options alone. */
+    Reading settle(ReadOptions options, EventParser parser) throws IOException {
+        return readingOf(new Table(file, kind, options, parser));
+    }
+
+    private Optional<Dialect> storedFor(ReadOptions options) {
+        return dialects.stream()
+                .filter(dialect -> dialect.stated().equals(options))
+                .findFirst();
+    }
+
+    /**
+     * History that another reading has saved is not saved again, since a retention may have forgotten it. Reference data is,
+     * since a row that was refused before must not be saved after a later one for the same thing.
+     */
+    private Reading readingOf(Table table) throws IOException {
+        int own = dialects.indexOf(table.dialect());
+        var others = new ArrayList<OtherReading>();
+        for (int index = 0; index < begun.size() && kind == FileKind.HISTORY; index++) {
+            if (index != own && !begun.get(index).numbers().isEmpty()) {
+                others.add(new StoredReading(table.readWith(dialects.get(index)), begun.get(index)));
+            }
+        }
+        return new Reading(table, own >= 0 ? begun.get(own) : SavedChunks.ask(client, name + begun.size()), others);
+    }
+}

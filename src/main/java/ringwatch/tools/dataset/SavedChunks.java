@@ -1,0 +1,43 @@
+package ringwatch.tools.dataset;
+
+import java.util.NavigableSet;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import ringwatch.client.Call;
+import ringwatch.client.RingwatchClient;
+
+/**
+ * What a cluster had under one digest when it was asked.
+ *
+ * @param dialect empty unless the import was begun with one
+ */
+public record SavedChunks(String digest, NavigableSet<Integer> numbers, OptionalLong began, String dialect) {
+    public static SavedChunks ask(RingwatchClient client, String digest) {
+        var reply = client.get(pathOf(digest)).join();
+        var numbers = new TreeSet<>(ChunkLoader.numbers(reply, "chunks"));
+        var json = reply.json();
+        return new SavedChunks(
+                digest,
+                numbers,
+                json.has("began") ? OptionalLong.of(json.get("began").asLong()) : OptionalLong.empty(),
+                json.path("dialect").asString(""));
+    }
+
+    /** Whether the cluster has ever heard of it. */
+    public boolean exists() {
+        return began.isPresent() || !numbers.isEmpty();
+    }
+
+    /** A run that was cut short may not have heard the conflicts of its last chunks. Sending them again tells. */
+    boolean isAmongLast(int number) {
+        return !numbers.isEmpty() && number >= numbers.last() - ChunkLoader.MAX_AHEAD;
+    }
+
+    String path() {
+        return pathOf(digest);
+    }
+
+    private static String pathOf(String digest) {
+        return "/v1/imports/" + Call.encode(digest);
+    }
+}

@@ -1,0 +1,158 @@
+package ringwatch.tools.dataset;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.base.input.Times;
+import ringwatch.base.model.Event;
+
+/** Columns and values that change what a row means, and what a user can say about them. */
+class MeaningsTest extends ImportStory {
+    @ParameterizedTest
+    @CsvSource({
+        "Ccy, EUR, JPY",
+        "Payment Currency, Euro, Yen",
+        "State, COMPLETED, REVERTED",
+        "status, Booked, pending",
+        "is_reversed, 0, 1"
+    })
+    void aRowThatSuchAColumnRulesOutIsNamedUntilTheUserSaysThatItMeansSomethingElse(
+            String column, String good, String bad) throws IOException {
+        writeHistory(column, good, bad);
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(savedIds()).containsExactly("H0");
+        assertThat(problems).singleElement().asString().contains("history.csv:3: " + column + ": got \"" + bad);
+        assertThat(load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(column), Optional.empty()))))
+                .isTrue();
+        assertThat(savedIds()).containsExactly("H0", "H1");
+    }
+
+    @Test
+    void theUserSaysWhichStatesCount() throws IOException {
+        writeHistory("State", "COMPLETED", "REVERTED", "S7");
+
+        assertThat(load(with(new Meanings(Map.of(), Set.of("s7"), Set.of("Reverted"), Set.of(), Optional.empty()))))
+                .isTrue();
+
+        assertThat(savedIds()).containsExactly("H0", "H2");
+        assertThat(problems).containsExactly("history.csv: rows left out by --skip-state: 1");
+    }
+
+    @Test
+    void aTimeIsInItsRowsZoneOrElseInTheFiles() throws IOException {
+        writeHistory("TimeZone", "PDT", "IST", "");
+
+        load(with(new Meanings(
+                Map.of("", "Europe/Berlin", "IST", "Asia/Kolkata"), Set.of(), Set.of(), Set.of(), Optional.empty())));
+
+        assertThat(savedClockTimes()).containsExactly("17:00", "04:30", "08:00");
+    }
+
+    @Test
+    void aUnitInAHeaderCountsLikeAColumn() throws IOException {
+        Files.writeString(
+                dir.resolve("history.csv"),
+                "id,payer,payee,amount_usd,amountEur,Time (UTC+2)\nH,A,B,6,5,2026-06-13 10:00\n");
+
+        assertThat(load(mapped(Map.of("amount", "amount_usd", "time", "#6")))).isFalse();
+        assertThat(load(mapped(Map.of("amount", "amountEur")))).isTrue();
+
+        assertThat(problems).anyMatch(it -> it.contains("got \"USD\", expected EUR"));
+        assertThat(savedClockTimes()).containsExactly("08:00");
+    }
+
+    @Test
+    void aFlagThatHasEndedIsNotSetAndAnAccountsStateChangesNothing() throws IOException {
+        Files.writeString(dir.resolve("accounts.csv"), "account,state,currency\nA,CA,USD\n");
+        Files.writeString(dir.resolve("flags.csv"), "subject,flag,Status\nA,mule,active\nB,mule,cleared\n");
+
+        load(ReadOptions.NONE);
+
+        assertThat(saved).hasSize(2).contains(mule("A", false));
+        assertThat(problems.getLast()).contains("flags.csv:3: Status", "--skip-state");
+    }
+
+    @Test
+    void aDecimalCommaWithNoQuotesDoesNotPassForASeparatorAtTheEnd() throws IOException {
+        Files.writeString(
+                dir.resolve("history.csv"), "id,payer,payee,time,amount,note\nH,A,B,2026-06-13 10:00,12,50,\n");
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(saved).isEmpty();
+    }
+
+    @Test
+    void namesTheIdentifiersThatMostCustomersShareAmongManyOthers() throws IOException {
+        Files.writeString(
+                dir.resolve("identifiers.csv"),
+                IntStream.range(0, 30_000)
+                        .mapToObj(i -> "c" + i + ",device," + (i % 100 == 0 ? "kiosk" : "d" + i / 2) + "\n")
+                        .collect(Collectors.joining("", "customer,kind,value\n", "")));
+
+        assertThat(load(ReadOptions.NONE)).isTrue();
+
+        assertThat(problems)
+                .singleElement()
+                .asString()
+                .containsPattern("share are device:kiosk \\((29[7-9]|300)\\)\\. ");
+    }
+
+    @Test
+    void namesABankThatHasLostItsZerosAndPutsThemBackIfAsked() throws IOException {
+        Files.writeString(dir.resolve("flags.csv"), "subject,flag\n20:0800ABC,mule\n");
+        readable.put("/v1/accounts/020%3A0800ABC", "{}");
+
+        load(ReadOptions.NONE);
+        load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(), Optional.of(3))));
+
+        assertThat(problems).singleElement().asString().contains("20:0800ABC and 020:0800ABC", "--bank-digits 3");
+        assertThat(saved).containsExactly(mule("20:0800ABC", false), mule("020:0800ABC", false));
+    }
+
+    private List<String> savedClockTimes() {
+        return saved.stream()
+                .map(event -> Times.format(((Event.History) event).transfer().timeMicros())
+                        .substring(11, 16))
+                .toList();
+    }
+
+    private void writeHistory(String column, String... values) throws IOException {
+        Files.writeString(
+                dir.resolve("history.csv"),
+                IntStream.range(0, values.length)
+                        .mapToObj(i -> "H" + i + ",A,B,5,2026-06-13 10:00," + values[i] + "\n")
+                        .collect(Collectors.joining("", "id,payer,payee,amount,time," + column + "\n", "")));
+    }
+
+    private static ReadOptions mapped(Map<String, String> columns) {
+        return new ReadOptions(columns, Optional.empty(), Optional.empty());
+    }
+
+    static ReadOptions with(Meanings meanings) {
+        return new ReadOptions(
+                Map.of(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                OptionalInt.empty(),
+                false,
+                Optional.empty(),
+                false,
+                Map.of(),
+                meanings);
+    }
+}
