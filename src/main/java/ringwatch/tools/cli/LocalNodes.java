@@ -1,5 +1,11 @@
 package ringwatch.tools.cli;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
+import java.io.UncheckedIOException;
+import java.io.Closeable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
@@ -28,6 +34,9 @@ public final class LocalNodes {
     private static final Duration ANSWER_PATIENCE = Duration.ofSeconds(3);
     private static final Duration REMIND_EVERY = Duration.ofSeconds(15);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(15);
+    /** Longer than {@code up} holds it. */
+    private static final Duration LOCK_PATIENCE = STOP_PATIENCE.plusSeconds(5);
+
     private static final Duration REAP_PATIENCE = Duration.ofSeconds(2);
     private static final int LOG_TAIL_BYTES = 64 << 10;
     private static final int LOG_TAIL_LINES = 20;
@@ -67,11 +76,25 @@ public final class LocalNodes {
 
     /** Stops every node that runs on this machine, and tells how many there were. Killing one loses nothing. */
     public int down() throws IOException, InterruptedException {
-        // An `up` may be starting some. Where none has ever run, a full disk might refuse the lock's file.
-        if (Files.exists(folder.lockFile())) {
-            folder.lock().close();
+        var lock = CompletableFuture.supplyAsync(this::lock, Thread.ofPlatform().daemon()::start);
+        Closeable held = () -> {};
+        try {
+            held = lock.get(LOCK_PATIENCE.toSeconds(), TimeUnit.SECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            // A read-only disk or a suspended command is no reason to leave the nodes running.
+            progress.println("Going on without the lock " + folder.lockFile());
         }
-        return stop(claims());
+        try (var _ = held) {
+            return stop(claims());
+        }
+    }
+
+    private Closeable lock() {
+        try {
+            return folder.lock();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Notes the members in the folder. A node that has left is stopped first, since {@link #down} will no longer know of it. */

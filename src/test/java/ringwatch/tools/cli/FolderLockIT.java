@@ -51,6 +51,40 @@ class FolderLockIT {
         }
     }
 
+    @Test
+    void anUpThatBeginsDuringADownWaitsForItAndStartsEveryNode() throws Exception {
+        try (var cluster = LocalCluster.up(scratch, 5)) {
+            var first = ProcessHandle.of(cluster.pid(0)).orElseThrow();
+            long frozen = cluster.pid(4);
+            cluster.freeze(4);
+            var down = cluster.spawn("down");
+            cluster.await("a node to stop", () -> first.info().command().isEmpty());
+
+            cluster.run("up", "--wait", 180).succeeded();
+
+            assertThat(down.finish().succeeded().out()).contains("Nodes stopped: 5");
+            assertThat(cluster.pid(4)).isNotEqualTo(frozen);
+        }
+    }
+
+    @Test
+    void downStopsNodesWithoutALockThatIsHeldForGoodOrCannotBeWritten() throws Exception {
+        try (var cluster = new LocalCluster(scratch, 5)) {
+            var folder = cluster.folder();
+            folder.create(Blueprint.loopback(5, cluster.basePort()));
+            cluster.start(0);
+            try (var _ = folder.lock()) {
+                assertThat(cluster.run("down").succeeded().out()).contains("Nodes stopped: 1");
+            }
+
+            cluster.start(0);
+            // Root may write any file, but nobody can open a folder for writing.
+            Files.delete(folder.lockFile());
+            Files.createDirectory(folder.lockFile());
+            assertThat(cluster.run("down").succeeded().out()).contains("Nodes stopped: 1");
+        }
+    }
+
     /** The kernel lists a process that waits for a lock behind an arrow. */
     private static void awaitBlocked(Process process) throws IOException, InterruptedException {
         while (Files.readAllLines(Path.of("/proc/locks")).stream()
